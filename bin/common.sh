@@ -1,0 +1,48 @@
+# Shared by the commands in this folder: finds a JDK 25, builds what is stale, starts Java.
+set -euo pipefail
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+
+fail() { echo "troupe: $*" >&2; exit 2; }
+
+find_jdk() {
+  local home on_path=""
+  if command -v javac >/dev/null; then on_path=$(dirname "$(dirname "$(readlink -f "$(command -v javac)")")"); fi
+  for home in "${JAVA_HOME:-}" "$on_path" /usr/lib/jvm/* "${HOME:-}"/.sdkman/candidates/java/* "${HOME:-}"/.jdks/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+    if [ -x "$home/bin/javac" ] && grep -qs '^JAVA_VERSION="25' "$home/release"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  fail "no JDK 25 found. Install one (https://adoptium.net, or 'sdk install java 25-tem') and set JAVA_HOME to it."
+}
+
+maven() {
+  command -v mvn >/dev/null || fail "Maven is needed to build. Install it ('apt install maven', 'brew install maven')."
+  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+# Builds a module and what it uses, unless no source has changed since its last build.
+build() {
+  local stamp=$root/$1/target/built
+  if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
+    "$root"/*/src/main -newer "$stamp" -print -quit)" ]; }; then
+    return
+  fi
+  echo "Building $1 ..." >&2
+  rm -rf "$root/$1/target/lib"
+  maven --quiet --projects "$1" --also-make -Dmaven.test.skip package >&2
+  touch "$stamp"
+}
+
+# launch MODULE MAIN_CLASS [ARGUMENT...]
+launch() {
+  local module=$1
+  shift
+  build "$module"
+  # shellcheck disable=SC2086  # JAVA_OPTS holds several options
+  exec "$JAVA_HOME/bin/java" -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED ${JAVA_OPTS:-} \
+    -cp "$root/$module/target/classes:$root/$module/target/lib/*" "$@"
+}
+
+find_jdk

@@ -1,0 +1,13 @@
+package dev.troupe.cluster.protocol;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/** A few small files that outlive a crash. The methods block, so call them in offloaded work. */
+public interface Disk {
+  /** What was last written under {@code name}. Throws if it is damaged. */
+  Optional<byte[]> read(String name) throws IOException;
+
+  /** Replaces a file atomically, and returns once that is synced. */
+  void write(String name, byte[] content) throws IOException;
+}

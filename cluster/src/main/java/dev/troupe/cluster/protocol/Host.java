@@ -1,0 +1,60 @@
+package dev.troupe.cluster.protocol;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The world, as one protocol sees it. Only {@link #execute} and {@link #nanoTime} are thread-safe.
+ */
+public interface Host<M> {
+  /** A task that has not run yet. */
+  interface Scheduled {
+    /** The task will not run. */
+    void cancel();
+  }
+
+  /** This node. */
+  Member self();
+
+  /** A monotonic clock, which goes on during a pause. Nodes' clocks differ in rate by up to 1%. */
+  long nanoTime();
+
+  /** The only source of chance. */
+  RandomGenerator random();
+
+  /**
+   * Sends on the stream to {@code to}: once and in order, or else the stream ends. A message to
+   * this node itself arrives as a later step.
+   *
+   * @return false if there is no stream, in which case nothing left this node
+   */
+  boolean send(NodeId to, Lane lane, M message);
+
+  /** The bytes sent on a lane that the peer has not acknowledged, for pacing. */
+  long backlog(NodeId to, Lane lane);
+
+  /**
+   * Tries once to open a stream to whoever listens there. Streams to the members of the view are
+   * kept open without asking.
+   */
+  void dial(Address address);
+
+  /** Runs a task as a step of the protocol, after a delay. */
+  Scheduled schedule(Duration delay, Runnable task);
+
+  /**
+   * Runs a task as a step of the protocol, after those already waiting. Callers bound their use.
+   */
+  void execute(Runnable task);
+
+  /**
+   * Does blocking work, such as a write to disk, on another thread; then runs one of the two
+   * callbacks as a step. Pieces of work may overlap and finish in any order.
+   */
+  <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed);
+}

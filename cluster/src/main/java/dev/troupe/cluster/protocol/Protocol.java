@@ -1,0 +1,30 @@
+package dev.troupe.cluster.protocol;
+
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+
+/**
+ * One node's part in a protocol. Its host calls one method at a time, and none may block.
+ *
+ * @param <M> a sealed interface of records
+ */
+public interface Protocol<M> {
+  /** Runs first. It is followed by {@link #onPeerUp} for each stream that is already open. */
+  default void onStart() {}
+
+  /** A message from the same protocol on another node, or on this one. */
+  void onMessage(NodeId from, M message);
+
+  /** A stream has opened. This precedes its messages. The peer need not be in the view yet. */
+  default void onPeerUp(Member peer) {}
+
+  /** A stream has ended: what was sent on it may be lost. This precedes the peer's next stream. */
+  default void onPeerDown(NodeId peer) {}
+
+  /**
+   * A newer view; some may be skipped. The first one that a start of a node sees was agreed after
+   * that start, and holds its incarnation.
+   */
+  default void onView(View view) {}
+}

@@ -1,0 +1,33 @@
+package dev.troupe.process;
+
+/**
+ * What a process does. The runtime calls one method at a time, so fields need no locks.
+ *
+ * <p>A method may block or spin without holding up other processes. If it throws, the process dies
+ * with {@link Reason.Crashed}.
+ *
+ * @param <M> the messages that the process accepts
+ */
+@FunctionalInterface
+public interface Behavior<M> {
+  /** Runs before any message. To refuse the start, throw or call {@link Context#stop(Reason)}. */
+  default void onStart(Context<M> self) throws Exception {}
+
+  /** Handles one message. */
+  void onMessage(Context<M> self, M message) throws Exception;
+
+  /** A monitored process has died or cannot be reached. */
+  default void onDown(Context<M> self, Down down) throws Exception {}
+
+  /** An exit signal has arrived while the process {@linkplain Context#trapExits traps exits}. */
+  default void onExit(Context<M> self, Exit exit) throws Exception {}
+
+  /** Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. */
+  default void onIdle(Context<M> self) throws Exception {}
+
+  /**
+   * Runs after the process has stopped itself or thrown, before anyone is told. It does not run if
+   * a signal killed the process or if {@link #onStart} failed.
+   */
+  default void onStop(Context<M> self, Reason reason) throws Exception {}
+}
