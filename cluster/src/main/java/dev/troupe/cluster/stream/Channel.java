@@ -1,0 +1,9 @@
+package dev.troupe.cluster.stream;
+
+/** Which part of a node a frame is for. The ordinals are on the wire, so add only at the end. */
+public enum Channel {
+  /** Messages and signals between processes. */
+  PROCESSES,
+  /** Messages between the nodes' protocols. */
+  PROTOCOLS
+}

@@ -1,0 +1,31 @@
+package dev.troupe.cluster.stream;
+
+/** One TCP connection, or an attempt at one. It delivers a prefix of the bytes written. */
+public interface Connection {
+  /** Is told what happens to a connection. */
+  interface Listener {
+    /** The connection is established, whichever end dialed. Nothing is written before this. */
+    void onConnected();
+
+    /** The next bytes, cut anywhere. They are valid only during the call. */
+    void onBytes(byte[] bytes, int offset, int length);
+
+    /** The attempt failed, the connection broke or the other end closed it. */
+    void onClosed(String why);
+  }
+
+  /**
+   * Queues bytes, which the caller never changes afterwards. The caller bounds how many are under
+   * way.
+   */
+  void write(byte[] bytes, int offset, int length);
+
+  /** Sends what is queued. */
+  void flush();
+
+  /** Closes, after what was flushed if that can be sent at once. Later calls are ignored. */
+  void close();
+
+  /** The other end's address, for the log. */
+  String remote();
+}

@@ -1,0 +1,29 @@
+package dev.troupe.cluster.stream;
+
+/** Why a stream ended. */
+public record Ending(Cause cause, String detail) {
+  /** The kinds of ending, for counting. */
+  public enum Cause {
+    /** The peer did not answer in time: it died, paused or is cut off. */
+    SILENT,
+    /** The peer answered, but frames did not get through in time. */
+    STUCK,
+    /** More was waiting to be sent than the budget allows. */
+    OVERFLOW,
+    /** The peer sent something that could not be understood. */
+    UNDECODABLE,
+    /** Another incarnation took the peer's name. */
+    REPLACED,
+    /** The peer ended it. */
+    BY_PEER,
+    /** This node ended it with {@link Stream#end}. */
+    REQUESTED,
+    /** This node is stopping. */
+    STOPPING
+  }
+
+  @Override
+  public String toString() {
+    return detail;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.view.Address;
+import java.util.function.Function;
+
+/**
+ * The world, as the stream protocol sees it: a clock, one thread and TCP. Every task and every call
+ * of a {@link Connection.Listener} is a step of its own on that thread, never made from within a
+ * call of this interface or of a {@link Connection}.
+ */
+public interface Network {
+  /** A monotonic clock, which goes on during a pause. */
+  long nanoTime();
+
+  /** Runs a task after those already waiting. The only method that other threads call. */
+  void execute(Runnable task);
+
+  /** Runs a task after a delay. */
+  void schedule(long delayNanos, Runnable task);
+
+  /**
+   * Starts to connect to each address that the host resolves to, which may be none. {@code dialing}
+   * is called for each attempt as it starts, possibly before this returns.
+   */
+  void connect(Address address, Function<Connection, Connection.Listener> dialing);
+}

@@ -1,0 +1,19 @@
+package dev.troupe.cluster.stream;
+
+/**
+ * Takes what one stream brings for one channel. All calls come from the network's one thread, which
+ * also answers every peer's pings: none may block or take long.
+ */
+public interface Receiver {
+  /**
+   * The next frame of some lane. The bytes are valid only during the call. Throw if they cannot be
+   * decoded: the stream then ends, with the exception's message as the reason.
+   */
+  void onFrame(byte[] bytes, int offset, int length);
+
+  /**
+   * The last call. By now {@link Stream#send} refuses, and the next stream to a node of this name
+   * opens only after this returns.
+   */
+  void onEnded(Ending ending);
+}

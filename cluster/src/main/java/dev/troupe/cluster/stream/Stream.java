@@ -1,0 +1,59 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+
+/** This node's end of one stream. Once ended it stays so; the next is a new object. Thread-safe. */
+public interface Stream {
+  /** The longest frame: room for a message of 64 MiB and its envelope. */
+  int MAX_FRAME_BYTES = 80 << 20;
+
+  /** Who is at the other end. */
+  Member peer();
+
+  /**
+   * Copies a frame into the lane's queue. It arrives once, after all whose {@code send} on this
+   * lane returned earlier, or else the stream ends. Never waits for the network and never calls a
+   * {@link Receiver}, so it may be called under a lock. A frame that finds the queue over its
+   * budget ends the stream.
+   *
+   * @return false if the stream has ended, in which case nothing of the frame left this node
+   * @throws IllegalArgumentException if the frame is longer than {@link #MAX_FRAME_BYTES}
+   */
+  boolean send(Lane lane, Channel channel, byte[] bytes, int offset, int length);
+
+  /** The bytes sent on a lane that the peer has not acknowledged. */
+  long backlog(Lane lane);
+
+  /** Whether senders should hold back. Cheap enough to ask at every send; false once ended. */
+  boolean isCongested(Lane lane);
+
+  /**
+   * Runs a short task once, when the lane is not congested or the stream has ended: at once, or
+   * later on the network's thread.
+   */
+  void whenClear(Lane lane, Runnable task);
+
+  /**
+   * Waits until the lane is not congested or the stream has ended. Not on the network's thread.
+   *
+   * @return false if the time ran out
+   */
+  default boolean awaitClear(Lane lane, Duration timeout) throws InterruptedException {
+    var clear = new CountDownLatch(1);
+    whenClear(lane, clear::countDown);
+    return clear.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** False from the moment that sends are refused, which may precede {@link Receiver#onEnded}. */
+  boolean isOpen();
+
+  /**
+   * Ends the stream at both ends; what is queued may be lost. Sends are refused from now on, and
+   * {@link Receiver#onEnded} follows in a later step of the network's thread.
+   */
+  void end(String reason);
+}

@@ -1,0 +1,27 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import java.util.Collection;
+import java.util.function.Function;
+
+/** One node's streams. Thread-safe. */
+public interface Streams {
+  /** This node. */
+  Member self();
+
+  /**
+   * Takes a channel, before the node goes on the network. {@code opened} is called on the network's
+   * thread for each stream that opens, and returns who is to receive its frames. At most one stream
+   * is open for a node's <em>name</em> at a time.
+   */
+  void serve(Channel channel, Function<Stream, Receiver> opened);
+
+  /**
+   * Tries once to open a stream to whoever listens there: to each, if a name has many addresses.
+   */
+  void dial(Address address);
+
+  /** From now on dials these members, and no others, whenever there is no stream to them. */
+  void keepOpen(Collection<Member> members);
+}
