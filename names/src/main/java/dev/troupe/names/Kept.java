@@ -1,0 +1,45 @@
+package dev.troupe.names;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A process that the cluster keeps alive. A send, a call or a monitor starts it if it is not
+ * running.
+ *
+ * <p>From then on it is restarted in place when it crashes, started on a survivor when its node is
+ * lost, and started again after a restart of the whole cluster, each time with a new pid and a
+ * fresh behaviour. That lasts until it is {@linkplain #stop stopped}, ends in an {@linkplain
+ * Reason#isOrderly orderly} way, or exceeds its restart limit.
+ *
+ * <p>When it is moved, it first handles all that was sent to it by name, and then stops with {@link
+ * #MOVED}. Later messages wait for its successor.
+ */
+public interface Kept<M> extends Named<M> {
+  /** Why a process stops when it is handed to another node. */
+  Reason MOVED = new Reason.Shutdown("moved");
+
+  /** The id that was passed to {@link KeepAlive#get}. */
+  String id();
+
+  /**
+   * Starts the process unless it is running, also if it was given up after too many restarts.
+   *
+   * @param placement matters only if it is not running
+   * @return completes once it has been spawned and its id is on disk, or fails with {@link
+   *     NameUnavailableException} after 10 s, in which case it may be running all the same
+   */
+  CompletableFuture<Pid<M>> start(Placement placement);
+
+  /** Starts it where the kind's options say. */
+  CompletableFuture<Pid<M>> start();
+
+  /**
+   * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
+   * forgets its id. A later message starts it anew.
+   *
+   * @return whether it was running
+   */
+  CompletableFuture<Boolean> stop();
+}

@@ -1,0 +1,47 @@
+package dev.troupe.names;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Whichever process holds a cluster-wide name.
+ *
+ * <p>The holder is looked up once and cached until it lets go. Meanwhile messages wait on the
+ * sender's node, in order, for up to 10 s. If too many wait, {@link #send} throws {@link
+ * NameUnavailableException} and {@link #offer} refuses. A process's messages keep their order
+ * whether it sends them by name or to the holder's pid.
+ *
+ * <p>A monitor binds to the holder of the moment, and fires if none is found within 4 s. So a
+ * process that monitors a name hears of every loss of what it sends there.
+ */
+public interface Named<M> extends Recipient<M> {
+  /**
+   * Sends, and tells to whom. Like any send, it does not prove that the message was handled.
+   *
+   * @return fails with {@link NameUnavailableException} if the message never left this node
+   */
+  CompletableFuture<Pid<M>> sendTracked(M message);
+
+  /**
+   * Asks who holds the name now, bypassing the cache. It starts nothing.
+   *
+   * @return fails with {@link NameUnavailableException} if neither a majority of the replica group
+   *     nor the holder's node answers
+   */
+  CompletableFuture<Optional<Pid<M>>> whereIs();
+
+  /**
+   * A number greater than any that an earlier holder of the name was given. A holder can be paused
+   * right after its last check, so it passes this to outside systems, which refuse lower numbers.
+   *
+   * @return fails with {@link NameUnavailableException} unless {@code holder} is on this node and
+   *     holds the name
+   */
+  CompletableFuture<Long> fencingToken(Pid<?> holder);
+
+  /** The names of the nodes of which a majority must grant this name. */
+  List<String> replicaGroup();
+}
