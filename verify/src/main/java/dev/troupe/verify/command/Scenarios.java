@@ -1,0 +1,19 @@
+package dev.troupe.verify.command;
+
+import dev.troupe.verify.simulation.Scenario;
+import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.verify.streams.StreamScenario;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Every scenario that the simulator runs, by name. */
+final class Scenarios {
+  private Scenarios() {}
+
+  static Map<String, Function<Simulation, Scenario>> all() {
+    var all = new LinkedHashMap<String, Function<Simulation, Scenario>>();
+    all.put("streams", StreamScenario::new);
+    return all;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.troupe.verify.command;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code bin/verify}. Exits with 1 on a violation, and with 2 on a wrong command line. */
+@Command(
+    name = "bin/verify",
+    description = "Checks Troupe's promises.",
+    subcommands = {Simulate.class})
+public final class Verify {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  private boolean help;
+
+  /** Runs one command. */
+  public static void main(String[] arguments) {
+    System.setProperty("logback.configurationFile", "logback-simulation.xml");
+    System.exit(new CommandLine(new Verify()).execute(arguments));
+  }
+}

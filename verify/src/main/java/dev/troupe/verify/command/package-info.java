@@ -1,0 +1,2 @@
+/** The command line of {@code bin/verify}. */
+package dev.troupe.verify.command;

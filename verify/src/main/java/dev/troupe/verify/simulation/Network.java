@@ -1,0 +1,110 @@
+package dev.troupe.verify.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decides which packets get through, and how long they take. */
+public final class Network {
+  /** Something wrong with the network, until it is healed. Damage adds up. */
+  public interface Damage {
+    /** Undoes it. A second call does nothing. */
+    void heal();
+  }
+
+  /** What a damage does to one packet: the nanoseconds that it adds, or {@link #LOST}. */
+  private interface Effect {
+    long on(Machine from, Machine to);
+  }
+
+  static final long LOST = -1;
+
+  private final Simulation simulation;
+  private final List<Effect> effects = new ArrayList<>();
+
+  Network(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Drops all packets between different sides. A machine on no side reaches all. */
+  public Damage cut(List<List<Machine>> sides) {
+    return damage(
+        "cut " + sides,
+        (from, to) -> {
+          int sender = sideOf(from, sides);
+          int receiver = sideOf(to, sides);
+          return sender >= 0 && receiver >= 0 && sender != receiver ? LOST : 0;
+        });
+  }
+
+  /** Drops all packets between these machines and the others, also those that join later. */
+  public Damage isolate(Machine... machines) {
+    var side = List.of(machines);
+    return damage(
+        "isolation of " + side, (from, to) -> side.contains(from) != side.contains(to) ? LOST : 0);
+  }
+
+  /** Drops what {@code senders} send to {@code receivers}, but not the other way. */
+  public Damage cutOneWay(List<Machine> senders, List<Machine> receivers) {
+    return damage(
+        "cut from " + senders + " to " + receivers,
+        (from, to) -> senders.contains(from) && receivers.contains(to) ? LOST : 0);
+  }
+
+  /** Drops a share of all packets. */
+  public Damage lose(int percent) {
+    return damage(
+        "loss of " + percent + "%",
+        (_, _) -> simulation.random().nextInt(100) < percent ? LOST : 0);
+  }
+
+  /** Holds each packet from or to a machine for up to {@code most}. */
+  public Damage delay(Machine machine, Duration most) {
+    return damage(
+        "delay of up to " + most.toMillis() + " ms at " + machine,
+        (from, to) ->
+            from == machine || to == machine ? simulation.random().nextLong(most.toNanos()) : 0);
+  }
+
+  /** Resets every connection of a machine. */
+  public void reset(Machine machine) {
+    simulation.fault("reset", machine);
+  }
+
+  /** Whether nothing is wrong with the network. */
+  public boolean isHealthy() {
+    return effects.isEmpty();
+  }
+
+  /** How long a packet sent now takes, in nanoseconds, or {@link #LOST}. */
+  long transit(Machine from, Machine to) {
+    long nanos = simulation.random().nextLong(50_000, 1_000_000);
+    for (Effect effect : effects) {
+      long more = effect.on(from, to);
+      if (more == LOST) {
+        return LOST;
+      }
+      nanos += more;
+    }
+    return nanos;
+  }
+
+  private Damage damage(String what, Effect effect) {
+    simulation.fault(what, "");
+    effects.add(effect);
+    return () -> {
+      if (effects.remove(effect)) {
+        simulation.fault("healed:", what);
+      }
+    };
+  }
+
+  private static int sideOf(Machine machine, List<List<Machine>> sides) {
+    for (int i = 0; i < sides.size(); i++) {
+      if (sides.get(i).contains(machine)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

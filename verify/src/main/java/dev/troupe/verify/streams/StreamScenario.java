@@ -1,0 +1,77 @@
+package dev.troupe.verify.streams;
+
+import static dev.troupe.verify.simulation.Violation.check;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.verify.simulation.Scenario;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.verify.simulation.ViewOracle;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Every node sends numbered messages to every other, on all lanes. Each {@link Counter} checks what
+ * it receives. After healing, all pairs must have a stream, and all sent on it must arrive.
+ */
+public final class StreamScenario implements Scenario {
+  private final Simulation simulation;
+  private final ViewOracle views;
+  private final Map<NodeId, SimulatedNode> everyNode = new HashMap<>();
+  private long healedAt;
+
+  /** A scenario for one simulation. */
+  public StreamScenario(Simulation simulation) {
+    this.simulation = simulation;
+    views = new ViewOracle(simulation, 1);
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    everyNode.put(node.id(), node);
+    node.install(
+        "counter", Counter.Count.class, host -> new Counter(simulation, node, host, everyNode));
+    views.admit(node);
+  }
+
+  @Override
+  public void startLoad() {
+    simulation.every(
+        Duration.ofMillis(20),
+        () -> {
+          if (!simulation.nodes().isEmpty()) {
+            simulation.pick(simulation.nodes()).part(Counter.class).sendSome();
+          }
+        });
+    simulation.every(
+        Duration.ofMillis(100),
+        () -> simulation.nodes().forEach(node -> node.part(Counter.class).checkEndsAreSeen()));
+  }
+
+  @Override
+  public void onHealed() {
+    healedAt = simulation.now();
+    simulation.every(
+        Duration.ofMillis(200),
+        () -> simulation.nodes().forEach(node -> node.part(Counter.class).sendOnEveryLane()));
+  }
+
+  @Override
+  public Duration patience() {
+    return Duration.ofSeconds(8);
+  }
+
+  @Override
+  public void checkProgress() {
+    for (SimulatedNode node : simulation.nodes()) {
+      for (SimulatedNode peer : simulation.nodes()) {
+        check(
+            node == peer || node.part(Counter.class).hasHeardOnEveryLane(peer.id(), healedAt),
+            "%s does not hear %s",
+            node,
+            peer);
+      }
+    }
+  }
+}

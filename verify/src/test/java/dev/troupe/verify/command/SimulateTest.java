@@ -1,0 +1,104 @@
+package dev.troupe.verify.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.verify.simulation.Scenario;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Violation;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+class SimulateTest {
+  private record Run(int status, String output) {}
+
+  static Set<String> scenarios() {
+    return Scenarios.all().keySet();
+  }
+
+  @ParameterizedTest
+  @MethodSource("scenarios")
+  void aScenarioHoldsUnderRandomFaults(String name) {
+    int seeds = 5 * Runtime.getRuntime().availableProcessors();
+    Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
+
+    assertThat(run.status).as(run.output).isZero();
+  }
+
+  /** Another JVM has other identity hashes, and another order in each {@code Set.of}. */
+  @Test
+  void seedsReplayExactlyInAnotherJvm(@TempDir Path folder) throws Exception {
+    String arguments = "--seed 20 --seeds 4 --seconds 60";
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Verify.class.getName()));
+    command.addAll(List.of(("sim " + arguments).split(" ")));
+    Path output = folder.resolve("output");
+    Process other = new ProcessBuilder(command).redirectOutput(output.toFile()).start();
+    try {
+      List<String> here = digests(run(new Simulate(), arguments).output);
+
+      assertThat(other.waitFor(5, TimeUnit.MINUTES)).isTrue();
+      assertThat(digests(Files.readString(output))).hasSameSizeAs(scenarios()).isEqualTo(here);
+    } finally {
+      other.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aViolationFailsTheCommandAndSaysHowToReplayIt() {
+    var fragile =
+        new Scenario() {
+          @Override
+          public void boot(SimulatedNode node) {
+            Violation.check(node.machine().starts() == 1, "%s restarted", node);
+          }
+
+          @Override
+          public void checkProgress() {}
+        };
+    var command = new Simulate(Map.of("fragile", _ -> fragile));
+
+    Run run = run(command, "--seed 1 --seeds 5 --nodes 3");
+
+    assertThat(run.status).isEqualTo(1);
+    assertThat(run.output)
+        .contains("restarted", "Last faults")
+        .containsPattern("bin/verify sim --scenario fragile --seed \\d --nodes 3 --seconds 120");
+  }
+
+  @Test
+  void anUnknownScenarioIsAnErrorThatListsTheKnownOnes() {
+    Run run = run(new Simulate(), "--scenario nonsense");
+
+    assertThat(run.status).isEqualTo(2);
+    assertThat(run.output).contains("no scenario 'nonsense'", "streams");
+  }
+
+  private static List<String> digests(String output) {
+    return output
+        .lines()
+        .filter(line -> line.contains("(digest "))
+        .map(line -> line.replaceAll("in [0-9.,]+ s", ""))
+        .toList();
+  }
+
+  private static Run run(Simulate command, String arguments) {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output);
+    int status =
+        new CommandLine(command).setOut(writer).setErr(writer).execute(arguments.split(" "));
+    return new Run(status, output.toString());
+  }
+}
