@@ -1,0 +1,21 @@
+package dev.troupe.state;
+
+import dev.troupe.process.Pid;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Processes anywhere in the cluster, like a group of OTP's {@code pg}. See {@link Presence}. */
+public interface ProcessGroup<M> extends Shared<Set<Pid<M>>, SharedSet.Change<Pid<M>>> {
+  /** Adds a process of this node, until it leaves or dies. */
+  Write join(Pid<? super M> local);
+
+  /** Removes a process of this node. */
+  Write leave(Pid<? super M> local);
+
+  /**
+   * Sends to every member that this node knows of, and completes with their number. The first
+   * message waits for the members to be fetched; later ones leave at once. One sender's messages
+   * stay in order.
+   */
+  CompletableFuture<Integer> publish(M message);
+}

@@ -1,0 +1,34 @@
+package dev.troupe.state;
+
+import dev.troupe.process.Pid;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * What can be read and subscribed to. A key that was never written reads as empty, zero or false.
+ *
+ * <p>A subscriber gets a snapshot and then changes. While no home of the key is in reach it hears
+ * nothing, and afterwards it gets the difference. The value is held in this node's memory, once for
+ * all its subscribers.
+ *
+ * @param <V> the whole value
+ * @param <C> what a subscriber is told
+ */
+public interface Shared<V, C> {
+  /** The whole value, from one replica. */
+  CompletableFuture<V> read();
+
+  /**
+   * Subscribes a process, until it dies or the subscription is closed.
+   *
+   * @param toMessage makes the process's message; it runs outside the process and must not block
+   */
+  <M> Subscription subscribe(Pid<M> subscriber, Function<? super C, ? extends M> toMessage);
+
+  /**
+   * Subscribes plain Java. The listener is called one change at a time, and may block. If it throws
+   * or falls a whole mailbox behind, the subscription ends and {@link Subscription#ended} says so.
+   */
+  Subscription subscribe(Consumer<? super C> listener);
+}

@@ -1,0 +1,18 @@
+package dev.troupe.state;
+
+/** The sum of all that was added on any node. A subscriber is told each new sum. */
+public interface SharedCounter extends Shared<Long, Long> {
+  /**
+   * Adds an amount, which may be negative. After an unknown outcome use {@link Write#retry}: adding
+   * again may count twice.
+   */
+  Write add(long amount);
+
+  /** Adds one. */
+  default Write increment() {
+    return add(1);
+  }
+
+  /** Goes back to zero, but a node that adds concurrently keeps all of its share. */
+  Write reset();
+}

@@ -1,0 +1,90 @@
+package dev.troupe.state;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cluster's shared state, as seen from one node. Usable from any thread; no method blocks.
+ *
+ * <pre>{@code
+ * node.state().set("members/lobby", String.class).add("ada").join();  // on three disks
+ * }</pre>
+ *
+ * <p>Concurrent writes merge, and reads are eventually consistent. Elements and values may be
+ * whatever a message may be. A handle is only a key and a type, so it costs nothing to make one.
+ *
+ * <p>Stages added to a returned future must not block, since they may run on the thread that
+ * replicates. A process passes the future to {@link dev.troupe.process.Context#onComplete}. A read
+ * fails with {@link StateUnavailableException} or {@link WrongTypeException}.
+ */
+public interface State {
+  /** The most that a key may take, in UTF-8. */
+  int MAX_KEY_BYTES = 1024;
+
+  /** The most that an element of a set, with the map keys above it, may take when encoded. */
+  int MAX_ELEMENT_BYTES = 16 << 10;
+
+  /** The most that one write may take when encoded. */
+  int MAX_WRITE_BYTES = 1 << 20;
+
+  /**
+   * The value of any kind under {@code key}.
+   *
+   * @throws IllegalArgumentException if the key is empty, is too long or holds a NUL
+   */
+  <H> H at(String key, Kind<H, ?> kind);
+
+  /** The add-wins set under {@code key}. */
+  default <E> SharedSet<E> set(String key, Class<E> element) {
+    return at(key, Kind.set(element));
+  }
+
+  /** The map under {@code key}, such as {@code map("unread", String.class, Kind.counter())}. */
+  default <K, H, V> SharedMap<K, H, V> map(String key, Class<K> keys, Kind<H, V> values) {
+    return at(key, Kind.map(keys, values));
+  }
+
+  /** The counter under {@code key}. */
+  default SharedCounter counter(String key) {
+    return at(key, Kind.counter());
+  }
+
+  /** The multi-value register under {@code key}. */
+  default <T> SharedRegister<T> register(String key, Class<T> value) {
+    return at(key, Kind.register(value));
+  }
+
+  /** The flag under {@code key}. */
+  default SharedFlag flag(String key) {
+    return at(key, Kind.flag());
+  }
+
+  /** The processes that are present under {@code key}, each with a {@code metadata}. */
+  <T> Presence<T> presence(String key, Class<T> metadata);
+
+  /** The cluster-wide group under {@code key}, of processes that accept {@code messages}. */
+  <M> ProcessGroup<M> group(String key, Class<M> messages);
+
+  /** Removes what {@code key} holds, whatever its type. A concurrent write stays. */
+  Write delete(String key);
+
+  /** The first keys that start with {@code prefix} and hold something, in order of their UTF-8. */
+  default CompletableFuture<Page<String>> keys(String prefix, int limit) {
+    return keys(prefix, "", limit);
+  }
+
+  /** The next page of {@link #keys(String, int)}, given the last key of the one before. */
+  CompletableFuture<Page<String>> keys(String prefix, String after, int limit);
+
+  /** The names of the nodes that keep {@code key}; none before this node has joined. */
+  List<String> homes(String key);
+
+  /**
+   * This state, but with every read and subscription answered by the node {@code name} alone, for
+   * checking replicas. A read fails unless that node is a home of the key and has caught up.
+   */
+  State replica(String name);
+
+  /** This node's figures. */
+  StateMetrics metrics();
+}

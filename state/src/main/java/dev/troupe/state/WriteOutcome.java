@@ -1,0 +1,25 @@
+package dev.troupe.state;
+
+/** How a {@link Write} ended. */
+public sealed interface WriteOutcome {
+  /** It is synced to the disks of three nodes. */
+  record Acknowledged() implements WriteOutcome {}
+
+  /** It is stored nowhere, and never will be. */
+  record Refused(Why why, String detail) implements WriteOutcome {}
+
+  /** It may take effect, now or later, or never. {@link Write#retry} settles that. */
+  record Unknown(String detail) implements WriteOutcome {}
+
+  /** Why a write was refused. */
+  enum Why {
+    /** Too few nodes are in reach; or, for a removal, no home of the key is. Try again later. */
+    UNAVAILABLE,
+    /** This node has too many writes in flight. Try again when some have ended. */
+    OVERLOADED,
+    /** The key holds another type. */
+    WRONG_TYPE,
+    /** The write exceeds one of the limits in {@link State}. */
+    TOO_LARGE
+  }
+}

@@ -1,0 +1,11 @@
+package dev.troupe.state;
+
+/** A key was used as one type but holds another. */
+public final class WrongTypeException extends RuntimeException {
+  /** With the two types, such as {@code set<String>} and {@code counter}. */
+  public WrongTypeException(String key, String wanted, String held) {
+    super(
+        "'%s' holds a %s, not a %s. Use another key, or delete this one first"
+            .formatted(key, held, wanted));
+  }
+}
