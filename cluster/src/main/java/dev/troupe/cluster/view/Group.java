@@ -4,10 +4,13 @@ import java.util.List;
 
 /**
  * The nodes that answer for one shard. A seat belongs to a node's name, so it outlives a restart.
- * From one view to the next a group gains, loses or replaces at most one seat.
  *
- * @param seats 5 names; 3 in a cluster of 3 or 4; fewer only while the cluster is smaller than 3
- * @param since the number of the view that last changed the seats
+ * <p>From one view to the next a group gains one seat or loses one, never both, so any majority of
+ * it overlaps any majority of its successor. At most one home is new.
+ *
+ * @param seats 5 names; 3 in a cluster of 3 or 4; fewer only while the cluster is smaller than 3;
+ *     one more while a seat changes hands. Each is a member of the view
+ * @param since the number of the view that last changed the seats or their order
  */
 public record Group(List<String> seats, long since) {
   /** How many nodes keep a copy of a shard's state. */

@@ -1,0 +1,68 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.View;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What is known about the members of a view, by name.
+ *
+ * @param settled for each member that is heard from, the newest view that its protocols have
+ *     finished acting on
+ * @param lost members that have been silent for so long that their seats should move
+ * @param declared members that an operator says are gone for good, so no group waits for them
+ */
+public record Conditions(Map<String, Long> settled, Set<String> lost, Set<String> declared) {
+  /** Makes the collections immutable. */
+  public Conditions {
+    settled = Map.copyOf(settled);
+    lost = Set.copyOf(lost);
+    declared = Set.copyOf(declared);
+  }
+
+  /** Every member has settled the view, except those that are lost. */
+  public static Conditions allSettled(View view, Set<String> lost) {
+    Map<String, Long> settled = new HashMap<>();
+    view.members().keySet().forEach(name -> settled.put(name, view.number()));
+    settled.keySet().removeAll(lost);
+    return new Conditions(settled, lost, Set.of());
+  }
+
+  /** Whether the member is heard from. */
+  public boolean isLive(String name) {
+    return settled.containsKey(name);
+  }
+
+  /** Whether the member has finished acting on that view. */
+  public boolean hasSettled(String name, long view) {
+    return settled.getOrDefault(name, -1L) >= view;
+  }
+
+  /** Whether the member is no longer expected back. */
+  public boolean isGone(String name) {
+    return lost.contains(name) || declared.contains(name);
+  }
+
+  /** Whether the member is neither leaving nor gone. */
+  public boolean isStaying(View view, String name) {
+    return !isGone(name) && !view.leaving().contains(name);
+  }
+
+  /**
+   * How many nodes should share a duty, be it a group's seats or the vote: 5, or 3 in a cluster of
+   * 3 or 4. Silence alone never takes it below 3, and it is 0 if every member wants to go.
+   */
+  public int teamSize(View view) {
+    int staying = 0;
+    int mayReturn = 0;
+    for (String name : view.members().keySet()) {
+      if (isStaying(view, name)) {
+        staying++;
+      } else if (!declared.contains(name) && !view.leaving().contains(name)) {
+        mayReturn++;
+      }
+    }
+    return staying >= 5 ? 5 : Math.min(3, staying + mayReturn);
+  }
+}

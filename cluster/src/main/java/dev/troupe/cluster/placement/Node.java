@@ -1,0 +1,39 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.Group;
+
+/** A member, and the seats that it holds so far in a round. */
+final class Node {
+  final String name;
+  final int zone;
+  final boolean live;
+  final boolean staying;
+  private int homes;
+  private int spares;
+
+  Node(String name, int zone, boolean live, boolean staying) {
+    this.name = name;
+    this.zone = zone;
+    this.live = live;
+    this.staying = staying;
+  }
+
+  /** How many seats it has of the kind at that position: homes cost disk, the others little. */
+  int load(int position) {
+    return position < Group.HOMES ? homes : spares;
+  }
+
+  void addLoad(int position, int amount) {
+    if (position < Group.HOMES) {
+      homes += amount;
+    } else {
+      spares += amount;
+    }
+  }
+
+  /** Breaks ties differently in each shard, so that a node's repair is shared by many. */
+  int luck(int shard) {
+    long mixed = (name.hashCode() * 0x9e3779b97f4a7c15L + shard) * 0xbf58476d1ce4e5b9L;
+    return (int) (((mixed ^ (mixed >>> 31)) * 0x94d049bb133111ebL) >>> 40);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Moves seats towards groups that are complete, spread over zones and evenly shared.
+ *
+ * <p><b>Invariant:</b> in one step a group gains a seat or loses one, never both, and at most one
+ * of its homes is new. It takes that step only once a majority of its seats, and every home that is
+ * not gone, have settled the step before.
+ */
+public final class Placement {
+  private Placement() {}
+
+  /** View number 1, already balanced. */
+  public static View first(Collection<Member> members, int shards) {
+    Map<String, Member> byName = new HashMap<>();
+    members.forEach(member -> byName.put(member.name(), member));
+    View view = new View(1, byName, Set.of(), Collections.nCopies(shards, new Group(List.of(), 1)));
+    Conditions conditions = Conditions.allSettled(view, Set.of());
+    while (true) {
+      List<Group> groups = new Round(view, conditions, 1).play();
+      if (groups.equals(view.groups())) {
+        return view;
+      }
+      view = new View(1, byName, Set.of(), groups);
+    }
+  }
+
+  /**
+   * The groups for the view after this one: equal to its own if nothing can or need be done. A
+   * changed group dates from {@code view.number() + 1}.
+   */
+  public static List<Group> next(View view, Conditions conditions) {
+    return new Round(view, conditions, view.number() + 1).play();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.troupe.cluster.placement;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * At most one step for each group. Repairs come first. Balancing waits until there are none and all
+ * groups have settled, or it would make up for differences that are about to vanish.
+ *
+ * <p>Rounds come to rest, since each balancing step lowers, in this order of weight: the pairs of
+ * homes in one zone, the sum of squared home counts, and the same two for the other seats.
+ */
+final class Round {
+  private record Seat(Seats group, int position) {}
+
+  private final View view;
+  private final Conditions conditions;
+  private final long number;
+  private final int wanted;
+  private final List<Node> candidates = new ArrayList<>();
+  private final List<Seats> groups = new ArrayList<>();
+
+  Round(View view, Conditions conditions, long number) {
+    this.view = view;
+    this.conditions = conditions;
+    this.number = number;
+    this.wanted = conditions.teamSize(view);
+    Map<String, Integer> zones = new HashMap<>();
+    Map<String, Node> nodes = new HashMap<>();
+    for (Member member : view.members().values()) {
+      String name = member.name();
+      int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
+      Node node = new Node(name, zone, conditions.isLive(name), conditions.isStaying(view, name));
+      nodes.put(name, node);
+      if (node.live && node.staying) {
+        candidates.add(node);
+      }
+    }
+    for (Group group : view.groups()) {
+      groups.add(new Seats(groups.size(), wanted, group.seats().stream().map(nodes::get).toList()));
+    }
+  }
+
+  List<Group> play() {
+    if (candidates.isEmpty()) {
+      return view.groups();
+    }
+    boolean atRest = true;
+    for (int shard = 0; shard < groups.size(); shard++) {
+      Seats group = groups.get(shard);
+      boolean settled = isSettled(view.group(shard));
+      if (settled) {
+        repair(group);
+      }
+      atRest &= settled && !group.isChanged() && group.size() == wanted;
+    }
+    if (atRest) {
+      balance(0, Math.min(Group.HOMES, wanted));
+      if (groups.stream().noneMatch(Seats::isChanged)) {
+        balance(Group.HOMES, wanted);
+      }
+    }
+    List<Group> next = new ArrayList<>();
+    for (Seats group : groups) {
+      next.add(group.isChanged() ? new Group(group.names(), number) : view.group(next.size()));
+    }
+    return next;
+  }
+
+  private boolean isSettled(Group group) {
+    int settled = 0;
+    for (String seat : group.seats()) {
+      if (conditions.hasSettled(seat, group.since()) || conditions.declared().contains(seat)) {
+        settled++;
+      } else if (group.homes().contains(seat) && !conditions.isGone(seat)) {
+        return false;
+      }
+    }
+    return group.seats().isEmpty() || settled >= group.majority();
+  }
+
+  private void repair(Seats group) {
+    if (group.size() > wanted) {
+      group.shrink();
+      return;
+    }
+    for (int position = 0; position < wanted; position++) {
+      boolean isFree = position == group.size();
+      if (isFree || !group.at(position).staying) {
+        Node heir = group.bestFor(position, candidates);
+        if (heir != null) {
+          group.give(position, heir);
+        }
+        if (heir != null || isFree) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Takes seats from the busiest node first, so that a seat seldom has to move twice. */
+  private void balance(int from, int to) {
+    Map<Node, List<Seat>> untried = new LinkedHashMap<>();
+    for (Seats group : groups) {
+      for (int position = from; position < to; position++) {
+        if (group.at(position).live) {
+          untried
+              .computeIfAbsent(group.at(position), _ -> new ArrayList<>())
+              .add(new Seat(group, position));
+        }
+      }
+    }
+    Comparator<Node> byLoad = Comparator.comparingInt(node -> node.load(from));
+    while (!untried.isEmpty()) {
+      Node busiest = untried.keySet().stream().max(byLoad).orElseThrow();
+      List<Seat> seats = untried.getOrDefault(busiest, List.of());
+      improve(seats.removeLast());
+      if (seats.isEmpty()) {
+        untried.remove(busiest);
+      }
+    }
+  }
+
+  private void improve(Seat seat) {
+    Seats group = seat.group();
+    int position = seat.position();
+    Node rival = group.isChanged() ? null : group.bestFor(position, candidates);
+    if (rival == null) {
+      return;
+    }
+    Node holder = group.at(position);
+    int spread = group.crowding(holder, position) - group.crowding(rival, position);
+    if (spread > 0 || (spread == 0 && holder.load(position) - rival.load(position) >= 2)) {
+      group.give(position, rival);
+    }
+  }
+}
