@@ -5,4 +5,10 @@ module dev.troupe.process {
   requires jdk.management;
 
   exports dev.troupe.process;
+  exports dev.troupe.process.message to
+      dev.troupe.cluster,
+      dev.troupe.state,
+      dev.troupe.names,
+      dev.troupe.node,
+      dev.troupe.testkit;
 }

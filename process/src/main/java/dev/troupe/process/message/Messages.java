@@ -1,0 +1,35 @@
+package dev.troupe.process.message;
+
+import dev.troupe.process.InvalidMessageException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The check that every send makes. */
+public final class Messages {
+  /** How deep records and collections may be nested, so that no walk overflows a stack. */
+  public static final int MAX_DEPTH = 100;
+
+  private Messages() {}
+
+  /**
+   * Checks that a message is deeply immutable. Fields may be null; the message may not.
+   *
+   * @return an estimate of its bytes on the heap, at most {@link Integer#MAX_VALUE}
+   * @throws InvalidMessageException naming the field at fault
+   */
+  public static int weigh(@Nullable Object message) {
+    if (message == null) {
+      throw new InvalidMessageException("The message is null; send a record or an enum constant");
+    }
+    try {
+      long weight = Scale.add(0, message, 0, null);
+      if (weight > Scale.QUICK_LIMIT) {
+        weight = Scale.add(0, message, 0, Collections.newSetFromMap(new IdentityHashMap<>()));
+      }
+      return (int) Math.min(weight, Integer.MAX_VALUE);
+    } catch (Flaw flaw) {
+      throw flaw.in(message);
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.troupe.process.message;
+
+import dev.troupe.process.Bytes;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and weighs the values of one class.
+ *
+ * <p>Parts may be shared, so a small message can have exponentially many paths. The quick walk
+ * allocates nothing and gives up past {@link #QUICK_LIMIT}; the careful one remembers the heavy
+ * parts that it has seen. Every step adds weight, so both are bounded.
+ */
+final class Scale {
+  static final long QUICK_LIMIT = 256 << 10;
+
+  /** What a handle or an opaque message counts for. */
+  static final int HANDLE_WEIGHT = 24;
+
+  private static final int WORTH_REMEMBERING = 1 << 10;
+  private static final int SHORT_STRING = 512;
+  private static final Class<?> NARROW_CHARACTERS = "a".chars().spliterator().getClass();
+
+  private static final ClassValue<Scale> SCALES =
+      new ClassValue<>() {
+        @Override
+        protected Scale computeValue(Class<?> type) {
+          return new Scale(Shape.of(type));
+        }
+      };
+
+  private final Shape shape;
+  private final int base;
+  private final boolean fixed;
+  private final @Nullable RecordScale record;
+
+  private Scale(Shape shape) {
+    this.shape = shape;
+    this.record = shape instanceof Shape.Composite composite ? new RecordScale(composite) : null;
+    this.base =
+        switch (shape) {
+          case Scalar scalar -> scalar.weight;
+          case Shape.Handle _ -> HANDLE_WEIGHT;
+          case Shape.Container _ -> 32;
+          case Shape.Composite _, Shape.Constants _, Shape.Refused _ -> 0;
+        };
+    this.fixed = isFixed(shape);
+  }
+
+  /** Whether all values of a shape are immutable and weigh the same, without a look inside. */
+  static boolean isFixed(Shape shape) {
+    return switch (shape) {
+      case Scalar.STRING, Scalar.BYTES, Scalar.BIG_INTEGER, Scalar.BIG_DECIMAL -> false;
+      case Scalar _, Shape.Handle _, Shape.Constants _ -> true;
+      case Shape.Container _, Shape.Composite _, Shape.Refused _ -> false;
+    };
+  }
+
+  /**
+   * Adds a value's weight to a running total.
+   *
+   * @param seen null on the quick walk
+   */
+  static long add(long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+    if (value == null) {
+      return total;
+    }
+    if (value instanceof String text) {
+      return total + weigh(text);
+    }
+    Scale scale = SCALES.get(value.getClass());
+    if (scale.fixed) {
+      return total + scale.base;
+    }
+    if (depth >= Messages.MAX_DEPTH) {
+      throw Flaw.tooDeep();
+    }
+    if (seen != null) {
+      return scale.addOnce(total, value, depth + 1, seen);
+    }
+    return total > QUICK_LIMIT ? total : scale.addParts(total, value, depth + 1, null);
+  }
+
+  /** A string takes one or two bytes a character. Finding out which is worth it for long ones. */
+  static long weigh(@Nullable String text) {
+    if (text == null) {
+      return 0;
+    }
+    long length = text.length();
+    boolean narrow =
+        length > SHORT_STRING && text.chars().spliterator().getClass() == NARROW_CHARACTERS;
+    return Scalar.STRING.weight + (narrow ? length : 2 * length);
+  }
+
+  static long weigh(@Nullable Bytes bytes) {
+    return bytes == null ? 0 : Scalar.BYTES.weight + (long) bytes.length();
+  }
+
+  private long addOnce(long total, Object value, int depth, Set<Object> seen) {
+    if (!seen.isEmpty() && seen.contains(value)) {
+      return total;
+    }
+    long after = addParts(total, value, depth, seen);
+    if (after - total >= WORTH_REMEMBERING) {
+      seen.add(value);
+    }
+    return after;
+  }
+
+  private long addParts(long total, Object value, int depth, @Nullable Set<Object> seen) {
+    return record != null
+        ? record.add(total, value, depth, seen)
+        : addContent(total + base, value, depth, seen);
+  }
+
+  private long addContent(long total, Object value, int depth, @Nullable Set<Object> seen) {
+    if (shape instanceof Shape.Refused(String problem)) {
+      throw new Flaw(problem);
+    }
+    return switch (value) {
+      case Collection<?> elements -> addElements(total, elements, depth, seen);
+      case Map<?, ?> entries -> addEntries(total, entries, depth, seen);
+      case Optional<?> optional -> add(total, optional.orElse(null), depth, seen);
+      case Bytes bytes -> total + bytes.length();
+      case BigInteger number -> total + number.bitLength() / Byte.SIZE;
+      case BigDecimal number -> add(total, number.unscaledValue(), depth, seen);
+      default -> throw new AssertionError(shape);
+    };
+  }
+
+  private long addElements(
+      long total, Collection<?> elements, int depth, @Nullable Set<Object> seen) {
+    long sum = total + (shape == Shape.Container.SET ? 8L : 4L) * elements.size();
+    int index = 0;
+    for (Object element : elements) {
+      try {
+        sum = add(sum, element, depth, seen);
+      } catch (Flaw flaw) {
+        throw flaw.under("[" + index + "]");
+      }
+      index++;
+    }
+    return sum;
+  }
+
+  private static long addEntries(
+      long total, Map<?, ?> entries, int depth, @Nullable Set<Object> seen) {
+    long sum = total + 16L * entries.size();
+    for (Map.Entry<?, ?> entry : entries.entrySet()) {
+      sum = addNamed("[key]", sum, entry.getKey(), depth, seen);
+      sum = addNamed("[value]", sum, entry.getValue(), depth, seen);
+    }
+    return sum;
+  }
+
+  static long addNamed(
+      String step, long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+    try {
+      return add(total, value, depth, seen);
+    } catch (Flaw flaw) {
+      throw flaw.under(step);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.troupe.process.message;
+
+import java.util.List;
+
+/** What instances of one class are, as parts of a message. */
+public sealed interface Shape
+    permits Scalar, Shape.Container, Shape.Handle, Shape.Constants, Shape.Composite, Shape.Refused {
+  /** The shape of the values whose class is exactly {@code type}. It is worked out once. */
+  static Shape of(Class<?> type) {
+    return Shapes.INSTANCE.get(type);
+  }
+
+  /** An {@code Optional} or an immutable collection, which is as good as what it holds. */
+  enum Container implements Shape {
+    OPTIONAL,
+    LIST,
+    SET,
+    MAP
+  }
+
+  /** A reference to something of the runtime's, which is safe to share. */
+  enum Handle implements Shape {
+    /** Means the same on every node. */
+    PID,
+    /** A name, monitor, timer or {@link Opaque} message, of use on this node only. */
+    LOCAL
+  }
+
+  /** An enum. {@code type} is the enum itself, even for a constant with a body. */
+  record Constants(Class<?> type) implements Shape {}
+
+  /** A record, with its components in the order of their declaration. */
+  record Composite(Class<?> type, List<Component> components) implements Shape {}
+
+  /** Not for messages. {@code problem} completes a sentence that begins with the field's name. */
+  record Refused(String problem) implements Shape {}
+}
