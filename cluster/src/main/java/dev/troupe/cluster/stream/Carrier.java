@@ -1,0 +1,173 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
+import org.jspecify.annotations.Nullable;
+
+/** One connection, from the dial through the handshake to carrying a stream. */
+final class Carrier implements Connection.Listener, RecordReader.Sink {
+  /** Decides what becomes of connections that carry no stream yet. */
+  interface Reception {
+    void onConnected(Carrier carrier);
+
+    void onHello(Carrier carrier, Control.Hello hello);
+
+    void onReady(Carrier carrier, Member peer);
+
+    void onAttach(Carrier carrier, Member peer, Control.Attach attach);
+
+    void onRefused(Carrier carrier, String reason);
+
+    void turnAway(Carrier carrier, String reason);
+  }
+
+  private final Connection connection;
+  private final Reception reception;
+  private final RecordReader reader = new RecordReader(this);
+  private final boolean dialed;
+  private final long createdAt;
+  private boolean connected;
+  private boolean closed;
+  private @Nullable Member peer;
+  private @Nullable OpenStream stream;
+
+  Carrier(Connection connection, Reception reception, boolean dialed, long now) {
+    this.connection = connection;
+    this.reception = reception;
+    this.dialed = dialed;
+    this.createdAt = now;
+  }
+
+  @Override
+  public void onConnected() {
+    if (!closed) {
+      connected = true;
+      connection.write(WireFormat.PREAMBLE, 0, WireFormat.PREAMBLE.length);
+      reception.onConnected(this);
+    }
+  }
+
+  @Override
+  public void onBytes(byte[] bytes, int offset, int length) {
+    if (!closed && stream != null) {
+      stream.onHeard();
+    }
+    try {
+      reader.read(bytes, offset, length);
+    } catch (MalformedException malformed) {
+      String reason = String.valueOf(malformed.getMessage());
+      if (stream == null) {
+        reception.turnAway(this, reason);
+      } else {
+        stream.finish(new Ending(Ending.Cause.UNDECODABLE, reason));
+      }
+    }
+  }
+
+  @Override
+  public void onClosed(String why) {
+    closed = true;
+  }
+
+  @Override
+  public void onControl(Control control) {
+    switch (control) {
+      case Control.Status status when stream != null -> stream.onStatus(status);
+      case Control.End(String reason) when stream != null -> stream.onEndedByPeer(reason);
+      case Control.Refuse(String reason) -> {
+        reception.onRefused(this, reason);
+        if (stream != null) {
+          stream.onEndedByPeer(reason);
+        }
+        close();
+      }
+      case Control.Hello hello when peer == null -> {
+        peer = hello.member();
+        reception.onHello(this, hello);
+      }
+      case Control.Ready _ when peer != null && stream == null -> reception.onReady(this, peer);
+      case Control.Attach attach when peer != null && stream == null ->
+          reception.onAttach(this, peer, attach);
+      default ->
+          throw new MalformedException(
+              "it sent " + control.getClass().getSimpleName() + " out of turn");
+    }
+  }
+
+  @Override
+  public void onSegment(Lane lane, long position, byte[] bytes, int offset, int length) {
+    if (stream == null) {
+      throw new MalformedException("it sent data before the handshake was complete");
+    }
+    stream.onSegment(lane, position, bytes, offset, length);
+  }
+
+  void carry(OpenStream carried) {
+    stream = carried;
+  }
+
+  void write(Control control) {
+    byte[] record = WireFormat.encode(control);
+    connection.write(record, 0, record.length);
+  }
+
+  void writeSegment(Lane lane, long position, byte[] bytes, int offset, int length) {
+    byte[] header = WireFormat.segmentHeader(lane, position, length);
+    connection.write(header, 0, header.length);
+    connection.write(bytes, offset, length);
+  }
+
+  void flush() {
+    connection.flush();
+  }
+
+  void send(Control control) {
+    write(control);
+    flush();
+  }
+
+  void closeWith(Control lastWords) {
+    if (connected && !closed) {
+      send(lastWords);
+    }
+    close();
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      connection.close();
+    }
+  }
+
+  @Override
+  public boolean isClosed() {
+    return closed;
+  }
+
+  boolean isConnected() {
+    return connected;
+  }
+
+  boolean isDialed() {
+    return dialed;
+  }
+
+  boolean isGreeted() {
+    return peer != null;
+  }
+
+  /** Whether it is still on its way to carrying a stream. */
+  boolean isPending() {
+    return !closed && stream == null;
+  }
+
+  long age(long now) {
+    return now - createdAt;
+  }
+
+  /** For the log. */
+  String describe() {
+    return peer == null ? connection.remote() : peer.id() + " at " + connection.remote();
+  }
+}

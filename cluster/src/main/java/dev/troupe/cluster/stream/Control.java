@@ -1,0 +1,42 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.view.Member;
+
+/**
+ * What two nodes say on a connection, besides the bytes of the lanes.
+ *
+ * <p>Both begin with {@link Hello}. The node with the lesser name <em>leads</em>: the other says
+ * {@link Ready}, and the leader answers {@link Attach}. One side alone thus decides which stream is
+ * current and which connection carries it, whoever dialed and however many connections race.
+ */
+sealed interface Control {
+  /** Who the sender is, and the range of the protocol's versions that it speaks. */
+  record Hello(int oldestVersion, int newestVersion, String cluster, Member member)
+      implements Control {}
+
+  /** The follower accepts the leader's hello. */
+  record Ready() implements Control {}
+
+  /**
+   * From now on this connection carries a stream.
+   *
+   * @param stream the serial of the attachment that opened it
+   * @param serial grows with each attachment that the leader makes
+   */
+  record Attach(long stream, long serial) implements Control {}
+
+  /**
+   * Opens each packet, so that data doubles as ping, pong and acknowledgement.
+   *
+   * @param stamp counts the sender's packets on this stream
+   * @param echo the newest stamp that the sender has seen
+   * @param received for each lane, how many bytes the sender has delivered
+   */
+  record Status(long stamp, long echo, long[] received) implements Control {}
+
+  /** The stream on this connection has ended. */
+  record End(String reason) implements Control {}
+
+  /** The sender will not talk to the receiver. */
+  record Refuse(String reason) implements Control {}
+}

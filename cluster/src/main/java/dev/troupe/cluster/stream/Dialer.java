@@ -1,0 +1,62 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.view.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Paces the attempts to reach each address, however often it is asked to dial. */
+final class Dialer {
+  /** How many times the pause between attempts a connected one gets before it has a rival. */
+  private static final int HANDSHAKE_FACTOR = 5;
+
+  private static final class Target {
+    final List<Carrier> attempts = new ArrayList<>();
+    long dialedAt;
+  }
+
+  private final Network network;
+  private final Function<Connection, Carrier> newCarrier;
+  private final Map<Address, Target> targets = new HashMap<>();
+
+  Dialer(Network network, Function<Connection, Carrier> newCarrier) {
+    this.network = network;
+    this.newCarrier = newCarrier;
+  }
+
+  /** Dials, unless the last attempt was less than {@code pause} ago or is getting somewhere. */
+  void dial(Address address, long pause, long now) {
+    Target known = targets.get(address);
+    if (known != null) {
+      boolean shakingHands =
+          known.attempts.stream().anyMatch(each -> each.isPending() && each.isConnected());
+      if (now - known.dialedAt < (shakingHands ? HANDSHAKE_FACTOR * pause : pause)) {
+        return;
+      }
+    }
+    Target target = targets.computeIfAbsent(address, _ -> new Target());
+    target.dialedAt = now;
+    network.connect(
+        address,
+        connection -> {
+          Carrier carrier = newCarrier.apply(connection);
+          target.attempts.add(carrier);
+          return carrier;
+        });
+  }
+
+  /** Gives up the attempts to which the other end cannot have moved a stream yet. */
+  void hangUp(Address address) {
+    Target target = targets.get(address);
+    if (target != null) {
+      target.attempts.stream().filter(each -> !each.isGreeted()).forEach(Carrier::close);
+    }
+  }
+
+  void forgetFinished(long now) {
+    targets.values().forEach(target -> target.attempts.removeIf(each -> !each.isPending()));
+    targets.values().removeIf(each -> each.attempts.isEmpty() && now - each.dialedAt > Timing.DIAL);
+  }
+}

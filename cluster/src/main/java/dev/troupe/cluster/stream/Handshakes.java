@@ -1,0 +1,232 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes each new connection to a stream, or turns it away. See {@link Control} for the exchange.
+ *
+ * <p>A stream that has ended at either end never carries anything again: the leader never repeats
+ * its number, and the follower opens only numbers above every attachment it has seen. An open
+ * stream is disturbed only on {@code Ready} or {@code Attach}, which answer this node's own hello,
+ * so never by a hello that a dead node left in a queue.
+ */
+final class Handshakes implements Carrier.Reception {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
+  private static final int MAX_PENDING = 4_096;
+  private static final int REMEMBERED_LEADERS = 16_384;
+
+  private final StreamSettings settings;
+  private final Network network;
+  private final Roster roster;
+  private final Predicate<NodeId> inView;
+  private final Control.Hello hello;
+  private final Complaints complaints = new Complaints(LOG);
+  private final List<Carrier> pending = new ArrayList<>();
+  private final SequencedMap<NodeId, Long> newestSerials = new LinkedHashMap<>();
+  private long serial;
+  private volatile long resumptions;
+  private volatile long turnedAway;
+
+  Handshakes(StreamSettings settings, Network network, Roster roster, Predicate<NodeId> inView) {
+    this.settings = settings;
+    this.network = network;
+    this.roster = roster;
+    this.inView = inView;
+    hello =
+        new Control.Hello(
+            WireFormat.VERSION, WireFormat.VERSION, settings.cluster(), settings.self());
+    WireFormat.encode(hello); // A name that is too long fails at start, not at the first dial.
+  }
+
+  Carrier begin(Connection connection, boolean dialed) {
+    if (pending.size() >= MAX_PENDING) {
+      // The oldest goes, so that connections which never speak cannot lock real nodes out.
+      Carrier oldest = pending.removeFirst();
+      if (oldest.isPending()) {
+        turnAway(oldest, "too many connections are waiting to complete their handshake");
+      }
+    }
+    var carrier = new Carrier(connection, this, dialed, network.nanoTime());
+    pending.add(carrier);
+    return carrier;
+  }
+
+  @Override
+  public void onConnected(Carrier carrier) {
+    carrier.send(hello);
+  }
+
+  @Override
+  public void onHello(Carrier carrier, Control.Hello theirs) {
+    Member peer = theirs.member();
+    if (theirs.oldestVersion() > hello.newestVersion()
+        || theirs.newestVersion() < hello.oldestVersion()) {
+      turnAway(
+          carrier,
+          "it speaks versions %d to %d of the protocol, and this node speaks %d"
+              .formatted(theirs.oldestVersion(), theirs.newestVersion(), WireFormat.VERSION));
+    } else if (!theirs.cluster().equals(settings.cluster())) {
+      turnAway(
+          carrier,
+          "it belongs to cluster '%s', not to '%s'"
+              .formatted(theirs.cluster(), settings.cluster()));
+    } else if (peer.id().equals(settings.self().id())) {
+      carrier.close(); // A node may be among its own seeds.
+    } else if (peer.name().equals(settings.self().name())) {
+      turnAwayNamesake(carrier, settings.self());
+    } else if (admit(carrier, peer) && isNeeded(carrier, peer) && !leads(peer)) {
+      carrier.send(new Control.Ready());
+    }
+  }
+
+  @Override
+  public void onReady(Carrier carrier, Member peer) {
+    if (!leads(peer)) {
+      throw new MalformedException("it sent Ready out of turn");
+    }
+    if (!admit(carrier, peer) || !isNeeded(carrier, peer)) {
+      return;
+    }
+    OpenStream current = roster.get(peer.name());
+    serial++;
+    if (current != null && current.isOpen() && current.peer().id().equals(peer.id())) {
+      carrier.write(new Control.Attach(current.number(), serial));
+      resume(current, carrier);
+    } else {
+      carrier.write(new Control.Attach(serial, serial));
+      open(peer, serial, carrier);
+    }
+  }
+
+  @Override
+  public void onAttach(Carrier carrier, Member peer, Control.Attach attach) {
+    if (leads(peer)) {
+      throw new MalformedException("it sent Attach out of turn");
+    }
+    long newest = newestSerials.getOrDefault(peer.id(), 0L);
+    if (attach.serial() <= newest) {
+      carrier.close(); // A later attachment has overtaken it.
+      return;
+    }
+    if (!admit(carrier, peer)) {
+      return;
+    }
+    newestSerials.putLast(peer.id(), attach.serial());
+    if (newestSerials.size() > REMEMBERED_LEADERS) {
+      newestSerials.pollFirstEntry();
+    }
+    OpenStream current = roster.get(peer.name());
+    boolean same = current != null && current.peer().id().equals(peer.id());
+    if (current != null && same && current.isOpen() && current.number() == attach.stream()) {
+      resume(current, carrier);
+    } else if (attach.stream() > newest) {
+      open(peer, attach.stream(), carrier);
+    } else {
+      carrier.closeWith(new Control.End("it ended the stream while there was no connection"));
+    }
+  }
+
+  private void resume(OpenStream stream, Carrier carrier) {
+    resumptions = resumptions + 1;
+    stream.attach(carrier);
+  }
+
+  private void open(Member peer, long number, Carrier carrier) {
+    OpenStream old = roster.get(peer.name());
+    if (old != null && old.peer().id().equals(peer.id())) {
+      old.onEndedByPeer("it ended the stream while there was no connection");
+    } else if (old != null) {
+      old.finish(new Ending(Cause.REPLACED, "its name now belongs to " + peer.id()));
+    }
+    roster.open(peer, number, carrier);
+  }
+
+  /**
+   * Settles a claim to a name that another incarnation holds, and closes the connection if it
+   * loses. Incarnations have no order, so a restart is told from a twin by whether the old one
+   * still answers.
+   */
+  private boolean admit(Carrier carrier, Member peer) {
+    OpenStream current = roster.get(peer.name());
+    if (current == null || current.peer().id().equals(peer.id()) || inView.test(peer.id())) {
+      return true;
+    }
+    if (current.isHealthy(network.nanoTime())) {
+      turnAwayNamesake(carrier, current.peer());
+      return false;
+    }
+    if (!current.peer().address().equals(peer.address())) {
+      carrier.close(); // The holder may only be stalled. Its deadline will tell.
+      return false;
+    }
+    return true;
+  }
+
+  /** Closes a connection that this node dialed and has no more use for. */
+  private boolean isNeeded(Carrier carrier, Member peer) {
+    OpenStream current = roster.get(peer.name());
+    if (carrier.isDialed()
+        && current != null
+        && current.peer().id().equals(peer.id())
+        && current.isHealthy(network.nanoTime())) {
+      carrier.close();
+    }
+    return !carrier.isClosed();
+  }
+
+  private boolean leads(Member peer) {
+    return settings.self().name().compareTo(peer.name()) < 0;
+  }
+
+  private void turnAwayNamesake(Carrier carrier, Member holder) {
+    turnAway(
+        carrier,
+        "a node named '%s' is already running at %s; give each node a name of its own"
+            .formatted(holder.name(), holder.address()));
+  }
+
+  @Override
+  public void turnAway(Carrier carrier, String reason) {
+    turnedAway = turnedAway + 1;
+    complaints.add(network.nanoTime(), "Turned away " + carrier.describe(), reason);
+    carrier.closeWith(new Control.Refuse(reason));
+  }
+
+  @Override
+  public void onRefused(Carrier carrier, String reason) {
+    complaints.add(
+        network.nanoTime(), "This node was turned away by " + carrier.describe(), reason);
+  }
+
+  void expire(long now) {
+    for (Carrier carrier : pending) {
+      if (!carrier.isPending()) {
+        continue;
+      }
+      if (carrier.age(now) > Timing.HANDSHAKE && !carrier.isDialed()) {
+        turnAway(carrier, "it did not complete the handshake within 10 s");
+      } else if (carrier.age(now) > (carrier.isConnected() ? Timing.HANDSHAKE : Timing.CONNECT)) {
+        carrier.close();
+      }
+    }
+    pending.removeIf(carrier -> !carrier.isPending());
+  }
+
+  void closeAll() {
+    pending.stream().filter(Carrier::isPending).forEach(Carrier::close);
+    pending.clear();
+  }
+
+  StreamStatistics statistics() {
+    return roster.statistics(resumptions, turnedAway);
+  }
+}

@@ -1,0 +1,350 @@
+package dev.troupe.cluster.stream;
+
+import static dev.troupe.cluster.stream.WireFormat.LANES;
+
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.view.Member;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream, from its opening to its end, over whichever connection carries it at the time.
+ *
+ * <p>Nothing is lost or repeated when the connection changes, because bytes stay in their outbox
+ * until acknowledged and carry their position. The peer counts as answering only when it echoes a
+ * newer stamp, so a cut in either direction is seen at both ends.
+ *
+ * <p>The methods of {@link Stream} are for any thread, the others for the network's.
+ */
+final class OpenStream implements Stream {
+  /** The node's side of things. */
+  interface Owner {
+    /** Brings the node back under its budget. Any thread. */
+    void shed();
+
+    void onEnded(OpenStream stream, Ending ending);
+  }
+
+  /** More than this is acknowledged at once, so that the peer's window never runs dry. */
+  private static final long UNACKNOWLEDGED_BYTES = Progress.SMALLEST_WINDOW_BYTES / 2;
+
+  private final Member peer;
+  private final long number;
+  private final Network network;
+  private final Budget budget;
+  private final Owner owner;
+  private final Outbox[] outboxes = new Outbox[LANES.size()];
+  private final Progress[] progress = new Progress[LANES.size()];
+  private final Waiters[] waiters = new Waiters[LANES.size()];
+  private final Inbox[] inboxes = new Inbox[LANES.size()];
+  private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
+  private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
+  private final AtomicBoolean flushRequested = new AtomicBoolean();
+  private final Runnable requestedFlush = this::onFlushRequested;
+
+  private Carrier carrier;
+  private boolean finished;
+  private long stamp;
+  private long peersStamp;
+  private long peersEcho;
+  private long unacknowledgedBytes;
+  private long sentAt;
+  private long heardAt;
+  private long answeredAt;
+  private volatile long flushes;
+
+  OpenStream(
+      Member peer, long number, Carrier carrier, Network network, Budget budget, Owner owner) {
+    this.peer = peer;
+    this.number = number;
+    this.carrier = carrier;
+    this.network = network;
+    this.budget = budget;
+    this.owner = owner;
+    answeredAt = network.nanoTime();
+    for (Lane lane : LANES) {
+      int index = lane.ordinal();
+      outboxes[index] = new Outbox(budget);
+      progress[index] = new Progress(lane, outboxes[index], answeredAt);
+      waiters[index] = new Waiters(() -> isCongested(lane));
+      inboxes[index] = new Inbox(this::deliver);
+    }
+  }
+
+  @Override
+  public Member peer() {
+    return peer;
+  }
+
+  @Override
+  public boolean send(Lane lane, Channel channel, byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    if (length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "a message of %d bytes is too long to send; the limit is %d"
+              .formatted(length, MAX_FRAME_BYTES));
+    }
+    if (backlog() > budget.peerBytes()) {
+      abort(new Ending(Cause.OVERFLOW, "more than " + budget.peerBytes() + " bytes were waiting"));
+    }
+    if (!isOpen() || !outboxes[lane.ordinal()].append(channel.ordinal(), bytes, offset, length)) {
+      return false;
+    }
+    requestFlush();
+    if (budget.isExceeded()) {
+      owner.shed();
+    }
+    return true;
+  }
+
+  @Override
+  public long backlog(Lane lane) {
+    return isOpen() ? outboxes[lane.ordinal()].backlog() : 0;
+  }
+
+  long backlog() {
+    long sum = 0;
+    for (Outbox outbox : outboxes) {
+      sum += outbox.backlog();
+    }
+    return sum;
+  }
+
+  @Override
+  public boolean isCongested(Lane lane) {
+    return backlog(lane) > budget.mark();
+  }
+
+  @Override
+  public void whenClear(Lane lane, Runnable task) {
+    waiters[lane.ordinal()].add(task);
+  }
+
+  @Override
+  public boolean isOpen() {
+    return ending.get() == null;
+  }
+
+  @Override
+  public void end(String reason) {
+    abort(new Ending(Cause.REQUESTED, reason));
+  }
+
+  /** Ends the stream from any thread. */
+  void abort(Ending why) {
+    if (refuseSends(why)) {
+      network.execute(() -> finish(why));
+    }
+  }
+
+  private boolean refuseSends(Ending why) {
+    boolean first = ending.compareAndSet(null, why);
+    for (Outbox outbox : outboxes) {
+      outbox.close();
+    }
+    return first;
+  }
+
+  /** Ends the stream now, for the first reason that anybody gave. */
+  void finish(Ending why) {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    refuseSends(why);
+    Ending first = Objects.requireNonNull(ending.get());
+    carrier.closeWith(new Control.End(first.detail()));
+    for (Lane lane : LANES) {
+      outboxes[lane.ordinal()].discard();
+      inboxes[lane.ordinal()].discard();
+    }
+    owner.onEnded(this, first);
+    releaseWaiters();
+  }
+
+  void onEndedByPeer(String reason) {
+    carrier.close();
+    finish(new Ending(Cause.BY_PEER, "the other end says: " + reason));
+  }
+
+  /** Moves to a connection, and sends again whatever is not acknowledged. */
+  void attach(Carrier next) {
+    if (next != carrier) {
+      carrier.close();
+    }
+    carrier = next;
+    next.carry(this);
+    heardAt = network.nanoTime();
+    for (Outbox outbox : outboxes) {
+      outbox.rewind();
+    }
+    flush();
+  }
+
+  void setReceiver(Channel channel, Receiver receiver) {
+    receivers[channel.ordinal()] = receiver;
+  }
+
+  @Nullable Receiver receiver(Channel channel) {
+    return receivers[channel.ordinal()];
+  }
+
+  void onHeard() {
+    heardAt = network.nanoTime();
+    // After a long pause, answers that waited in the socket must not revive the stream.
+    endIfUnanswered(heardAt);
+  }
+
+  void onStatus(Control.Status status) {
+    peersStamp = Math.max(peersStamp, status.stamp());
+    if (status.echo() > stamp) {
+      throw new MalformedException("it answered a ping that was never sent");
+    }
+    if (status.echo() > peersEcho) {
+      peersEcho = status.echo();
+      answeredAt = heardAt;
+    }
+    for (int lane = 0; lane < outboxes.length; lane++) {
+      if (outboxes[lane].acknowledge(status.received()[lane]) > 0) {
+        answeredAt = heardAt;
+        waiters[lane].releaseIfClear();
+        if (outboxes[lane].canTake(progress[lane].window())) {
+          requestFlush();
+        }
+      }
+    }
+  }
+
+  void onSegment(Lane lane, long position, byte[] bytes, int offset, int length) {
+    boolean delivered = false;
+    try {
+      inboxes[lane.ordinal()].accept(position, bytes, offset, length);
+      delivered = true;
+    } catch (RuntimeException failure) {
+      String detail = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+      finish(new Ending(Cause.UNDECODABLE, "a frame could not be decoded: " + detail));
+    } finally {
+      if (!delivered) {
+        // Also after an Error: the lane's position is unknown, so it must never be resumed.
+        finish(new Ending(Cause.UNDECODABLE, "a frame could not be delivered"));
+      }
+    }
+    unacknowledgedBytes += length;
+    if (unacknowledgedBytes >= UNACKNOWLEDGED_BYTES) {
+      requestFlush();
+    }
+  }
+
+  private void deliver(int channel, byte[] bytes, int offset, int length) {
+    Receiver receiver = channel < receivers.length ? receivers[channel] : null;
+    if (receiver == null) {
+      throw new MalformedException("nothing here serves channel " + channel);
+    }
+    if (isOpen()) {
+      receiver.onFrame(bytes, offset, length);
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested.get() && flushRequested.compareAndSet(false, true)) {
+      network.execute(requestedFlush);
+    }
+  }
+
+  private void onFlushRequested() {
+    flushRequested.set(false);
+    if (isOpen() && (unacknowledgedBytes >= UNACKNOWLEDGED_BYTES || hasBytesToSend())) {
+      flush();
+    }
+  }
+
+  private boolean hasBytesToSend() {
+    for (int lane = 0; lane < outboxes.length; lane++) {
+      if (outboxes[lane].canTake(progress[lane].window())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void flush() {
+    if (carrier.isClosed()) {
+      return;
+    }
+    long[] received = new long[inboxes.length];
+    for (int lane = 0; lane < received.length; lane++) {
+      received[lane] = inboxes[lane].received();
+    }
+    carrier.write(new Control.Status(++stamp, peersStamp, received));
+    for (Lane lane : LANES) {
+      outboxes[lane.ordinal()].take(
+          progress[lane.ordinal()].window(),
+          (position, bytes, offset, length) ->
+              carrier.writeSegment(lane, position, bytes, offset, length));
+    }
+    carrier.flush();
+    unacknowledgedBytes = 0;
+    sentAt = network.nanoTime();
+    flushes = stamp;
+  }
+
+  void tick(long now) {
+    endIfUnanswered(now);
+    for (Lane lane : LANES) {
+      endIfStuck(lane, now);
+    }
+    if (isOpen() && now - sentAt >= Timing.PING) {
+      flush();
+    }
+    // The mark moves with what other streams hold.
+    releaseWaiters();
+  }
+
+  private void endIfUnanswered(long now) {
+    if (now - answeredAt > Timing.PATIENCE) {
+      long millis = (now - answeredAt) / Timing.MILLISECOND;
+      finish(new Ending(Cause.SILENT, "no answer for " + millis + " ms"));
+    }
+  }
+
+  private void endIfStuck(Lane lane, long now) {
+    Progress watched = progress[lane.ordinal()];
+    watched.tick(now);
+    if (watched.isStuck(now) && !isHealthy(now)) {
+      finish(new Ending(Cause.SILENT, "nothing was acknowledged for 3 s"));
+    } else if (watched.isStuck(now)) {
+      finish(new Ending(Cause.STUCK, "lane " + lane + " made no progress for 3 s"));
+    } else if (watched.isLate(now)) {
+      finish(new Ending(Cause.STUCK, "messages waited 4 s behind others; the link is too slow"));
+    }
+  }
+
+  private void releaseWaiters() {
+    for (Waiters lane : waiters) {
+      lane.releaseIfClear();
+    }
+  }
+
+  /** Whether there is no reason to look for another connection. */
+  boolean isHealthy(long now) {
+    return isOpen() && !carrier.isClosed() && now - heardAt < Timing.SILENCE;
+  }
+
+  long number() {
+    return number;
+  }
+
+  /** Any thread; the counts of frames may lag a little. */
+  Traffic traffic() {
+    return Traffic.of(
+        flushes,
+        lane -> {
+          Outbox out = outboxes[lane.ordinal()];
+          Inbox in = inboxes[lane.ordinal()];
+          return new Traffic.OfLane(out.written(), out.frames(), in.received(), in.frames());
+        });
+  }
+}

@@ -1,0 +1,72 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.protocol.Lane;
+import java.util.ArrayDeque;
+
+/**
+ * Watches how fast one outbox drains, and from that sets its window and tells when it is stuck.
+ *
+ * <p>The window is what the peer acknowledged in a quarter of a second. So however slow the network
+ * or the peer, what is under way drains in about that time, and a ping or an urgent frame written
+ * behind it waits no longer. The rest of the backlog stays here, where they pass it.
+ */
+final class Progress {
+  static final long SMALLEST_WINDOW_BYTES = 32 << 10;
+
+  private static final long PERIOD = 250 * Timing.MILLISECOND;
+
+  /** At this time, a frame was waiting for all bytes below this position. */
+  private record Waiting(long since, long position) {}
+
+  private final Outbox outbox;
+  private final boolean carriesSignals;
+  private final long largestWindow;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private long periodStart;
+  private long positionAtPeriodStart;
+  private long bytesInLastPeriod;
+  private long positionAtTick;
+  private long movedAt;
+
+  Progress(Lane lane, Outbox outbox, long now) {
+    this.outbox = outbox;
+    carriesSignals = lane == Lane.LIVE;
+    // Bulk bytes under way are ahead of the next live frame, so there are few of them.
+    largestWindow = lane == Lane.LIVE ? 2 << 20 : 128 << 10;
+    periodStart = now;
+    movedAt = now;
+  }
+
+  long window() {
+    long recent = Math.max(bytesInLastPeriod, outbox.acknowledged() - positionAtPeriodStart);
+    return Math.clamp(recent, SMALLEST_WINDOW_BYTES, largestWindow);
+  }
+
+  void tick(long now) {
+    long position = outbox.acknowledged();
+    if (now - periodStart >= PERIOD) {
+      bytesInLastPeriod =
+          (position - positionAtPeriodStart) * (PERIOD / 1000) / ((now - periodStart) / 1000);
+      positionAtPeriodStart = position;
+      periodStart = now;
+    }
+    if (position != positionAtTick || outbox.backlog() == 0) {
+      positionAtTick = position;
+      movedAt = now;
+    }
+    while (!waiting.isEmpty() && waiting.getFirst().position() <= position) {
+      waiting.removeFirst();
+    }
+    if (carriesSignals && outbox.newestFrame() > position) {
+      waiting.addLast(new Waiting(now, outbox.newestFrame()));
+    }
+  }
+
+  boolean isStuck(long now) {
+    return now - movedAt > Timing.PATIENCE;
+  }
+
+  boolean isLate(long now) {
+    return !waiting.isEmpty() && now - waiting.getFirst().since() > Timing.QUEUEING;
+  }
+}

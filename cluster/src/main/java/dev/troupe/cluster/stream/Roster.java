@@ -1,0 +1,126 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.stream.Ending.Cause;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's open streams, at most one for each name. It tells the channels of openings and ends. */
+final class Roster implements OpenStream.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+
+  private final StreamSettings settings;
+  private final Network network;
+  private final Budget budget;
+  private final Map<Channel, Function<Stream, Receiver>> servers = new EnumMap<>(Channel.class);
+  private final Map<String, OpenStream> streams = new ConcurrentSkipListMap<>();
+
+  // Guarded by this.
+  private final Map<Cause, Long> endings = new EnumMap<>(Cause.class);
+  private Traffic endedTraffic = Traffic.NONE;
+
+  Roster(StreamSettings settings, Network network) {
+    this.settings = settings;
+    this.network = network;
+    this.budget = new Budget(settings);
+  }
+
+  void serve(Channel channel, Function<Stream, Receiver> opened) {
+    if (servers.putIfAbsent(channel, opened) != null) {
+      throw new IllegalStateException("channel " + channel + " is already served");
+    }
+  }
+
+  @Nullable OpenStream get(String name) {
+    return streams.get(name);
+  }
+
+  /** In the order of their names. Streams may end while this is iterated. */
+  Collection<OpenStream> all() {
+    return streams.values();
+  }
+
+  void open(Member peer, long number, Carrier carrier) {
+    var stream = new OpenStream(peer, number, carrier, network, budget, this);
+    if (streams.putIfAbsent(peer.name(), stream) != null) {
+      throw new IllegalStateException("a stream to " + peer.name() + " is still open");
+    }
+    stream.attach(carrier);
+    LOG.debug("{} opened a stream to {}", settings.self().id(), peer.id());
+    try {
+      servers.forEach((channel, opened) -> stream.setReceiver(channel, opened.apply(stream)));
+    } catch (RuntimeException failure) {
+      stream.end("it could not be set up: " + failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public void onEnded(OpenStream stream, Ending ending) {
+    synchronized (this) {
+      streams.remove(stream.peer().name());
+      endings.merge(ending.cause(), 1L, Long::sum);
+      endedTraffic = endedTraffic.plus(stream.traffic());
+    }
+    String line = "The stream from {} to {} has ended: {}";
+    switch (ending.cause()) {
+      case STOPPING -> LOG.debug(line, settings.self().id(), stream.peer().id(), ending);
+      case BY_PEER, REPLACED -> LOG.info(line, settings.self().id(), stream.peer().id(), ending);
+      default -> LOG.warn(line, settings.self().id(), stream.peer().id(), ending);
+    }
+    tell(stream, ending, 0);
+  }
+
+  /** Tells every channel from the given one on, even if one of them throws. */
+  private static void tell(OpenStream stream, Ending ending, int channel) {
+    if (channel < Channel.values().length) {
+      try {
+        Receiver receiver = stream.receiver(Channel.values()[channel]);
+        if (receiver != null) {
+          receiver.onEnded(ending);
+        }
+      } finally {
+        tell(stream, ending, channel + 1);
+      }
+    }
+  }
+
+  @Override
+  public void shed() {
+    OpenStream fullest = null;
+    for (OpenStream stream : streams.values()) {
+      if (stream.isOpen() && (fullest == null || stream.backlog() > fullest.backlog())) {
+        fullest = stream;
+      }
+    }
+    // Another sender may have made room meanwhile.
+    synchronized (budget) {
+      if (fullest != null && budget.isExceeded()) {
+        String detail = "it was the fullest when more than %d bytes were waiting for all peers";
+        fullest.abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
+      }
+    }
+  }
+
+  synchronized StreamStatistics statistics(long resumptions, long turnedAway) {
+    var open = new HashMap<NodeId, Traffic>();
+    Traffic total = endedTraffic;
+    long backlog = 0;
+    for (OpenStream stream : streams.values()) {
+      Traffic traffic = stream.traffic();
+      open.put(stream.peer().id(), traffic);
+      total = total.plus(traffic);
+      backlog += stream.backlog();
+    }
+    return new StreamStatistics(
+        Map.copyOf(open), total, backlog, Map.copyOf(endings), resumptions, turnedAway);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.process.NodeId;
+import java.util.Map;
+
+/**
+ * A node's streams, counted since it started.
+ *
+ * @param open the traffic of each stream that is open
+ * @param total the traffic of all streams, ended ones too
+ * @param backlogBytes what waits to be acknowledged, over all streams
+ * @param endings how many streams ended, for each cause that has occurred
+ * @param resumptions how often a stream moved to another connection
+ * @param turnedAway how many connections were refused in this protocol's handshake
+ */
+public record StreamStatistics(
+    Map<NodeId, Traffic> open,
+    Traffic total,
+    long backlogBytes,
+    Map<Ending.Cause, Long> endings,
+    long resumptions,
+    long turnedAway) {}

@@ -1,0 +1,172 @@
+package dev.troupe.cluster.stream;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * One node's part in the stream protocol: what a {@link Network} drives. The methods of {@link
+ * Streams}, {@link #start} and {@link #statistics} are for any thread, the others for the
+ * network's.
+ */
+public final class Switchboard implements Streams {
+  /** A member to keep a stream to, and since when. */
+  private record Kept(Member member, long since) {}
+
+  private final StreamSettings settings;
+  private final Network network;
+  private final Roster roster;
+  private final Handshakes handshakes;
+  private final Dialer dialer;
+  private Map<String, Kept> kept = new TreeMap<>();
+  private volatile boolean started;
+  private boolean stopped;
+  private long tickedAt;
+  private boolean excusedSilence;
+
+  /** Does nothing until {@link #start}. */
+  public Switchboard(StreamSettings settings, Network network) {
+    this.settings = settings;
+    this.network = network;
+    roster = new Roster(settings, network);
+    handshakes = new Handshakes(settings, network, roster, this::isKept);
+    dialer = new Dialer(network, connection -> begin(connection, true));
+  }
+
+  @Override
+  public Member self() {
+    return settings.self();
+  }
+
+  @Override
+  public void serve(Channel channel, Function<Stream, Receiver> opened) {
+    if (started) {
+      throw new IllegalStateException("channels are taken before the node goes on the network");
+    }
+    roster.serve(channel, opened);
+  }
+
+  /** Begins to dial and to keep time. Call it once, before {@link #accept}. */
+  public void start() {
+    started = true;
+    network.execute(
+        () -> {
+          tickedAt = network.nanoTime();
+          tick();
+        });
+  }
+
+  /** Takes a connection that somebody else dialed. */
+  public Connection.Listener accept(Connection connection) {
+    return begin(connection, false);
+  }
+
+  private Carrier begin(Connection connection, boolean dialed) {
+    Carrier carrier = handshakes.begin(connection, dialed);
+    if (stopped) {
+      handshakes.closeAll();
+    }
+    return carrier;
+  }
+
+  @Override
+  public void dial(Address address) {
+    network.execute(
+        () -> {
+          boolean reached =
+              address.equals(self().address())
+                  || roster.all().stream().anyMatch(each -> each.peer().address().equals(address));
+          if (started && !stopped && !reached) {
+            dialer.dial(address, Timing.REDIAL, network.nanoTime());
+          }
+        });
+  }
+
+  @Override
+  public void keepOpen(Collection<Member> members) {
+    List<Member> copy = List.copyOf(members);
+    network.execute(() -> keep(copy));
+  }
+
+  private void keep(List<Member> members) {
+    long now = network.nanoTime();
+    var next = new TreeMap<String, Kept>();
+    for (Member member : members) {
+      Kept before = kept.get(member.name());
+      if (!member.name().equals(self().name())) {
+        long since = before != null && before.member().equals(member) ? before.since() : now;
+        next.put(member.name(), new Kept(member, since));
+      }
+    }
+    kept = next;
+    if (started && !stopped) {
+      dialMissing(now);
+    }
+  }
+
+  private boolean isKept(NodeId id) {
+    Kept entry = kept.get(id.name());
+    return entry != null && entry.member().id().equals(id);
+  }
+
+  /** Ends every stream and tells the peers so. Nothing opens afterwards. */
+  public void stop() {
+    stopped = true;
+    handshakes.closeAll();
+    for (OpenStream stream : roster.all()) {
+      stream.finish(new Ending(Ending.Cause.STOPPING, self().name() + " is stopping"));
+    }
+  }
+
+  /** Whether every peer that answers has acknowledged all that was sent to it. */
+  public boolean isDrained() {
+    long now = network.nanoTime();
+    return roster.all().stream().noneMatch(each -> each.isHealthy(now) && each.backlog() > 0);
+  }
+
+  /** The counts so far. */
+  public StreamStatistics statistics() {
+    return handshakes.statistics();
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    network.schedule(Timing.TICK, this::tick);
+    long now = network.nanoTime();
+    // After a stall of this node all peers seem silent, until what they sent has been read.
+    excusedSilence = !excusedSilence && now - tickedAt > 3 * Timing.TICK;
+    tickedAt = now;
+    for (OpenStream stream : roster.all()) {
+      stream.tick(now);
+      if (stream.isHealthy(now)) {
+        dialer.hangUp(stream.peer().address());
+      } else if (stream.isOpen() && !excusedSilence) {
+        dialer.dial(stream.peer().address(), Timing.REDIAL, now);
+      }
+    }
+    dialMissing(now);
+    handshakes.expire(now);
+    dialer.forgetFinished(now);
+  }
+
+  private void dialMissing(long now) {
+    for (Kept each : kept.values()) {
+      Member member = each.member();
+      OpenStream stream = roster.get(member.name());
+      boolean missing = stream == null || !stream.peer().address().equals(member.address());
+      // A new member is left to one end at first, which halves the handshakes of a large start.
+      boolean mine =
+          self().name().compareTo(member.name()) < 0 || now - each.since() >= Timing.REDIAL;
+      if (missing && mine) {
+        dialer.dial(member.address(), Timing.DIAL, now);
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.troupe.cluster.stream;
+
+/** The protocol's times in nanoseconds, side by side because they must fit each other. */
+final class Timing {
+  static final long MILLISECOND = 1_000_000;
+
+  /** How often the deadlines below are checked. */
+  static final long TICK = 50 * MILLISECOND;
+
+  /** A peer that was sent nothing for this long gets a ping at the next tick: one in 250 ms. */
+  static final long PING = 225 * MILLISECOND;
+
+  /** A connection this silent is suspect, and another is dialed. */
+  static final long SILENCE = 500 * MILLISECOND;
+
+  /** A stream ends after this long without an answer, or without progress on a lane. */
+  static final long PATIENCE = 3_000 * MILLISECOND;
+
+  /** A live frame may wait this long behind others: it may be a signal that is due within 5 s. */
+  static final long QUEUEING = 4_000 * MILLISECOND;
+
+  /** TCP takes a second to repeat a lost SYN; a fresh attempt sees a healed cut sooner. */
+  static final long REDIAL = 200 * MILLISECOND;
+
+  /** Between attempts to reach a node to which there is no stream to save. */
+  static final long DIAL = 500 * MILLISECOND;
+
+  /** For TCP's handshake. */
+  static final long CONNECT = 2_000 * MILLISECOND;
+
+  /** For TLS's handshake and ours, with room for a hundred nodes that start at once. */
+  static final long HANDSHAKE = 10_000 * MILLISECOND;
+
+  private Timing() {}
+}
