@@ -77,7 +77,7 @@ final class Scale {
     if (scale.fixed) {
       return total + scale.base;
     }
-    if (depth >= Messages.MAX_DEPTH) {
+    if (depth >= Messages.MAX_DEPTH && !(scale.shape instanceof Scalar)) {
       throw Flaw.tooDeep();
     }
     if (seen != null) {

@@ -1,0 +1,101 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.message.Flaw;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes and decodes values of registered types. Thread-safe.
+ *
+ * <p><b>Equal values give equal bytes</b>, on every node and at every start, so the bytes can be
+ * keys.
+ *
+ * <p>Classes, fields and enum constants are known by their names, so each may be added, removed or
+ * reordered, but not renamed. A field that the reader lacks is skipped. One that the writer lacks
+ * reads as zero, false, an empty string, {@code Bytes}, collection or {@code Optional}, or else
+ * null. Those defaults are not written, so a new field changes no bytes until it is used.
+ */
+public final class Codec {
+  /** The most bytes that one value may take. */
+  public static final int MAX_BYTES = 72 << 20;
+
+  final Registry registry = new Registry();
+  final PidFormat pids;
+
+  /** A codec that refuses pids. */
+  public Codec() {
+    this.pids = new PidFormat(null);
+  }
+
+  /** A codec whose values may hold pids. */
+  public Codec(PidMapping mapping) {
+    this.pids = new PidFormat(mapping);
+  }
+
+  /**
+   * Admits these types and every record and enum that they name: the members of a sealed interface,
+   * the types of fields, and type arguments, such as the {@code Reply} of a {@code Pid<Reply>}.
+   * What a field of type {@code Object} or of an open interface may hold must be registered itself.
+   * Strings, numbers and the other built-in types need no registering.
+   *
+   * @throws IllegalArgumentException if a type can never be encoded
+   */
+  public Codec register(Class<?>... types) {
+    for (Class<?> type : types) {
+      registry.add(type);
+    }
+    return this;
+  }
+
+  /**
+   * The bytes of a value. Any {@code List}, {@code Set} or {@code Map} will do, but comes back as
+   * an immutable one.
+   *
+   * @throws InvalidMessageException naming the field that cannot be encoded
+   */
+  public byte[] encode(Object value) {
+    Output out = new Output();
+    encode(value, out);
+    return out.toArray();
+  }
+
+  /** Appends the bytes of a value. If this throws, {@code out} is as it was. */
+  public void encode(Object value, Output out) {
+    int start = out.size();
+    try {
+      Writers.write(out, Objects.requireNonNull(value), this, 0);
+    } catch (Flaw flaw) {
+      out.resize(start);
+      throw flaw.in(value);
+    }
+  }
+
+  /**
+   * The value that {@code bytes} hold.
+   *
+   * @throws DecodeException if they hold anything but one value of {@code type}
+   */
+  public <T> T decode(byte[] bytes, Class<T> type) {
+    return decode(bytes, 0, bytes.length, type);
+  }
+
+  /** Like {@link #decode(byte[], Class)}, for a part of an array. */
+  public <T> T decode(byte[] bytes, int offset, int length, Class<T> type) {
+    Input in = new Input().wrap(bytes, offset, length);
+    T value = decode(in, type);
+    if (in.remaining() > 0) {
+      throw new DecodeException(in.remaining() + " bytes follow the value");
+    }
+    return value;
+  }
+
+  /** Reads the next value, and leaves what follows it. */
+  public <T> T decode(Input in, Class<T> type) {
+    @Nullable Object value = Readers.read(in, Expected.ANYTHING, this, 0);
+    if (!type.isInstance(value)) {
+      throw Expected.mismatch(type, value);
+    }
+    return type.cast(Objects.requireNonNull(value));
+  }
+}

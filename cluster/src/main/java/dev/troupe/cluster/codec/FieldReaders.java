@@ -1,0 +1,144 @@
+package dev.troupe.cluster.codec;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import dev.troupe.process.message.Component;
+import dev.troupe.process.message.Shape;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one field of a record, or gives its default. Writer and reader both go by rising tag, so
+ * the fields are matched like two sorted lists.
+ */
+@SuppressWarnings("unused") // The methods are found by name.
+final class FieldReaders {
+  /** The input, the codec and the depth. */
+  static final List<Class<?>> PARAMETERS = List.of(Input.class, Codec.class, int.class);
+
+  private static final int ABSENT = -1;
+
+  /** A record, so that the JIT takes its fields for constants. */
+  private record Field(int tag, String name, Expected expected, @Nullable Object absent) {
+    /** Passes over unknown fields. Returns the kind of this field's value, which comes next. */
+    int seek(Input in, int depth) {
+      while (in.peekByte() != Kind.END) {
+        int header = in.peekInt();
+        int found = header >>> Byte.SIZE;
+        if (found > tag) {
+          break;
+        }
+        in.advance(Integer.BYTES);
+        if (found == tag) {
+          return header & 0xFF;
+        }
+        Skipper.skip(header & 0xFF, in, depth);
+      }
+      return ABSENT;
+    }
+
+    DecodeException changed() {
+      return new DecodeException(name + " holds something that is no " + expected.type().getName());
+    }
+  }
+
+  private FieldReaders() {}
+
+  static MethodHandle of(Shape.Composite owner, Component component) {
+    Class<?> type = component.type();
+    Field field =
+        new Field(
+            Kind.tag(component.name()),
+            owner.type().getSimpleName() + "." + component.name(),
+            Expected.of(component.genericType()),
+            Expected.absent(type));
+    Class<?> read = type.isPrimitive() ? type : Object.class;
+    String name = read.getSimpleName().toLowerCase(Locale.ROOT) + "Field";
+    try {
+      return MethodHandles.lookup()
+          .findStatic(
+              FieldReaders.class,
+              name,
+              methodType(read, PARAMETERS).insertParameterTypes(0, Field.class))
+          .bindTo(field)
+          .asType(methodType(type, PARAMETERS));
+    } catch (ReflectiveOperationException missing) {
+      throw new LinkageError(name, missing);
+    }
+  }
+
+  private static @Nullable Object objectField(Field field, Input in, Codec codec, int depth) {
+    int kind = field.seek(in, depth);
+    if (kind == ABSENT) {
+      return field.absent;
+    }
+    Object value =
+        kind == Kind.UTF8 ? Text.read(in) : Readers.read(kind, in, field.expected, codec, depth);
+    if (value != null && !field.expected.type().isInstance(value)) {
+      throw field.changed();
+    }
+    return value;
+  }
+
+  private static boolean booleanField(Field field, Input in, Codec codec, int depth) {
+    return switch (field.seek(in, depth)) {
+      case Kind.TRUE -> true;
+      case Kind.FALSE, ABSENT -> false;
+      default -> throw field.changed();
+    };
+  }
+
+  private static byte byteField(Field field, Input in, Codec codec, int depth) {
+    return (byte) whole(field, in, depth, Byte.MIN_VALUE, Byte.MAX_VALUE);
+  }
+
+  private static short shortField(Field field, Input in, Codec codec, int depth) {
+    return (short) whole(field, in, depth, Short.MIN_VALUE, Short.MAX_VALUE);
+  }
+
+  private static char charField(Field field, Input in, Codec codec, int depth) {
+    return (char) whole(field, in, depth, Character.MIN_VALUE, Character.MAX_VALUE);
+  }
+
+  private static int intField(Field field, Input in, Codec codec, int depth) {
+    return (int) whole(field, in, depth, Integer.MIN_VALUE, Integer.MAX_VALUE);
+  }
+
+  private static long longField(Field field, Input in, Codec codec, int depth) {
+    return whole(field, in, depth, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Takes any whole number that fits, so that a field can grow from an int to a long. */
+  private static long whole(Field field, Input in, int depth, long least, long most) {
+    int kind = field.seek(in, depth);
+    if (kind == ABSENT) {
+      return 0;
+    }
+    if (kind >= Kind.BYTE && kind <= Kind.LONG) {
+      long value = in.readSigned();
+      if (value >= least && value <= most) {
+        return value;
+      }
+    }
+    throw field.changed();
+  }
+
+  private static float floatField(Field field, Input in, Codec codec, int depth) {
+    return switch (field.seek(in, depth)) {
+      case Kind.FLOAT -> Float.intBitsToFloat(in.readInt());
+      case ABSENT -> 0;
+      default -> throw field.changed();
+    };
+  }
+
+  private static double doubleField(Field field, Input in, Codec codec, int depth) {
+    return switch (field.seek(in, depth)) {
+      case Kind.DOUBLE -> Double.longBitsToDouble(in.readLong());
+      case ABSENT -> 0;
+      default -> throw field.changed();
+    };
+  }
+}

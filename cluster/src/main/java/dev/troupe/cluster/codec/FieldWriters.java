@@ -1,0 +1,125 @@
+package dev.troupe.cluster.codec;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import dev.troupe.process.message.Component;
+import dev.troupe.process.message.Flaw;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one field of a record, unless it holds its default. */
+@SuppressWarnings("unused") // The methods are found by name.
+final class FieldWriters {
+  /** Takes the output, the record, the codec and the depth. */
+  static final MethodType TYPE =
+      methodType(void.class, Output.class, Object.class, Codec.class, int.class);
+
+  private static final Map<Class<?>, Integer> WHOLE_NUMBERS =
+      Map.of(
+          byte.class, Kind.BYTE,
+          short.class, Kind.SHORT,
+          char.class, Kind.CHARACTER,
+          int.class, Kind.INTEGER,
+          long.class, Kind.LONG);
+  private static final Set<Class<?>> DECODED_COLLECTIONS =
+      Set.of(Collection.class, List.class, Set.class, Map.class);
+
+  /** A record, so that the JIT takes its fields for constants. */
+  private record Field(int tag, String step, @Nullable Object absent) {
+    void writeTag(Output out) {
+      out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
+    }
+  }
+
+  private FieldWriters() {}
+
+  static MethodHandle of(Component component) {
+    Class<?> type = component.type();
+    Field field =
+        new Field(Kind.tag(component.name()), "." + component.name(), Expected.absent(type));
+    MethodHandle write = writerFor(type, field);
+    MethodHandle getter =
+        component.getter().asType(methodType(write.type().parameterType(1), Object.class));
+    return MethodHandles.dropArgumentsToMatch(
+        MethodHandles.filterArguments(write, 1, getter), 0, TYPE.parameterList(), 0);
+  }
+
+  private static MethodHandle writerFor(Class<?> type, Field field) {
+    Integer kind = WHOLE_NUMBERS.get(type);
+    if (kind != null) {
+      return MethodHandles.insertArguments(find("whole", field, long.class, int.class), 2, kind);
+    }
+    if (type.isPrimitive() || type == String.class) {
+      return find("write", field, type);
+    }
+    boolean collection =
+        Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
+    return collection && !DECODED_COLLECTIONS.contains(type)
+        ? find("refuse", field, Object.class)
+        : find("write", field, Object.class, Codec.class, int.class);
+  }
+
+  private static MethodHandle find(String name, Field field, Class<?>... rest) {
+    MethodType type = methodType(void.class, Field.class, Output.class).appendParameterTypes(rest);
+    try {
+      return MethodHandles.lookup().findStatic(FieldWriters.class, name, type).bindTo(field);
+    } catch (ReflectiveOperationException missing) {
+      throw new LinkageError(name, missing);
+    }
+  }
+
+  private static void whole(Field field, Output out, long value, int kind) {
+    if (value != 0) {
+      out.writeInt(field.tag << Byte.SIZE | kind).writeSigned(value);
+    }
+  }
+
+  private static void write(Field field, Output out, boolean value) {
+    if (value) {
+      out.writeInt(field.tag << Byte.SIZE | Kind.TRUE);
+    }
+  }
+
+  private static void write(Field field, Output out, float value) {
+    int bits = Float.floatToIntBits(value);
+    if (bits != 0) {
+      out.writeInt(field.tag << Byte.SIZE | Kind.FLOAT).writeInt(bits);
+    }
+  }
+
+  private static void write(Field field, Output out, double value) {
+    long bits = Double.doubleToLongBits(value);
+    if (bits != 0) {
+      out.writeInt(field.tag << Byte.SIZE | Kind.DOUBLE).writeLong(bits);
+    }
+  }
+
+  private static void write(Field field, Output out, @Nullable String value) {
+    if (value == null) {
+      out.writeInt(field.tag << Byte.SIZE | Kind.NULL);
+    } else if (!value.isEmpty()) {
+      field.writeTag(out);
+      Text.write(out, value);
+    }
+  }
+
+  private static void write(
+      Field field, Output out, @Nullable Object value, Codec codec, int depth) {
+    if (!Objects.equals(field.absent, value)) {
+      field.writeTag(out);
+      Writers.writeUnder(field.step, out, value, codec, depth);
+    }
+  }
+
+  private static void refuse(Field field, Output out, @Nullable Object value) {
+    throw new Flaw("is declared as a special collection; declare it as a List, Set or Map")
+        .under(field.step);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.troupe.cluster.codec;
+
+import java.util.Objects;
+
+/**
+ * Reads what an {@link Output} wrote, for one thread at a time. Reading past the end throws {@link
+ * DecodeException}.
+ */
+public final class Input {
+  private static final byte[] NOTHING = {};
+
+  private byte[] bytes = NOTHING;
+  private int position;
+  private int end;
+
+  /** Starts over on a part of an array, which is not copied. */
+  public Input wrap(byte[] source, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    bytes = source;
+    position = offset;
+    end = offset + length;
+    return this;
+  }
+
+  /** Lets go of the array. */
+  public void release() {
+    wrap(NOTHING, 0, 0);
+  }
+
+  /** How many bytes are left. */
+  public int remaining() {
+    return end - position;
+  }
+
+  /** The next byte, from 0 to 255. */
+  public int readByte() {
+    return bytes[advance(1)] & 0xFF;
+  }
+
+  /** The next 4 bytes. */
+  public int readInt() {
+    return (int) Output.INT.get(bytes, advance(Integer.BYTES));
+  }
+
+  /** The next 8 bytes. */
+  public long readLong() {
+    return (long) Output.LONG.get(bytes, advance(Long.BYTES));
+  }
+
+  /** The next varint. */
+  public long readVarint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new DecodeException("A number is longer than 64 bits");
+  }
+
+  /** A varint that counts things of at least one byte each, which must all be here. */
+  public int readCount() {
+    long count = readVarint();
+    if (count < 0 || count > remaining()) {
+      throw truncated();
+    }
+    return (int) count;
+  }
+
+  long readSigned() {
+    long zigzag = readVarint();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  int peekByte() {
+    int next = readByte();
+    position--;
+    return next;
+  }
+
+  int peekInt() {
+    int next = readInt();
+    position -= Integer.BYTES;
+    return next;
+  }
+
+  byte[] array() {
+    return bytes;
+  }
+
+  /** Passes over {@code length} bytes, and returns where in the array they begin. */
+  int advance(int length) {
+    int start = position;
+    if (length > end - start) {
+      throw truncated();
+    }
+    position = start + length;
+    return start;
+  }
+
+  private static DecodeException truncated() {
+    return new DecodeException("The bytes end in the middle of a value");
+  }
+}

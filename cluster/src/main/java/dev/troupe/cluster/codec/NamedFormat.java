@@ -1,0 +1,21 @@
+package dev.troupe.cluster.codec;
+
+/** The encoding of a class that is known by its name, and so must be registered. */
+abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFormat {
+  final Class<?> type;
+  final int id;
+
+  NamedFormat(Class<?> type) {
+    this.type = type;
+    this.id = Kind.hash(type.getName());
+  }
+
+  /** Reads what follows the kind and the id. */
+  abstract Object read(int kind, Input in, Codec codec, int depth);
+
+  final void checkKind(int found, int expected) {
+    if (found != expected) {
+      throw new DecodeException(type.getName() + " is a record on one node and an enum on another");
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.troupe.cluster.codec;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import dev.troupe.process.message.Component;
+import dev.troupe.process.message.Shape;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The encoding of one record. Each direction is one composed method handle, which the JIT compiles
+ * like code written for the class: nothing is boxed, and there is no array of arguments.
+ */
+final class RecordFormat extends NamedFormat {
+  private final MethodHandle writeFields;
+  private final MethodHandle readFields;
+
+  RecordFormat(Shape.Composite shape) {
+    super(shape.type());
+    List<Component> byTag =
+        shape.components().stream().sorted(Comparator.comparingInt(RecordFormat::tag)).toList();
+    if (byTag.stream().mapToInt(RecordFormat::tag).distinct().count() < byTag.size()) {
+      throw new IllegalArgumentException(
+          "Two fields of " + type.getName() + " have the same tag; rename the newer one");
+    }
+    writeFields = writer(byTag);
+    readFields = reader(shape, byTag);
+  }
+
+  @Override
+  public void write(Output out, Object value, Codec codec, int depth) {
+    codec.registry.checkAdmitted(this);
+    out.writeByte(Kind.RECORD).writeInt(id);
+    try {
+      writeFields.invokeExact(out, value, codec, Writers.deeper(depth));
+    } catch (RuntimeException | Error unchecked) {
+      throw unchecked;
+    } catch (Throwable impossible) {
+      throw new AssertionError(impossible);
+    }
+    out.writeByte(Kind.END);
+  }
+
+  @Override
+  Object read(int kind, Input in, Codec codec, int depth) {
+    checkKind(kind, Kind.RECORD);
+    Object record;
+    try {
+      record = (Object) readFields.invokeExact(in, codec, Readers.deeper(depth));
+    } catch (DecodeException | OutOfMemoryError passed) {
+      throw passed;
+    } catch (Throwable refusal) {
+      throw new DecodeException("The constructor of " + type.getName() + " refused", refusal);
+    }
+    Skipper.skipFields(in, depth);
+    return record;
+  }
+
+  private static int tag(Component component) {
+    return Kind.tag(component.name());
+  }
+
+  private static MethodHandle writer(List<Component> byTag) {
+    MethodHandle all = MethodHandles.empty(FieldWriters.TYPE);
+    for (Component component : byTag) {
+      all = MethodHandles.foldArguments(FieldWriters.of(component), all);
+    }
+    return all;
+  }
+
+  /** Gives the constructor its arguments in the order of their tags, and reads them in turn. */
+  private static MethodHandle reader(Shape.Composite shape, List<Component> byTag) {
+    MethodHandle all =
+        MethodHandles.permuteArguments(
+            constructor(shape),
+            methodType(Object.class, types(byTag)).appendParameterTypes(FieldReaders.PARAMETERS),
+            shape.components().stream().mapToInt(byTag::indexOf).toArray());
+    // The fold that is added last runs first.
+    for (int index = byTag.size() - 1; index >= 0; index--) {
+      all = MethodHandles.foldArguments(all, index, FieldReaders.of(shape, byTag.get(index)));
+    }
+    return all;
+  }
+
+  private static MethodHandle constructor(Shape.Composite shape) {
+    Class<?>[] parameters = types(shape.components());
+    try {
+      Constructor<?> canonical = shape.type().getDeclaredConstructor(parameters);
+      MethodHandles.Lookup lookup =
+          canonical.trySetAccessible() ? MethodHandles.lookup() : MethodHandles.publicLookup();
+      return lookup
+          .unreflectConstructor(canonical)
+          .asFixedArity()
+          .asType(methodType(Object.class, parameters));
+    } catch (ReflectiveOperationException denied) {
+      throw new IllegalArgumentException(
+          "%s cannot be constructed; make it public in an exported package, or open %s"
+              .formatted(shape.type().getName(), shape.type().getPackageName()),
+          denied);
+    }
+  }
+
+  private static Class<?>[] types(List<Component> components) {
+    return components.stream().map(Component::type).toArray(Class<?>[]::new);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.message.Flaw;
+import dev.troupe.process.message.Shape;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
+import java.lang.reflect.WildcardType;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records and enums that one codec admits. No other class is ever loaded or made for a peer.
+ */
+final class Registry {
+  private static final Set<Class<?>> BUILT_IN =
+      Set.of(Object.class, List.class, Set.class, Map.class);
+
+  private final Map<Integer, NamedFormat> admitted = new HashMap<>();
+
+  /** The same, by open addressing on the id, so that a look-up takes no lock and boxes nothing. */
+  private volatile @Nullable NamedFormat[] table = new NamedFormat[1];
+
+  synchronized void add(Class<?> root) {
+    checkRoot(root);
+    Map<Integer, NamedFormat> grown = new HashMap<>(admitted);
+    gather(root, new HashSet<>(), grown);
+    if (grown.size() > admitted.size()) {
+      admitted.putAll(grown);
+      table = tabulate();
+    }
+  }
+
+  /** Refuses to write what a node with the same registrations would refuse to read. */
+  void checkAdmitted(NamedFormat format) {
+    if (find(format.id) != format) {
+      throw new Flaw(
+          "is a %s, which is not registered; add it, or its sealed interface, to the message types"
+              .formatted(format.type.getName()));
+    }
+  }
+
+  NamedFormat get(int id) {
+    NamedFormat format = find(id);
+    if (format == null) {
+      throw new DecodeException(
+          "The type with id %08x is not registered here; its sender may be of another version"
+              .formatted(id));
+    }
+    return format;
+  }
+
+  private @Nullable NamedFormat find(int id) {
+    @Nullable NamedFormat[] slots = table;
+    for (int probe = id; ; probe++) {
+      NamedFormat format = slots[probe & (slots.length - 1)];
+      if (format == null || format.id == id) {
+        return format;
+      }
+    }
+  }
+
+  private @Nullable NamedFormat[] tabulate() {
+    @Nullable NamedFormat[] slots = new NamedFormat[Integer.highestOneBit(admitted.size()) * 8];
+    for (NamedFormat format : admitted.values()) {
+      int probe = format.id;
+      while (slots[probe & (slots.length - 1)] != null) {
+        probe++;
+      }
+      slots[probe & (slots.length - 1)] = format;
+    }
+    return slots;
+  }
+
+  private static void checkRoot(Class<?> root) {
+    if (Shape.of(root) instanceof Shape.Refused(String problem)
+        && !root.isSealed()
+        && !BUILT_IN.contains(root)) {
+      throw new IllegalArgumentException(
+          root.isInterface()
+              ? root.getName() + " is not sealed; seal it, or register each of its records"
+              : "A message type " + problem);
+    }
+  }
+
+  private static void gather(Type type, Set<Type> visited, Map<Integer, NamedFormat> found) {
+    if (!visited.add(type)) {
+      return;
+    }
+    if (type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format) {
+      NamedFormat other = found.put(format.id, format);
+      if (other != null && other != format) {
+        throw new IllegalArgumentException(
+            "%s and %s have the same id; rename one"
+                .formatted(other.type.getName(), format.type.getName()));
+      }
+    }
+    namedBy(type).forEach(next -> gather(next, visited, found));
+  }
+
+  private static List<? extends Type> namedBy(Type type) {
+    return switch (type) {
+      case Class<?> plain when Shape.of(plain) instanceof Shape.Composite composite ->
+          composite.components().stream().map(component -> component.genericType()).toList();
+      case Class<?> plain when plain.isSealed() -> List.of(plain.getPermittedSubclasses());
+      case ParameterizedType generic ->
+          joined(generic.getActualTypeArguments(), generic.getRawType());
+      case WildcardType wildcard -> joined(wildcard.getUpperBounds(), wildcard.getLowerBounds());
+      case TypeVariable<?> variable -> List.of(variable.getBounds());
+      default -> List.of();
+    };
+  }
+
+  private static List<Type> joined(Type[] first, Type... second) {
+    return Stream.of(first, second).flatMap(Arrays::stream).toList();
+  }
+}
