@@ -11,4 +11,5 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node,
       dev.troupe.testkit;
+  exports dev.troupe.process.supervision;
 }

@@ -19,8 +19,16 @@ public interface Behavior<M> {
   /** A monitored process has died or cannot be reached. */
   default void onDown(Context<M> self, Down down) throws Exception {}
 
-  /** An exit signal has arrived while the process {@linkplain Context#trapExits traps exits}. */
-  default void onExit(Context<M> self, Exit exit) throws Exception {}
+  /**
+   * An exit signal has arrived while the process {@linkplain Context#trapExits traps exits}. By
+   * default one from the {@linkplain Context#parent parent} stops the process, which is how a
+   * supervisor asks for that. An override should do the same.
+   */
+  default void onExit(Context<M> self, Exit exit) throws Exception {
+    if (self.parent().filter(exit.pid()::equals).isPresent()) {
+      self.stop(exit.reason());
+    }
+  }
 
   /** Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. */
   default void onIdle(Context<M> self) throws Exception {}

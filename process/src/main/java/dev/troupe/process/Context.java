@@ -22,6 +22,9 @@ public interface Context<M> extends Spawner {
   /** This process. */
   Pid<M> pid();
 
+  /** The process that spawned this one with a link, if any. It may be dead. */
+  Optional<Pid<?>> parent();
+
   /** The node that this process runs on. */
   Processes processes();
 

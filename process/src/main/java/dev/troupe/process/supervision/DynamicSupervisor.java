@@ -1,0 +1,109 @@
+package dev.troupe.process.supervision;
+
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Context;
+import dev.troupe.process.LocalName;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.Spawner;
+import dev.troupe.process.supervision.DynamicSupervisorProcess.Keyed;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A supervisor of many like children on this node, at most one for each key. They start, restart
+ * and stop independently and concurrently: the supervisor never waits for one.
+ *
+ * <p>A child past its own limit is logged, reported to the {@link ChildListener} and forgotten.
+ * Past the limit for all, the supervisor gives up as a {@link Supervisor} does. It comes back
+ * empty.
+ *
+ * <p>This handle follows the supervisor's name, so it stays good over restarts. Its futures fail
+ * with {@link CallFailedException} while no supervisor runs.
+ */
+public final class DynamicSupervisor<K, M> {
+  private final LocalName<Request> name;
+
+  private DynamicSupervisor(LocalName<Request> name) {
+    this.name = name;
+  }
+
+  /** The supervisor that runs, or will run, from {@code spec}; see {@link ChildSpec#supervisor}. */
+  public static <K, M> DynamicSupervisor<K, M> of(
+      Processes processes, DynamicSupervisorSpec<K, M> spec) {
+    return new DynamicSupervisor<>(processes.localName(spec.name(), Request.class));
+  }
+
+  /** Starts a supervisor with none above it; see {@link Supervisor#startRoot}. */
+  public static <K, M> DynamicSupervisor<K, M> startRoot(
+      Processes processes, DynamicSupervisorSpec<K, M> spec, Consumer<Reason> onFailure) {
+    Pid<?> root = start(processes, processes, spec, SpawnOptions.DEFAULT);
+    Escalation.watchRoot(processes, root, spec.name(), onFailure);
+    return of(processes, spec);
+  }
+
+  /** Starts a supervisor linked to {@code parent}, and returns its process. */
+  public static Pid<?> startLinked(Context<?> parent, DynamicSupervisorSpec<?, ?> spec) {
+    return start(parent, parent.processes(), spec, SpawnOptions.LINKED);
+  }
+
+  private static Pid<?> start(
+      Spawner spawner,
+      Processes processes,
+      DynamicSupervisorSpec<?, ?> spec,
+      SpawnOptions options) {
+    // Room for a request, a timer and the news of a start for every child at once.
+    int messages =
+        Math.clamp(MailboxLimit.DEFAULT.messages() + 3L * spec.maxChildren(), 1, Integer.MAX_VALUE);
+    return spawner.start(
+        new DynamicSupervisorProcess<>(spec),
+        options
+            .withName(processes.localName(spec.name(), Request.class))
+            .withMailbox(new MailboxLimit(messages, Integer.MAX_VALUE)),
+        Supervisor.PATIENCE);
+  }
+
+  /** The supervisor's process, if it runs. */
+  public Optional<Pid<?>> pid() {
+    return name.whereIs().map(pid -> pid);
+  }
+
+  /**
+   * The child for {@code key}, once it runs. It is started if there is none. A first start that
+   * fails is not retried and spends no limit; the future then fails with {@link
+   * CallFailedException}.
+   */
+  public CompletableFuture<Pid<M>> startChild(K key) {
+    Objects.requireNonNull(key, "key");
+    return name.<Outcome<Pid<M>>>ask(reply -> new Keyed.Start<>(key, reply), Supervisor.PATIENCE)
+        .thenApply(
+            outcome ->
+                switch (outcome) {
+                  case Outcome.Replied<Pid<M>>(var pid) -> pid;
+                  case Outcome.Failed<Pid<M>>(var reason) ->
+                      throw new CallFailedException("The start of child '" + key + "'", reason);
+                });
+  }
+
+  /** Stops and forgets a child. Completes when it is gone, with whether there was one. */
+  public CompletableFuture<Boolean> stopChild(K key) {
+    Objects.requireNonNull(key, "key");
+    return name.ask(reply -> new Keyed.Stop<K, M>(key, reply), Supervisor.PATIENCE);
+  }
+
+  /** How many children there are, and up to {@code limit} of them. */
+  public CompletableFuture<Children> children(int limit) {
+    return Children.of(name, limit);
+  }
+
+  /** Stops all children at once, then the supervisor, with {@link Reason#SHUTDOWN}. */
+  public CompletableFuture<?> stop() {
+    return name.<Boolean>ask(Request.Stop::new, Supervisor.PATIENCE);
+  }
+}

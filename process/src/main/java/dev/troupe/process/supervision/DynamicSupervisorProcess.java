@@ -1,0 +1,263 @@
+package dev.troupe.process.supervision;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Launch;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.supervision.Children.State;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The behaviour behind a {@link DynamicSupervisor}. No handler blocks.
+ *
+ * <p>Invariant: a key has at most one process, since the last is known to be gone before the next
+ * is launched. A child that is not running has one deadline, so nobody waits for it for ever. The
+ * end of a process is reported once: by its launch if it never started, otherwise by its link.
+ */
+final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
+  private static final Logger LOG = LoggerFactory.getLogger(DynamicSupervisor.class);
+
+  /** A message about one child. */
+  sealed interface Keyed<K, M> extends Request {
+    record Start<K, M>(K key, Pid<Outcome<Pid<M>>> reply) implements Keyed<K, M> {}
+
+    record Stop<K, M>(K key, Pid<Boolean> reply) implements Keyed<K, M> {}
+
+    record Deadline<K, M>(DynamicChild<K, M> child) implements Keyed<K, M> {}
+  }
+
+  private final DynamicSupervisorSpec<K, M> spec;
+  private final ChildPolicy policy;
+  private final RestartBudget budget;
+  private final ChildTable<K, M> children = new ChildTable<>();
+  private boolean shuttingDown;
+  private long givenUp;
+  private long notLaunched;
+
+  DynamicSupervisorProcess(DynamicSupervisorSpec<K, M> spec) {
+    this.spec = spec;
+    this.policy = spec.policy();
+    this.budget = new RestartBudget(spec.limit());
+  }
+
+  @Override
+  public void onStart(Context<Request> self) {
+    self.trapExits(true);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The handle has the spec's types.
+  public void onMessage(Context<Request> self, Request request) {
+    switch (request) {
+      case Keyed<?, ?> keyed -> onKeyed(self, (Keyed<K, M>) keyed);
+      case Request.ListChildren(int limit, var reply) -> reply.send(children.describe(limit));
+      case Request.Stop(var reply) -> shutDown(self, Reason.SHUTDOWN).await(reply);
+      default -> throw new IllegalArgumentException("Not for this type of supervisor: " + request);
+    }
+  }
+
+  private void onKeyed(Context<Request> self, Keyed<K, M> request) {
+    switch (request) {
+      case Keyed.Start<K, M>(K key, var reply) -> start(self, key, reply);
+      case Keyed.Stop<K, M>(K key, var reply) -> stop(self, key, reply);
+      case Keyed.Deadline<K, M>(var child) -> onDeadline(self, child);
+    }
+  }
+
+  @Override
+  public void onExit(Context<Request> self, Exit exit) {
+    DynamicChild<K, M> child = children.withPid(exit.pid());
+    if (child != null && child.pid != null) {
+      // The link of a failed start is silent, so the child did start, though that news may be
+      // behind.
+      confirmStart(self, child, child.pid);
+      onDeath(self, child, exit.reason());
+    } else if (Escalation.isFromAbove(self, exit)) {
+      shutDown(self, exit.reason());
+    }
+  }
+
+  /** Only children that were killed for being late are monitored, in case they have unlinked. */
+  @Override
+  public void onDown(Context<Request> self, Down down) {
+    DynamicChild<K, M> child = children.withPid(down.pid());
+    if (child != null) {
+      onDeath(self, child, down.reason());
+    }
+  }
+
+  private void start(Context<Request> self, K key, Pid<Outcome<Pid<M>>> reply) {
+    DynamicChild<K, M> child = children.withKey(key);
+    if (child == null && children.size() == spec.maxChildren()) {
+      String why =
+          "Supervisor '%s' is full, with %d children".formatted(spec.name(), children.size());
+      reply.send(new Outcome.Failed<>(new Reason.Failed(why)));
+    } else if (child == null) {
+      child = children.add(key);
+      child.awaitStart(reply);
+      launch(self, child);
+    } else if (child.state() == State.RUNNING && child.pid != null) {
+      reply.send(new Outcome.Replied<>(child.pid));
+    } else {
+      child.awaitStart(reply);
+    }
+  }
+
+  private void launch(Context<Request> self, DynamicChild<K, M> child) {
+    child.enter(State.STARTING, self.sendAfter(policy.startTimeout(), new Keyed.Deadline<>(child)));
+    Launch<M> launch;
+    try {
+      launch = spec.launcher().launch(self, child.key);
+    } catch (Exception thrown) {
+      if (isWorthALine(++notLaunched)) {
+        LOG.error(
+            "Supervisor '{}' could not launch child '{}' ({} so far)",
+            spec.name(),
+            child.key,
+            notLaunched,
+            thrown);
+      }
+      onDeath(self, child, Reason.Crashed.by(thrown));
+      return;
+    }
+    Pid<M> pid = launch.pid();
+    children.setPid(child, pid);
+    self.onComplete(
+        launch.started(),
+        _ -> confirmStart(self, child, pid),
+        failure -> {
+          if (!shuttingDown && pid.equals(child.pid)) {
+            onDeath(self, child, reasonOf(failure));
+          }
+        });
+  }
+
+  private void confirmStart(Context<Request> self, DynamicChild<K, M> child, Pid<M> pid) {
+    if (!shuttingDown
+        && pid.equals(child.pid)
+        && child.state() == State.STARTING
+        && !child.isOverdue()) {
+      child.started(pid, self.processes().nanoTime());
+      spec.listener().onStarted(child.key, pid);
+    }
+  }
+
+  private void stop(Context<Request> self, K key, Pid<Boolean> reply) {
+    DynamicChild<K, M> child = children.withKey(key);
+    if (child == null) {
+      reply.send(false);
+      return;
+    }
+    State before = child.state();
+    child.takeAwaitingStart().forEach(caller -> caller.send(new Outcome.Failed<>(Reason.SHUTDOWN)));
+    child.awaitStop(reply);
+    if (before == State.STOPPING) {
+      return;
+    }
+    child.enter(State.STOPPING, self.sendAfter(policy.shutdown(), new Keyed.Deadline<>(child)));
+    if (child.pid == null) {
+      onDeath(self, child, Reason.SHUTDOWN);
+    } else if (policy.shutdown().isZero()) {
+      onDeadline(self, child);
+    } else {
+      self.exit(child.pid, Reason.SHUTDOWN);
+    }
+  }
+
+  private void onDeadline(Context<Request> self, DynamicChild<K, M> child) {
+    if (child.pid == null) {
+      launch(self, child);
+    } else {
+      child.markOverdue();
+      self.monitor(child.pid);
+      self.kill(child.pid);
+    }
+  }
+
+  private void onDeath(Context<Request> self, DynamicChild<K, M> child, Reason signalled) {
+    children.setPid(child, null);
+    boolean starting = child.state() == State.STARTING;
+    Reason reason = starting && child.isOverdue() ? Reason.TIMEOUT : signalled;
+    if (child.state() == State.STOPPING) {
+      onStopped(self, child, reason);
+    } else if (!child.everStarted()) {
+      forget(child, reason);
+    } else if (!policy.restart().test(reason) || (starting && reason.equals(Reason.NORMAL))) {
+      forget(child, reason);
+      spec.listener().onEnded(child.key, reason);
+    } else {
+      restart(self, child, reason);
+    }
+  }
+
+  private void onStopped(Context<Request> self, DynamicChild<K, M> child, Reason reason) {
+    var askedSince = child.takeAwaitingStart();
+    forget(child, reason);
+    if (child.everStarted()) {
+      spec.listener().onEnded(child.key, reason);
+    }
+    askedSince.forEach(caller -> start(self, child.key, caller));
+  }
+
+  private void restart(Context<Request> self, DynamicChild<K, M> child, Reason reason) {
+    long now = self.processes().nanoTime();
+    Optional<Duration> delay = child.failed(now, policy);
+    if (delay.isEmpty()) {
+      giveUpOn(child, reason);
+    } else if (!budget.spend(now)) {
+      shutDown(self, Escalation.giveUp(spec.name(), spec.limit(), child.key, reason));
+    } else {
+      child.enter(State.RESTARTING, self.sendAfter(delay.get(), new Keyed.Deadline<>(child)));
+    }
+  }
+
+  private void giveUpOn(DynamicChild<K, M> child, Reason reason) {
+    if (isWorthALine(++givenUp)) {
+      LOG.error(
+          "Supervisor '{}' gave up on child '{}' after {}: {} ({} children so far)",
+          spec.name(),
+          child.key,
+          policy.limit(),
+          reason,
+          givenUp);
+    }
+    forget(child, reason);
+    spec.listener().onGaveUp(child.key, reason);
+  }
+
+  private void forget(DynamicChild<K, M> child, Reason reason) {
+    children.remove(child);
+    child.settle(new Outcome.Failed<>(reason));
+  }
+
+  private MassShutdown<K, M> shutDown(Context<Request> self, Reason reason) {
+    shuttingDown = true;
+    var shutdown = new MassShutdown<>(spec, children, reason);
+    self.become(shutdown);
+    shutdown.begin(self);
+    return shutdown;
+  }
+
+  /** The first ten, then one for each doubling, so that a storm makes a few lines. */
+  private static boolean isWorthALine(long count) {
+    return count <= 10 || Long.bitCount(count) == 1;
+  }
+
+  private static Reason reasonOf(Throwable failure) {
+    return switch (failure) {
+      case CallFailedException refusal -> refusal.reason();
+      case CompletionException wrapper when wrapper.getCause() instanceof Throwable cause ->
+          reasonOf(cause);
+      default -> Reason.Crashed.by(failure);
+    };
+  }
+}

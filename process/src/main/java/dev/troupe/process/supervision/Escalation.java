@@ -1,0 +1,52 @@
+package dev.troupe.process.supervision;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.Reason;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What passes between a supervisor and whoever is above it. */
+final class Escalation {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+
+  private Escalation() {}
+
+  /** Logs that a supervisor is past its limit, and returns the reason for it to end with. */
+  static Reason giveUp(String name, RestartLimit limit, Object child, Reason failure) {
+    // Reasons nest as the failure climbs the tree, so the root's names the first cause.
+    String why =
+        "Supervisor '%s' gave up after %s: child '%s' ended with %s"
+            .formatted(name, limit, child, failure);
+    LOG.error(why);
+    return new Reason.Shutdown(why);
+  }
+
+  /** Whether an exit signal that is not from a child ends the supervisor. */
+  static boolean isFromAbove(Context<?> supervisor, Exit exit) {
+    return supervisor
+        .parent()
+        .map(exit.pid()::equals)
+        .orElse(exit.reason().equals(Reason.SHUTDOWN));
+  }
+
+  /** Runs {@code onFailure} if the root ends for any reason but a plain shutdown. */
+  static void watchRoot(Processes processes, Pid<?> root, String name, Consumer<Reason> onFailure) {
+    processes
+        .whenDown(root)
+        .thenAccept(
+            reason -> {
+              if (!reason.equals(Reason.SHUTDOWN)) {
+                LOG.error(
+                    "Root supervisor '{}' is down and will not be restarted: {}", name, reason);
+                Thread.ofPlatform()
+                    .name("root-failed")
+                    .daemon(false)
+                    .start(() -> onFailure.accept(reason));
+              }
+            });
+  }
+}

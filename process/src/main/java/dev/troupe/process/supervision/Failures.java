@@ -1,0 +1,30 @@
+package dev.troupe.process.supervision;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** How often one child has failed, in all and in a row. */
+final class Failures {
+  private int total;
+  private int inARow;
+  private boolean running;
+  private long runningSince;
+
+  void childStarted(long now) {
+    running = true;
+    runningSince = now;
+  }
+
+  /** Counts a failure, and returns how long the child stays down. */
+  Duration childFailed(long now, Backoff backoff) {
+    boolean hadRecovered = running && now - runningSince >= backoff.max().toNanos();
+    inARow = hadRecovered ? 1 : inARow + 1;
+    total++;
+    running = false;
+    return backoff.delay(inARow, ThreadLocalRandom.current());
+  }
+
+  int total() {
+    return total;
+  }
+}

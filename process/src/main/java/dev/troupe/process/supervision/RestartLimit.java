@@ -1,0 +1,26 @@
+package dev.troupe.process.supervision;
+
+import java.time.Duration;
+
+/**
+ * At most {@code restarts} restarts within any {@code period}. Every attempt counts, at the moment
+ * of the failure that calls for it.
+ */
+public record RestartLimit(int restarts, Duration period) {
+  /** One restart in five seconds, as in OTP. */
+  public static final RestartLimit DEFAULT = new RestartLimit(1, Duration.ofSeconds(5));
+
+  /** Checks the bounds. Zero restarts means giving up at the first failure. */
+  public RestartLimit {
+    if (restarts < 0 || !period.isPositive()) {
+      throw new IllegalArgumentException(
+          "A restart limit needs 0 or more restarts in a positive period, not %d in %s"
+              .formatted(restarts, period));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%d restarts in %d ms".formatted(restarts, period.toMillis());
+  }
+}

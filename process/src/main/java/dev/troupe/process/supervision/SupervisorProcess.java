@@ -1,0 +1,219 @@
+package dev.troupe.process.supervision;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.supervision.ChildResult.Plain;
+import dev.troupe.process.supervision.Children.State;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The behaviour behind a {@link Supervisor}.
+ *
+ * <p>Invariant: a child has at most one process, since the last is known to be gone, or out of
+ * reach, before the next starts; and every restart has first been paid for from the budget.
+ */
+final class SupervisorProcess implements Behavior<Request> {
+  /** A request about one child. */
+  sealed interface Change extends Request {
+    Pid<ChildResult> reply();
+
+    record Add(ChildSpec child, Pid<ChildResult> reply) implements Change {}
+
+    record Stop(String id, Pid<ChildResult> reply) implements Change {}
+
+    record Start(String id, Pid<ChildResult> reply) implements Change {}
+
+    record Remove(String id, Pid<ChildResult> reply) implements Change {}
+  }
+
+  /** The backoff is over for the children that await this very object. */
+  static final class Resume implements Request {}
+
+  private final SupervisorSpec spec;
+  private final RestartBudget budget;
+  private final List<Child> children = new ArrayList<>();
+
+  SupervisorProcess(SupervisorSpec spec) {
+    this.spec = spec;
+    this.budget = new RestartBudget(spec.limit());
+  }
+
+  @Override
+  public void onStart(Context<Request> self) {
+    self.trapExits(true);
+    for (ChildSpec child : spec.children()) {
+      if (append(self, child) instanceof ChildResult.Failed(Reason reason)) {
+        stopInReverse(self, children);
+        self.stop(
+            new Reason.Failed(
+                "Child '%s' of supervisor '%s' did not start: %s"
+                    .formatted(child.id(), spec.name(), reason)));
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void onMessage(Context<Request> self, Request request) {
+    switch (request) {
+      case Resume resume -> resume(self, resume);
+      case Change change -> change.reply().send(apply(self, change));
+      case Request.ListChildren(int limit, var reply) ->
+          reply.send(
+              new Children(
+                  children.size(), children.stream().limit(limit).map(Child::describe).toList()));
+      case Request.Stop(var reply) -> self.stopAndReply(Reason.SHUTDOWN, reply, true);
+      default -> throw new IllegalArgumentException("Not for this type of supervisor: " + request);
+    }
+  }
+
+  @Override
+  public void onExit(Context<Request> self, Exit exit) {
+    Optional<Child> child = children.stream().filter(c -> exit.pid().equals(c.pid)).findFirst();
+    if (child.isPresent()) {
+      onChildDeath(self, child.get(), exit.reason());
+    } else if (Escalation.isFromAbove(self, exit)) {
+      self.stop(exit.reason());
+    }
+  }
+
+  @Override
+  public void onStop(Context<Request> self, Reason reason) {
+    stopInReverse(self, children);
+  }
+
+  private void onChildDeath(Context<Request> self, Child child, Reason reason) {
+    child.pid = null;
+    if (child.spec.restart().test(reason)) {
+      restart(self, child, reason, self::continueWith);
+      return;
+    }
+    forgetIfTemporary(child);
+    if (child.spec.significant() && workIsDone()) {
+      self.stop(Reason.SHUTDOWN);
+    }
+  }
+
+  private boolean workIsDone() {
+    return switch (spec.autoShutdown()) {
+      case NEVER -> false;
+      case ANY_SIGNIFICANT -> true;
+      case ALL_SIGNIFICANT ->
+          children.stream().noneMatch(c -> c.spec.significant() && c.state() != State.STOPPED);
+    };
+  }
+
+  private void restart(
+      Context<Request> self, Child failed, Reason reason, Consumer<Request> withoutDelay) {
+    long now = self.processes().nanoTime();
+    if (!budget.spend(now)) {
+      self.stop(Escalation.giveUp(spec.name(), spec.limit(), failed.spec.id(), reason));
+      return;
+    }
+    List<Child> group = spec.strategy().affected(children, failed);
+    stopInReverse(self, group);
+    var resume = new Resume();
+    for (Child child : group) {
+      child.awaited = resume;
+      forgetIfTemporary(child);
+    }
+    Duration delay = failed.failures.childFailed(now, spec.backoff());
+    if (delay.isZero()) {
+      withoutDelay.accept(resume);
+    } else {
+      self.sendAfter(delay, resume);
+    }
+  }
+
+  private void resume(Context<Request> self, Resume resume) {
+    for (Child child : children) {
+      if (child.awaited == resume && child.start(self) instanceof ChildResult.Failed(var reason)) {
+        // Through the mailbox, so that a child that never starts cannot keep the parent's exit out.
+        restart(self, child, reason, self.pid()::send);
+        return;
+      }
+    }
+  }
+
+  private ChildResult apply(Context<Request> self, Change change) {
+    return switch (change) {
+      case Change.Add(ChildSpec child, _) -> add(self, child);
+      case Change.Stop(String id, _) -> find(id).map(c -> stop(self, c)).orElse(Plain.NOT_FOUND);
+      case Change.Start(String id, _) ->
+          ifStopped(id, child -> groupIsRestarting() ? Plain.RESTARTING : child.start(self));
+      case Change.Remove(String id, _) -> ifStopped(id, this::remove);
+    };
+  }
+
+  private ChildResult add(Context<Request> self, ChildSpec child) {
+    try {
+      spec.checkAdmits(child);
+    } catch (IllegalArgumentException misfit) {
+      return new ChildResult.Failed(Reason.Crashed.by(misfit));
+    }
+    if (find(child.id()).isPresent()) {
+      return ifStopped(child.id(), _ -> Plain.ALREADY_PRESENT);
+    }
+    return groupIsRestarting() ? Plain.RESTARTING : append(self, child);
+  }
+
+  /** Whether a child that started now could miss a sibling that it depends on. */
+  private boolean groupIsRestarting() {
+    return spec.strategy() != Strategy.ONE_FOR_ONE
+        && children.stream().anyMatch(child -> child.state() == State.RESTARTING);
+  }
+
+  private ChildResult append(Context<Request> self, ChildSpec childSpec) {
+    var child = new Child(childSpec);
+    ChildResult result = child.start(self);
+    if (result instanceof ChildResult.Started
+        || (result == Plain.DECLINED && childSpec.restart() != Restart.TEMPORARY)) {
+      children.add(child);
+    }
+    return result;
+  }
+
+  private ChildResult stop(Context<Request> self, Child child) {
+    child.stop(self);
+    forgetIfTemporary(child);
+    return Plain.DONE;
+  }
+
+  private ChildResult remove(Child child) {
+    children.remove(child);
+    return Plain.DONE;
+  }
+
+  private ChildResult ifStopped(String id, Function<Child, ChildResult> action) {
+    Child child = find(id).orElse(null);
+    if (child == null) {
+      return Plain.NOT_FOUND;
+    }
+    if (child.pid != null) {
+      return new ChildResult.AlreadyRunning(child.pid);
+    }
+    return child.state() == State.RESTARTING ? Plain.RESTARTING : action.apply(child);
+  }
+
+  private Optional<Child> find(String id) {
+    return children.stream().filter(child -> child.spec.id().equals(id)).findFirst();
+  }
+
+  private void forgetIfTemporary(Child child) {
+    if (child.spec.restart() == Restart.TEMPORARY) {
+      children.remove(child);
+    }
+  }
+
+  private static void stopInReverse(Context<Request> self, List<Child> group) {
+    group.reversed().forEach(child -> child.stop(self));
+  }
+}
