@@ -1,0 +1,92 @@
+package dev.troupe.node;
+
+import dev.troupe.names.Names;
+import dev.troupe.process.Processes;
+import dev.troupe.process.supervision.DynamicSupervisor;
+import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.process.supervision.Supervisor;
+import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.state.State;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A running node: its processes, and its part in a cluster's names and state. Thread-safe.
+ *
+ * {@snippet :
+ * try (Node node = Node.fromFile(Path.of("troupe.properties")).messages(RoomMessage.class).start()) {
+ *   node.awaitReady(Duration.ofMinutes(1));
+ *   var rooms = node.keepAlive("room", id -> new Room());
+ *   rooms.get("lobby").send(new Say("hello"));
+ * }
+ * }
+ *
+ * <p>A node <b>fails</b> when a root supervisor gives up, one of its protocols throws, or the
+ * cluster has removed it. It then logs why and stops; see {@link NodeBuilder#onFailure}.
+ */
+public interface Node extends Processes, Names, AutoCloseable {
+  /** Starts a node on its own, which opens no port and keeps nothing when it stops. */
+  static Node start() {
+    return builder().start();
+  }
+
+  /** A builder with no settings. */
+  static NodeBuilder builder() {
+    return new NodeBuilder();
+  }
+
+  /**
+   * A builder with the settings of a properties file, overridden by the environment.
+   *
+   * @throws IllegalArgumentException if the file cannot be read, or a setting is unknown
+   */
+  static NodeBuilder fromFile(Path file) {
+    return builder().file(file).environment();
+  }
+
+  /** The other nodes. */
+  Cluster cluster();
+
+  /** The cluster's shared state. */
+  State state();
+
+  /** The cluster's names. Their methods are also this node's own. */
+  Names names();
+
+  /**
+   * Starts the top of a supervision tree, and blocks until its children have started. If it gives
+   * up, the node fails. When the node closes, trees stop in the reverse order of their starts.
+   */
+  Supervisor supervise(SupervisorSpec spec);
+
+  /** Like {@link #supervise(SupervisorSpec)}, for many like children. */
+  <K, M> DynamicSupervisor<K, M> supervise(DynamicSupervisorSpec<K, M> spec);
+
+  /** Whether the cluster has admitted this start of the node, and it has not stopped since. */
+  boolean isReady();
+
+  /**
+   * Blocks until {@link #isReady}. Local processes work before that; names and state do not.
+   *
+   * @return this node
+   * @throws IllegalStateException saying what it is waiting for, if the time runs out or it stops
+   */
+  Node awaitReady(Duration timeout);
+
+  /**
+   * Prepares for a restart: hands its kept-alive processes to other nodes, and takes no new ones.
+   * It keeps its seats and its data. Close it afterwards.
+   */
+  CompletableFuture<Void> drain();
+
+  /** Drains, then hands over its seats and data too and leaves for good. Close it afterwards. */
+  CompletableFuture<Void> leave();
+
+  /** Completes once the node has stopped: with a {@link NodeFailedException} if it failed. */
+  CompletableFuture<Void> whenStopped();
+
+  /** Stops the supervision trees, then everything else, and frees the port and the data folder. */
+  @Override
+  void close();
+}

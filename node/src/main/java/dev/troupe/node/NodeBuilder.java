@@ -1,0 +1,127 @@
+package dev.troupe.node;
+
+import dev.troupe.node.settings.Setting;
+import dev.troupe.node.settings.Settings;
+import dev.troupe.node.settings.SettingsSheet;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Gathers a node's settings, which {@code docs/configuration.md} lists. A later call overrides an
+ * earlier one. A node with an {@link #address} belongs to a cluster; any other is on its own.
+ */
+public final class NodeBuilder {
+  private static final int FAILED_STATUS = 70;
+
+  private final SettingsSheet sheet = new SettingsSheet();
+  private final List<Class<?>> messages = new ArrayList<>();
+  private Consumer<NodeFailedException> onFailure = _ -> System.exit(FAILED_STATUS);
+
+  NodeBuilder() {}
+
+  /** Reads a properties file. Paths in it are relative to its folder. */
+  public NodeBuilder file(Path file) {
+    sheet.readFile(file);
+    return this;
+  }
+
+  /** Reads variables such as {@code TROUPE_NODE_SEEDS} and {@code TROUPE_NODE_TLS_KEY}. */
+  public NodeBuilder environment() {
+    sheet.readEnvironment(System.getenv());
+    return this;
+  }
+
+  /** Any setting, by its name in a file. */
+  public NodeBuilder set(String setting, String value) {
+    sheet.set(setting, value);
+    return this;
+  }
+
+  /** The node's name, which no other node of the cluster has and which outlives restarts. */
+  public NodeBuilder name(String name) {
+    return set(Setting.NAME, name);
+  }
+
+  /** The cluster's name. Nodes that give another are turned away. */
+  public NodeBuilder cluster(String name) {
+    return set(Setting.CLUSTER, name);
+  }
+
+  /** Nodes of one zone may fail together, so copies are spread over zones. */
+  public NodeBuilder zone(String zone) {
+    return set(Setting.ZONE, zone);
+  }
+
+  /** The {@code host:port} where it listens, and where the others reach it. */
+  public NodeBuilder address(String address) {
+    return set(Setting.ADDRESS, address);
+  }
+
+  /** The {@code host:port} of some nodes to join through. A DNS name may stand for many. */
+  public NodeBuilder seeds(String... addresses) {
+    return set(Setting.SEEDS, String.join(",", addresses));
+  }
+
+  /** Where it keeps its share of the cluster's data. One node at a time may use a folder. */
+  public NodeBuilder dataFolder(Path folder) {
+    return set(Setting.DATA, folder);
+  }
+
+  /** PEM files: its certificate, its private key, and the authority that signs the cluster's. */
+  public NodeBuilder tls(Path certificate, Path key, Path authority) {
+    return set(Setting.TLS_CERTIFICATE, certificate)
+        .set(Setting.TLS_KEY, key)
+        .set(Setting.TLS_AUTHORITY, authority);
+  }
+
+  /** Gives up TLS: whoever reaches the port can read the traffic, and join the cluster. */
+  public NodeBuilder insecurePlaintext() {
+    return set(Setting.INSECURE_PLAINTEXT, true);
+  }
+
+  /** Gives up durability, for development: a write is acknowledged once it is on one disk. */
+  public NodeBuilder unsafeSingleCopy() {
+    return set(Setting.UNSAFE_SINGLE_COPY, true);
+  }
+
+  /**
+   * Founds a new cluster once so many nodes are in touch, none of which knows of one. Give it only
+   * at the first start: nodes that have all lost their disks would found another. {@link
+   * ClusterFolder} sees to that.
+   */
+  public NodeBuilder founders(int count) {
+    return set(Setting.FOUNDERS, count);
+  }
+
+  /**
+   * Admits types of messages that cross between nodes or are stored, with every record and enum
+   * that they name. No other class is ever decoded.
+   */
+  public NodeBuilder messages(Class<?>... types) {
+    messages.addAll(List.of(types));
+    return this;
+  }
+
+  /** Runs once the node has failed and stopped. By default the JVM exits with status 70. */
+  public NodeBuilder onFailure(Consumer<NodeFailedException> handler) {
+    onFailure = handler;
+    return this;
+  }
+
+  /**
+   * Starts the node, without {@linkplain Node#awaitReady waiting} for the cluster.
+   *
+   * @throws IllegalArgumentException if a setting is bad or missing
+   * @throws NodeFailedException if the port, the data folder or a certificate cannot be used
+   */
+  public Node start() {
+    Settings settings = Settings.from(sheet);
+    throw new NodeFailedException(settings.name() + " has no process runtime to start", null);
+  }
+
+  private NodeBuilder set(Setting setting, Object value) {
+    return set(setting.key(), value.toString());
+  }
+}

@@ -1,0 +1,2 @@
+/** What an application starts: a {@link dev.troupe.node.Node}. */
+package dev.troupe.node;

@@ -1,0 +1,143 @@
+package dev.troupe.node.settings;
+
+import dev.troupe.cluster.view.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A node's settings, checked.
+ *
+ * @param dataFolder absent only for a node on its own, which then uses a temporary one
+ * @param network absent for a node on its own
+ */
+public record Settings(
+    String name,
+    String zone,
+    Optional<Path> dataFolder,
+    Optional<Network> network,
+    Optional<Integer> shards,
+    boolean singleCopy) {
+  private static final List<Setting> TLS =
+      List.of(Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_AUTHORITY);
+
+  /**
+   * How a node meets its cluster.
+   *
+   * @param tls absent only if plaintext was asked for
+   */
+  public record Network(
+      String cluster,
+      Address address,
+      Address bind,
+      List<Address> seeds,
+      Optional<Tls> tls,
+      Optional<Integer> founders) {}
+
+  /** PEM files. */
+  public record Tls(Path certificate, Path key, Path authority) {}
+
+  /** Throws an {@link IllegalArgumentException} that names a bad or missing setting. */
+  public static Settings from(SettingsSheet sheet) {
+    return new Settings(
+        sheet.get(Setting.NAME, Settings::word).orElse("local"),
+        sheet.get(Setting.ZONE, Settings::word).orElse("default"),
+        sheet.path(Setting.DATA),
+        network(sheet),
+        sheet.get(Setting.SHARDS, text -> number(text, 4_096)),
+        sheet.get(Setting.UNSAFE_SINGLE_COPY, Settings::flag).orElse(false));
+  }
+
+  private static Optional<Network> network(SettingsSheet sheet) {
+    Optional<Address> given = sheet.get(Setting.ADDRESS, Settings::reachable);
+    if (given.isEmpty()) {
+      // Running alone by mistake would look like a cluster that has lost all its data.
+      Stream.of(Setting.CLUSTER, Setting.BIND, Setting.SEEDS, Setting.FOUNDERS, Setting.TLS_KEY)
+          .filter(sheet::has)
+          .forEach(setting -> require(sheet, Setting.ADDRESS, "'" + setting.key() + "' is set"));
+      return Optional.empty();
+    }
+    Stream.of(Setting.NAME, Setting.DATA)
+        .forEach(setting -> require(sheet, setting, "the node has an address"));
+    Optional<Integer> founders = sheet.get(Setting.FOUNDERS, text -> number(text, 1_000));
+    if (founders.isEmpty()) {
+      require(sheet, Setting.SEEDS, "the node has an address, and founds no cluster");
+    }
+    return Optional.of(
+        new Network(
+            sheet.get(Setting.CLUSTER, Settings::word).orElse("troupe"),
+            given.get(),
+            sheet.get(Setting.BIND, Address::parse).orElse(given.get()),
+            sheet.get(Setting.SEEDS, Settings::addresses).orElse(List.of()),
+            tls(sheet),
+            founders));
+  }
+
+  private static Optional<Tls> tls(SettingsSheet sheet) {
+    if (sheet.get(Setting.INSECURE_PLAINTEXT, Settings::flag).orElse(false)) {
+      if (TLS.stream().anyMatch(sheet::has)) {
+        throw new IllegalArgumentException(
+            "Both 'insecure-plaintext' and 'tls.*' are set. Remove one or the other.");
+      }
+      return Optional.empty();
+    }
+    for (Setting setting : TLS) {
+      require(
+          sheet,
+          setting,
+          "nodes talk over mutual TLS. Make certificates with 'bin/troupe init', or give up"
+              + " security with 'insecure-plaintext = true'");
+    }
+    List<Path> files = TLS.stream().map(setting -> sheet.path(setting).orElseThrow()).toList();
+    return Optional.of(new Tls(files.get(0), files.get(1), files.get(2)));
+  }
+
+  private static void require(SettingsSheet sheet, Setting setting, String because) {
+    if (!sheet.has(setting)) {
+      throw new IllegalArgumentException(
+          "The setting '%s' is missing. It is needed because %s."
+              .formatted(setting.key(), because));
+    }
+  }
+
+  /** Checks a name of a node, a zone or a cluster, which also serves as the name of a file. */
+  public static String word(String text) {
+    if (!text.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+      throw new IllegalArgumentException(
+          "'"
+              + text
+              + "' is not a name; use up to 63 letters, digits, dots, dashes and underscores");
+    }
+    return text;
+  }
+
+  /** Checks an address that other nodes are to dial. */
+  public static Address reachable(String text) {
+    Address address = Address.parse(text);
+    if (address.port() == 0 || List.of("0.0.0.0", "::", "[::]").contains(address.host())) {
+      throw new IllegalArgumentException(
+          "other nodes cannot dial " + text + "; to listen on every interface, set 'bind'");
+    }
+    return address;
+  }
+
+  private static List<Address> addresses(String text) {
+    return Stream.of(text.split("[,\\s]+")).map(Settings::reachable).toList();
+  }
+
+  private static int number(String text, int most) {
+    int number = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
+    if (number < 1 || number > most) {
+      throw new IllegalArgumentException("write a whole number from 1 to " + most);
+    }
+    return number;
+  }
+
+  private static boolean flag(String text) {
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new IllegalArgumentException("write true or false");
+    }
+    return text.equals("true");
+  }
+}
