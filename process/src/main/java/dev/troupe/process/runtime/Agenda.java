@@ -1,0 +1,112 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a handler has asked to happen after it: postponed messages, continuations, the idle timeout,
+ * a stop. Only the process touches it, and most processes never need one.
+ */
+final class Agenda {
+  private final Process<?> process;
+  private @Nullable List<Letter> postponed;
+  private @Nullable List<Letter> continuations;
+  private boolean retry;
+  private @Nullable Reason stopReason;
+  private @Nullable Runnable farewell;
+
+  private boolean idleArmed;
+  private long idleDeadline;
+  private @Nullable ProcessTimer idleTimer;
+  private long idleTimerDeadline;
+
+  Agenda(Process<?> process) {
+    this.process = process;
+  }
+
+  void postpone(Letter letter) {
+    postponed = keep(postponed, letter);
+  }
+
+  void retryPostponed() {
+    retry = true;
+  }
+
+  void continueWith(Letter letter) {
+    continuations = keep(continuations, letter);
+  }
+
+  void reorder() {
+    if (retry && postponed != null) {
+      postponed.reversed().forEach(process::putFirst);
+      postponed = null;
+    }
+    retry = false;
+    if (continuations != null) {
+      continuations.reversed().forEach(process::putFirst);
+      continuations = null;
+    }
+  }
+
+  /** The first reason given stands. */
+  void stop(Reason reason, @Nullable Runnable farewell) {
+    if (stopReason == null) {
+      stopReason = reason;
+    }
+    if (farewell != null) {
+      this.farewell = farewell;
+    }
+  }
+
+  @Nullable Reason stopReason() {
+    return stopReason;
+  }
+
+  void sayFarewell() {
+    if (farewell != null) {
+      farewell.run();
+    }
+  }
+
+  /** Most idle timeouts are set anew for each message, so the timer moves only when it rings. */
+  void idleAfter(long nanos) {
+    idleArmed = true;
+    idleDeadline = process.engine.clock.now() + nanos;
+    if (idleTimer == null || idleTimerDeadline > idleDeadline) {
+      setIdleTimer(nanos);
+    }
+  }
+
+  void cancelIdleTimeout() {
+    idleArmed = false;
+  }
+
+  private void setIdleTimer(long nanos) {
+    if (idleTimer != null) {
+      idleTimer.cancel();
+    }
+    idleTimerDeadline = idleDeadline;
+    idleTimer = ProcessTimer.once(process, nanos, (Errand) this::onIdleTimer);
+  }
+
+  private void onIdleTimer() throws Exception {
+    idleTimer = null;
+    long left = idleDeadline - process.engine.clock.now();
+    if (idleArmed && left > 0) {
+      setIdleTimer(left);
+    } else if (idleArmed) {
+      idleArmed = false;
+      process.idle();
+    }
+  }
+
+  private List<Letter> keep(@Nullable List<Letter> letters, Letter letter) {
+    List<Letter> kept = letters != null ? letters : new ArrayList<>();
+    if (process.charge(letter)) {
+      kept.add(letter);
+    }
+    return kept;
+  }
+}

@@ -1,0 +1,48 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.List;
+
+/**
+ * A process on this node or on another. The runtime calls these methods on a remote pid, and the
+ * network then calls the same methods on the local pid at the far end. None may block.
+ */
+public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
+  /** The runtime's view of a pid. */
+  public static <M> AnyPid<M> of(Pid<M> pid) {
+    if (pid instanceof AnyPid<M> any) {
+      return any;
+    }
+    throw new IllegalArgumentException(pid + " is not a pid that Troupe made");
+  }
+
+  /**
+   * {@code other}, on another node than this process, has linked to it.
+   *
+   * @return false if this process is known to be dead, so that the caller must signal {@code other}
+   */
+  public abstract boolean linkFrom(AnyPid<?> other);
+
+  /** {@code other}, on another node than this process, has removed their link. */
+  public abstract void unlinkFrom(AnyPid<?> other);
+
+  /** {@code other} has ended or is out of reach. This has an effect only if the two are linked. */
+  public abstract void linkBroken(AnyPid<?> other, Reason reason);
+
+  /** An explicit exit signal, which the process may trap. */
+  public abstract void exitFrom(AnyPid<?> sender, Reason reason);
+
+  /** Ends the process at once with {@code reason}, whether or not it traps exits. */
+  public abstract void terminate(Reason reason);
+
+  /** Delivers to all the remote pids of one fan-out, of which this is the first. */
+  public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
+    receivers.forEach(receiver -> receiver.deliver(message, bytes));
+  }
+
+  /** Is to {@link #deliverAll} what {@link #pace} is to {@link #deliver}. */
+  public void paceAll(List<AnyPid<M>> receivers) {
+    receivers.forEach(Destination::pace);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** Something that a process holds for as long as it lives, such as a name. */
+public interface Attachment {
+  /**
+   * Asked before the process handles anything, and before each of its effects on others.
+   *
+   * @return null to let it go on, or the reason to end it
+   */
+  default @Nullable Reason veto() {
+    return null;
+  }
+
+  /**
+   * Runs on the process's thread before it sends. Unlike the other methods, it may block.
+   *
+   * @param target null when there are several, or when the process is about to stop itself
+   */
+  default void beforeSend(@Nullable Destination<?> target) {}
+
+  /** Runs once: after the process's last send, and before anyone is told of its death. */
+  void release(Pid<?> pid, Reason reason);
+}

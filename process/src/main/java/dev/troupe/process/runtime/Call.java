@@ -1,0 +1,172 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.time.Alarm;
+import dev.troupe.process.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pid that a call's reply goes to. The first of the reply, the target's death, the timeout and
+ * the caller's death settles it; from then on it is a dead pid, so a late reply goes nowhere.
+ */
+final class Call<R> extends Phantom<R> {
+  private final Destination<?> target;
+  private final Turn turn = Turn.ofCaller();
+  private final @Nullable Process<?> caller = turn.process;
+  private final Consumer<Outcome<R>> listener;
+  private final AtomicReference<@Nullable Outcome<R>> outcome = new AtomicReference<>();
+  private volatile @Nullable Alarm timeout;
+
+  private final Watch watch =
+      new Watch() {
+        @Override
+        public void fire(Pid<?> pid, Reason reason) {
+          settle(new Outcome.Failed<>(reason));
+        }
+
+        @Override
+        void cut() {
+          settle(new Outcome.Failed<>(Reason.KILLED));
+        }
+      };
+
+  /** {@code listener} runs on the thread that settles the call, so it must be brief. */
+  private Call(Destination<?> target, Consumer<Outcome<R>> listener) {
+    super(target.engine());
+    this.target = target;
+    this.listener = listener;
+  }
+
+  static <M, R> R blocking(
+      Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
+    var wait = new Wait();
+    Destination<M> bound = target.bind();
+    var call = new Call<R>(bound, _ -> wait.open());
+    if (call.caller == call.target) {
+      throw call.failure(Reason.CALLING_SELF);
+    }
+    Patience patience = Patience.of(call.engine, Clock.nanos(timeout));
+    call.send(bound, request, true);
+    call.turn.await(wait, patience);
+    return switch (call.settle(new Outcome.Failed<>(Reason.TIMEOUT))) {
+      case Outcome.Replied<R>(R value) -> value;
+      case Outcome.Failed<R>(Reason reason) -> throw call.failure(reason);
+    };
+  }
+
+  static <M, R> CompletableFuture<R> withFuture(
+      Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
+    var future = new CompletableFuture<R>();
+    // The stages of the future are application code, which must not run inside the replier's send.
+    Consumer<Outcome<R>> complete =
+        outcome ->
+            target
+                .engine()
+                .execute(
+                    () -> {
+                      switch (outcome) {
+                        case Outcome.Replied<R>(R value) -> future.complete(value);
+                        case Outcome.Failed<R>(Reason reason) ->
+                            future.completeExceptionally(failure(target, reason));
+                      }
+                    });
+    Destination<M> bound = target.bind();
+    new Call<>(bound, complete).send(bound, request, false).failAfter(timeout);
+    return future;
+  }
+
+  /** A call on behalf of the running process, which hears of the outcome through {@code listener}. */
+  static <M, R> void withListener(
+      Destination<M> target,
+      Function<Pid<R>, ? extends M> request,
+      Duration timeout,
+      Consumer<Outcome<R>> listener) {
+    Destination<M> bound = target.bind();
+    new Call<>(bound, listener).send(bound, request, true).failAfter(timeout);
+  }
+
+  @Override
+  public void deliver(R reply, int bytes) {
+    settle(new Outcome.Replied<>(reply));
+  }
+
+  @Override
+  public void terminate(Reason reason) {
+    settle(new Outcome.Failed<>(reason));
+  }
+
+  private <M> Call<R> send(
+      Destination<M> to, Function<Pid<R>, ? extends M> request, boolean endsWithCaller) {
+    turn.act(
+        () -> {
+          engine.table.add(this);
+          if (caller != null && endsWithCaller) {
+            caller.tie(watch);
+          }
+          to.watch(watch);
+        });
+    try {
+      M message = request.apply(this);
+      if (outcome.get() == null) {
+        turn.send(to, message);
+      }
+    } catch (RuntimeException | Error refused) {
+      if (outcome.compareAndSet(null, new Outcome.Failed<>(Reason.Crashed.by(refused)))) {
+        retire();
+      }
+      throw refused;
+    }
+    return this;
+  }
+
+  private void failAfter(Duration delay) {
+    Alarm alarm =
+        engine.clock.after(Clock.nanos(delay), () -> settle(new Outcome.Failed<>(Reason.TIMEOUT)));
+    timeout = alarm;
+    if (outcome.get() != null) {
+      alarm.cancel();
+    }
+  }
+
+  /** Returns the outcome that stands. */
+  private Outcome<R> settle(Outcome<R> proposed) {
+    Outcome<R> earlier = outcome.compareAndExchange(null, proposed);
+    if (earlier != null) {
+      return earlier;
+    }
+    listener.accept(proposed);
+    retire();
+    return proposed;
+  }
+
+  private void retire() {
+    Alarm alarm = timeout;
+    if (alarm != null) {
+      alarm.cancel();
+    }
+    target.unwatch(watch);
+    if (caller != null) {
+      caller.untie(watch);
+    }
+    Watch watchers = markBuried();
+    engine.table.remove(this);
+    Watch.fireAll(watchers, this, Reason.NORMAL);
+  }
+
+  private CallFailedException failure(Reason reason) {
+    return failure(target, reason);
+  }
+
+  private static CallFailedException failure(Destination<?> target, Reason reason) {
+    return new CallFailedException("The call to " + target, reason);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.time.Clock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Makes a whole {@link Recipient} out of a way to deliver and a way to watch.
+ *
+ * <p>{@link #deliver}, {@link #watch} and {@link #unwatch} come from any thread and must not block,
+ * since the calling process cannot be buried until they return.
+ */
+public abstract class Destination<M> implements Recipient<M> {
+  private static final long FIRST_RETRY_NANOS = 100_000;
+  private static final long LONGEST_RETRY_NANOS = 20_000_000;
+
+  /** The runtime's view of a recipient. */
+  public static <M> Destination<M> of(Recipient<M> recipient) {
+    if (recipient instanceof Destination<M> destination) {
+      return destination;
+    }
+    throw new IllegalArgumentException(recipient + " is not a pid or a name that Troupe made");
+  }
+
+  /** The engine of the node that this object lives on. */
+  public abstract Engine engine();
+
+  /** Takes a message that has been checked, and whose estimated size is {@code bytes}. */
+  public abstract void deliver(M message, int bytes);
+
+  /** Arranges for {@link Watch#fire}, which may happen before this returns. */
+  public abstract void watch(Watch watch);
+
+  /** Forgets a watch. It may have fired or been forgotten already. */
+  public abstract void unwatch(Watch watch);
+
+  /** What a monitor or a call should hold on to: for a name, its holder if that is known now. */
+  public Destination<M> bind() {
+    return this;
+  }
+
+  /** Whether senders who care should hold back. */
+  public boolean isCongested() {
+    return false;
+  }
+
+  /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
+  public void pace() {}
+
+  @Override
+  public final void send(M message) {
+    Turn.ofCaller().send(this, message);
+  }
+
+  @Override
+  public final boolean offer(M message, Duration patience) {
+    long left = Clock.nanos(patience);
+    // Polling needs no list of waiters in each mailbox, and works across nodes as well.
+    for (long pause = FIRST_RETRY_NANOS; isCongested(); pause *= 2) {
+      if (left <= 0) {
+        return false;
+      }
+      pause = Math.min(Math.min(pause, LONGEST_RETRY_NANOS), left);
+      Turn.ofCaller().sleep(engine(), pause);
+      left -= pause;
+    }
+    send(message);
+    return true;
+  }
+
+  @Override
+  public final <R> R call(Function<Pid<R>, ? extends M> request, Duration timeout) {
+    return Call.blocking(this, request, timeout);
+  }
+
+  @Override
+  public final <R> CompletableFuture<R> ask(
+      Function<Pid<R>, ? extends M> request, Duration timeout) {
+    return Call.withFuture(this, request, timeout);
+  }
+}

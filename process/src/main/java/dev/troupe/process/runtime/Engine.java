@@ -1,0 +1,283 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Launch;
+import dev.troupe.process.LocalGroup;
+import dev.troupe.process.LocalName;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.schedule.Scheduler;
+import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.time.Clock;
+import dev.troupe.process.time.SystemClock;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
+public final class Engine implements Processes, Executor, AutoCloseable {
+  private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(10);
+
+  /** Totals since the start, and what is there now. */
+  public record Counts(int processes, long mailboxBytes, long crashes, long overflows) {}
+
+  final EngineSettings settings;
+  final Clock clock;
+  final Scheduler scheduler;
+  final ProcessTable table = new ProcessTable();
+  final Reports reports;
+  final MailboxBudget budget;
+
+  private final LocalNames names = new LocalNames(this);
+  private final LocalGroups groups = new LocalGroups(this);
+  private volatile boolean closed;
+
+  private Engine(EngineSettings settings, Clock clock) {
+    this.settings = settings;
+    this.clock = clock;
+    this.scheduler = new Scheduler("troupe-" + settings.id().name(), settings.workers());
+    this.reports = new Reports(clock);
+    this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), table, reports);
+  }
+
+  /** Starts an engine in real time. */
+  public static Engine start(EngineSettings settings) {
+    return start(settings, new SystemClock("troupe-" + settings.id().name() + "-timers"));
+  }
+
+  /** Starts an engine whose timers follow {@code clock}, which it closes in the end. */
+  public static Engine start(EngineSettings settings, Clock clock) {
+    return new Engine(settings, clock);
+  }
+
+  /** The process that the calling thread is running, if any. */
+  public static @Nullable Pid<?> currentProcess() {
+    return Turn.ofCaller().process;
+  }
+
+  /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
+  public static void aboutToBlock() {
+    Worker worker = Worker.current();
+    if (worker != null) {
+      worker.detach();
+    }
+  }
+
+  @Override
+  public NodeId id() {
+    return settings.id();
+  }
+
+  @Override
+  public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) {
+    return new Spawning<>(this, null, behavior, options, null).spawn();
+  }
+
+  @Override
+  public <T> Launch<T> launch(Behavior<T> behavior, SpawnOptions options) {
+    return new Spawning<>(this, null, behavior, options, null).launch();
+  }
+
+  @Override
+  public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) {
+    return new Spawning<>(this, null, behavior, options, null).start(timeout);
+  }
+
+  /** Spawns a process that holds {@code attachment} from its first moment. */
+  public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
+    return new Spawning<>(this, null, behavior, options, attachment).spawn();
+  }
+
+  @Override
+  public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) {
+    Turn.ofCaller().sendAll(receivers, message);
+  }
+
+  @Override
+  public void exit(Pid<?> target, Reason reason) {
+    Objects.requireNonNull(reason, "reason");
+    Turn.ofCaller().signal(AnyPid.of(target), pid -> pid.exitFrom(nobody(), reason));
+  }
+
+  @Override
+  public void kill(Pid<?> target) {
+    Turn.ofCaller().signal(AnyPid.of(target), pid -> pid.terminate(Reason.KILLED));
+  }
+
+  @Override
+  public CompletableFuture<Reason> whenDown(Recipient<?> target) {
+    var down = new CompletableFuture<Reason>();
+    var watch =
+        new Watch() {
+          @Override
+          public void fire(Pid<?> pid, Reason reason) {
+            execute(() -> down.complete(reason));
+          }
+        };
+    Destination<?> bound = Destination.of(target).bind();
+    Turn.ofCaller().act(() -> bound.watch(watch));
+    // A future that is cancelled or times out must not leave its watch behind.
+    down.whenComplete((_, _) -> bound.unwatch(watch));
+    return down;
+  }
+
+  @Override
+  public boolean isAlive(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null && process.isAlive();
+  }
+
+  @Override
+  public <T> LocalName<T> localName(String name, Class<T> type) {
+    return names.name(name, type);
+  }
+
+  @Override
+  public <T> LocalGroup<T> localGroup(String name, Class<T> type) {
+    return groups.group(name, type);
+  }
+
+  @Override
+  public long nanoTime() {
+    return clock.now();
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    Turn.ofCaller().sleep(this, Clock.nanos(duration));
+  }
+
+  /** Runs {@code task} on a worker, outside any process; or at once, if the workers have ended. */
+  @Override
+  public void execute(Runnable task) {
+    if (scheduler.isClosed()) {
+      task.run();
+    } else {
+      scheduler.submit(_ -> task.run());
+    }
+  }
+
+  /** The clock that this node's timers follow. */
+  public Clock clock() {
+    return clock;
+  }
+
+  /** The local pid with this number. If there is none any more, a dead pid that equals it. */
+  @SuppressWarnings("unchecked") // Numbers are untyped; a wrong message crashes its receiver.
+  public <M> AnyPid<M> pid(long number) {
+    LocalPid<?> found = table.find(number);
+    return found != null ? (AnyPid<M>) found : Phantom.dead(this, number);
+  }
+
+  /** A dead pid, for a signal that has no process to name. */
+  public <M> AnyPid<M> nobody() {
+    return Phantom.dead(this, 0);
+  }
+
+  /** Gives a local process an attachment. Returns false if the process is dead. */
+  public boolean attach(Pid<?> local, Attachment attachment) {
+    Process<?> process = process(local);
+    return process != null && process.attach(attachment);
+  }
+
+  /** Takes an attachment back. If the process is dying, it may be released all the same. */
+  public void detach(Pid<?> local, Attachment attachment) {
+    Process<?> process = process(local);
+    if (process != null) {
+      process.detach(attachment);
+    }
+  }
+
+  /** Has a local process stop itself once it has handled what is in its mailbox now. */
+  public void stopAfterBacklog(Pid<?> local, Reason reason) {
+    Process<?> process = process(local);
+    if (process != null) {
+      process.post(Letter.notice((Errand) () -> process.agenda().stop(reason, null)));
+    }
+  }
+
+  /** Visits the live processes without disturbing them. */
+  public void forEachProcess(Consumer<ProcessInfo> visitor) {
+    table.forEach(
+        pid -> {
+          if (pid instanceof Process<?> process && process.isAlive()) {
+            visitor.accept(process.describe());
+          }
+        });
+  }
+
+  /** One local process, or null if it is dead. */
+  public @Nullable ProcessInfo describe(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null && process.isAlive() ? process.describe() : null;
+  }
+
+  /** What a local process is linked to. */
+  public List<Pid<?>> linksOf(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null ? process.links() : List.of();
+  }
+
+  /** Figures for metrics. Calls that await a reply count as processes. */
+  public Counts counts() {
+    return new Counts(
+        table.size(), budget.usedBytes(), reports.crashes.sum(), reports.overflows.sum());
+  }
+
+  /**
+   * Waits, in real time, until every process is idle or blocked in the runtime. Returns false if
+   * one still runs, or blocks elsewhere, when {@code timeout} has passed.
+   */
+  public boolean awaitQuiet(Duration timeout) {
+    return awaitInRealTime(scheduler::isQuiet, timeout);
+  }
+
+  /** Ends every process with {@link Reason#SHUTDOWN}, and then the workers. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    aboutToBlock();
+    table.forEach(pid -> pid.terminate(Reason.SHUTDOWN));
+    awaitInRealTime(() -> table.size() == 0 && scheduler.isDrained(), CLOSING_PATIENCE);
+    scheduler.close();
+    reports.flush();
+    clock.close();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** The process behind a pid of this node, or null if that is long dead. */
+  @Nullable Process<?> process(Pid<?> pid) {
+    if (!(pid instanceof LocalPid<?> local) || local.engine != this) {
+      throw new IllegalArgumentException(pid + " is not a process of node " + id());
+    }
+    return local instanceof Process<?> process ? process : null;
+  }
+
+  private static boolean awaitInRealTime(BooleanSupplier condition, Duration timeout) {
+    long deadline = System.nanoTime() + Clock.nanos(timeout);
+    for (long pause = 10_000; !condition.getAsBoolean(); pause = Math.min(pause * 2, 1_000_000)) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(pause);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,31 @@
+package dev.troupe.process.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a mailbox: a message, or a notice from the runtime, which weighs nothing. */
+final class Letter {
+  /** What a letter itself adds to the weight of its message. */
+  static final int OVERHEAD_BYTES = 32;
+
+  final Object content;
+  final int bytes;
+  @Nullable Letter next;
+
+  private Letter(Object content, int bytes) {
+    this.content = content;
+    this.bytes = bytes;
+  }
+
+  static Letter message(Object message, int bytes) {
+    return new Letter(message, Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES);
+  }
+
+  /** A {@link dev.troupe.process.Signal}, a {@link ProcessTimer} or an {@link Errand}. */
+  static Letter notice(Object notice) {
+    return new Letter(notice, 0);
+  }
+
+  boolean isMessage() {
+    return bytes > 0;
+  }
+}

@@ -1,0 +1,231 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Reason;
+import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.Task;
+import dev.troupe.process.schedule.Wait;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queue of a process, and whether it is scheduled. It is a superclass, not a field, to spare
+ * each message a cache miss.
+ *
+ * <p>Invariant: {@code inbox} is null exactly when the process is idle, so the one sender that
+ * replaces null schedules it, and only the process itself puts null back. Senders push onto the
+ * inbox; the process takes all of it at once and reverses it into {@code oldest}.
+ */
+abstract class Mailbox<M> extends LocalPid<M> implements Task {
+  private static final Letter BUSY = Letter.notice("busy");
+  private static final Letter CLOSED = Letter.notice("closed");
+
+  private static final VarHandle INBOX =
+      Fields.handle(MethodHandles.lookup(), "inbox", Object.class);
+  private static final VarHandle LOAD = Fields.handle(MethodHandles.lookup(), "load", long.class);
+
+  private static final int BYTES_BITS = 36;
+  private static final long ONE_MESSAGE = 1L << BYTES_BITS;
+  private static final int MAX_MESSAGES = 1 << 26;
+  private static final long NO_LONGER_COUNTED = Long.MIN_VALUE / 2;
+
+  private final MailboxLimit limit;
+
+  /** Null, the newest letter, one of the two markers, or the {@link Wait} of a blocked receive. */
+  private volatile @Nullable Object inbox = BUSY;
+
+  /** The count and the bytes of the waiting messages in one word; negative once closed. */
+  private volatile long load;
+
+  private @Nullable Letter oldest;
+
+  /** A new mailbox counts as scheduled. */
+  Mailbox(Engine engine, MailboxLimit limit) {
+    super(engine);
+    this.limit = limit;
+  }
+
+  /** The class that stands for this process in logs. */
+  abstract Class<?> kind();
+
+  @Override
+  public final void deliver(M message, int bytes) {
+    Letter letter = Letter.message(message, bytes);
+    if (charge(letter)) {
+      post(letter);
+    }
+  }
+
+  @Override
+  public final boolean isCongested() {
+    long now = load;
+    return now > 0 && (isPastHighMark(now) || engine.budget.isTightFor(bytesOf(now)));
+  }
+
+  final int backlog() {
+    return (int) (Math.max(0, load) >>> BYTES_BITS);
+  }
+
+  final long backlogBytes() {
+    return bytesOf(Math.max(0, load));
+  }
+
+  /** Queues a letter that is a notice or has been charged. */
+  final void post(Letter letter) {
+    Object newest;
+    do {
+      newest = inbox;
+      if (newest == CLOSED) {
+        return;
+      }
+      letter.next = newest != BUSY && newest instanceof Letter older ? older : null;
+    } while (!INBOX.compareAndSet(this, newest, letter));
+    if (newest == null) {
+      engine.scheduler.submit(this);
+    } else if (newest instanceof Wait receiver) {
+      receiver.open();
+    }
+  }
+
+  /** Counts a message against the bounds. Returns false if the process is dead, or now dies. */
+  final boolean charge(Letter letter) {
+    if (load < 0) {
+      return false;
+    }
+    long before = (long) LOAD.getAndAdd(this, ONE_MESSAGE + letter.bytes);
+    if (before < 0) {
+      return false;
+    }
+    long after = before + ONE_MESSAGE + letter.bytes;
+    engine.budget.record(bytesOf(before), bytesOf(after));
+    if (isPastHighMark(after)) {
+      if (after >>> BYTES_BITS > Math.min(limit.messages(), MAX_MESSAGES)
+          || bytesOf(after) > limit.bytes()) {
+        engine.reports.overflow(this, limit);
+        terminate(Reason.MAILBOX_OVERFLOW);
+        return false;
+      }
+      if (!isPastHighMark(before)) {
+        engine.reports.highMark(this, limit);
+      }
+    }
+    return true;
+  }
+
+  /** The process only. Takes the oldest letter. */
+  final @Nullable Letter take() {
+    Letter letter = oldest != null ? oldest : collect();
+    if (letter != null) {
+      oldest = letter.next;
+      discharge(letter);
+    }
+    return letter;
+  }
+
+  /**
+   * The process only. Takes the oldest letter that matches, waiting for more as long as {@code
+   * patience} lasts.
+   */
+  final @Nullable Letter select(Predicate<Letter> matches, Patience patience) {
+    Letter skipped = null;
+    Letter letter = oldest;
+    for (boolean lastLook = false; ; ) {
+      for (; letter != null; skipped = letter, letter = letter.next) {
+        if (matches.test(letter)) {
+          follow(skipped, letter.next);
+          discharge(letter);
+          return letter;
+        }
+      }
+      if (lastLook || inbox == CLOSED) {
+        return null;
+      }
+      lastLook = patience.isOver();
+      if (!lastLook && inbox == BUSY) {
+        awaitLetter(patience);
+      }
+      letter = collect();
+      follow(skipped, letter);
+    }
+  }
+
+  /** The process only. Puts a charged letter ahead of all others. */
+  final void putFirst(Letter letter) {
+    letter.next = oldest;
+    oldest = letter;
+  }
+
+  /** The process only. Ends its turn: it goes idle, or queues up again if letters are left. */
+  final void rest() {
+    if (inbox == CLOSED) {
+      oldest = null;
+    } else if (oldest != null || !INBOX.compareAndSet(this, BUSY, null)) {
+      engine.scheduler.submit(this);
+    }
+  }
+
+  /** Drops all letters and refuses new ones. Called once, from any thread. */
+  final void close() {
+    if (INBOX.getAndSet(this, CLOSED) instanceof Wait receiver) {
+      receiver.open();
+    }
+    // This races with a running handler, but that may be stuck for good, and the memory is needed.
+    oldest = null;
+    engine.budget.record(bytesOf((long) LOAD.getAndSet(this, NO_LONGER_COUNTED)), 0);
+  }
+
+  private void awaitLetter(Patience patience) {
+    var wait = new Wait();
+    if (INBOX.compareAndSet(this, BUSY, wait)) {
+      patience.await(wait);
+      INBOX.compareAndSet(this, wait, BUSY);
+    }
+  }
+
+  private void follow(@Nullable Letter previous, @Nullable Letter letter) {
+    if (previous == null) {
+      oldest = letter;
+    } else {
+      previous.next = letter;
+    }
+  }
+
+  /** Empties the inbox, and returns its letters oldest first. */
+  private @Nullable Letter collect() {
+    Object newest;
+    do {
+      newest = inbox;
+      if (newest == BUSY || newest == CLOSED) {
+        return null;
+      }
+    } while (!INBOX.compareAndSet(this, newest, BUSY));
+    Letter reversed = null;
+    for (Letter letter = (Letter) newest; letter != null; ) {
+      Letter older = letter.next;
+      letter.next = reversed;
+      reversed = letter;
+      letter = older;
+    }
+    return reversed;
+  }
+
+  private void discharge(Letter letter) {
+    letter.next = null;
+    if (letter.isMessage()) {
+      long before = (long) LOAD.getAndAdd(this, -(ONE_MESSAGE + letter.bytes));
+      if (before > 0) {
+        engine.budget.record(bytesOf(before), bytesOf(before) - letter.bytes);
+      }
+    }
+  }
+
+  private boolean isPastHighMark(long value) {
+    return value >>> BYTES_BITS > limit.messages() / 2 || bytesOf(value) > limit.bytes() / 2;
+  }
+
+  private static long bytesOf(long value) {
+    return value & (ONE_MESSAGE - 1);
+  }
+}

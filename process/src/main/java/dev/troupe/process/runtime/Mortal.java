@@ -1,0 +1,267 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Exit;
+import dev.troupe.process.KilledError;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.schedule.Fields;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a process is bound to others, and how it dies: links, ties, attachments and the burial.
+ *
+ * <p>Invariant: a local link is at both ends or at neither, until one end is buried. Both ends
+ * change under both locks, which are taken in the order of their numbers.
+ */
+abstract class Mortal<M> extends Mailbox<M> {
+  private static final Attachment[] NO_ATTACHMENTS = {};
+  private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
+
+  /** Why the process died; null while it lives. */
+  private volatile @Nullable Reason fate;
+
+  /** Set while a worker runs this process. */
+  volatile @Nullable Turn turn;
+
+  private volatile Attachment[] attachments = NO_ATTACHMENTS;
+  private Links links = Links.NONE;
+  private @Nullable Tie ties;
+  private boolean trapping;
+
+  Mortal(Engine engine, MailboxLimit limit) {
+    super(engine, limit);
+  }
+
+  /** Stops whatever the process is running. Called once, by the thread that fixed its fate. */
+  abstract void onTerminated();
+
+  /** The process is gone and its names are free, but nobody has been told yet. */
+  abstract void onBuried(Reason reason);
+
+  final boolean isAlive() {
+    return fate == null;
+  }
+
+  final void requireAlive() {
+    if (fate != null) {
+      throw new KilledError(this);
+    }
+  }
+
+  /** Whether the process lives and none of its attachments objects. One that does ends it. */
+  final boolean mayAct() {
+    for (Attachment attachment : attachments) {
+      Reason objection = attachment.veto();
+      if (objection != null) {
+        terminate(objection);
+      }
+    }
+    return fate == null;
+  }
+
+  final void beforeSend(@Nullable Destination<?> target) {
+    for (Attachment attachment : attachments) {
+      attachment.beforeSend(target);
+    }
+  }
+
+  final synchronized boolean attach(Attachment attachment) {
+    if (fate != null) {
+      return false;
+    }
+    Attachment[] more = Arrays.copyOf(attachments, attachments.length + 1);
+    more[attachments.length] = attachment;
+    attachments = more;
+    return true;
+  }
+
+  final synchronized void detach(Attachment attachment) {
+    attachments = Arrays.stream(attachments).filter(a -> a != attachment).toArray(Attachment[]::new);
+  }
+
+  final synchronized void tie(Tie tie) {
+    tie.nextTie = ties;
+    if (ties != null) {
+      ties.previousTie = tie;
+    }
+    ties = tie;
+  }
+
+  final synchronized void untie(Tie tie) {
+    if (isBuried()) {
+      return;
+    }
+    if (ties == tie) {
+      ties = tie.nextTie;
+    }
+    if (tie.previousTie != null) {
+      tie.previousTie.nextTie = tie.nextTie;
+    }
+    if (tie.nextTie != null) {
+      tie.nextTie.previousTie = tie.previousTie;
+    }
+    tie.previousTie = null;
+    tie.nextTie = null;
+  }
+
+  final synchronized void trapExits(boolean trap) {
+    trapping = trap;
+  }
+
+  final synchronized List<Pid<?>> links() {
+    List<Pid<?>> copy = new ArrayList<>();
+    links.forEach(copy::add);
+    return copy;
+  }
+
+  /** The process's own request. */
+  final void link(AnyPid<?> other) {
+    if (other == this) {
+      return;
+    }
+    boolean alive =
+        other instanceof Mortal<?> local
+            ? withBothLocks(local, true)
+            : !addLink(other) || other.linkFrom(this);
+    if (!alive) {
+      linkBroken(other, Reason.NO_PROCESS);
+    }
+  }
+
+  /** The process's own request. */
+  final void unlink(AnyPid<?> other) {
+    if (other instanceof Mortal<?> local) {
+      withBothLocks(local, false);
+    } else if (removeLink(other)) {
+      other.unlinkFrom(this);
+    }
+  }
+
+  @Override
+  public final synchronized boolean linkFrom(AnyPid<?> other) {
+    addLink(other);
+    return !isBuried();
+  }
+
+  @Override
+  public final void unlinkFrom(AnyPid<?> other) {
+    removeLink(other);
+  }
+
+  /** Acts under the lock, so that a link has no effect once {@link #unlink} has returned. */
+  @Override
+  public final synchronized void linkBroken(AnyPid<?> other, Reason reason) {
+    if (removeLink(other)) {
+      exitFrom(other, reason);
+    }
+  }
+
+  @Override
+  public final synchronized void exitFrom(AnyPid<?> sender, Reason reason) {
+    if (trapping) {
+      post(Letter.notice(new Exit(sender, reason)));
+    } else if (reason != Reason.NORMAL) {
+      terminate(reason);
+    }
+  }
+
+  /** The burial is a task of its own, so a chain of a million links needs no stack. */
+  @Override
+  public final void terminate(Reason reason) {
+    if (die(reason)) {
+      engine.execute(() -> buryWhenStill(reason));
+    }
+  }
+
+  /** The process's own way out, at the end of a turn. */
+  final void finish(Reason reason) {
+    if (die(reason)) {
+      bury(reason);
+    }
+  }
+
+  private boolean die(Reason reason) {
+    if (!FATE.compareAndSet(this, null, reason)) {
+      return false;
+    }
+    close();
+    onTerminated();
+    return true;
+  }
+
+  private void buryWhenStill(Reason reason) {
+    Turn last = turn;
+    while (last != null && last.isActing() && turn == last) {
+      Thread.yield();
+    }
+    bury(reason);
+  }
+
+  private void bury(Reason reason) {
+    Attachment[] held;
+    synchronized (this) {
+      held = attachments;
+      attachments = NO_ATTACHMENTS;
+    }
+    for (Attachment attachment : held) {
+      attachment.release(this, reason);
+    }
+    Watch watchers = markBuried();
+    engine.table.remove(this);
+    onBuried(reason);
+    // Nobody changes the links or ties of a buried process, so they need no lock.
+    for (Tie tie = ties; tie != null; ) {
+      Tie next = tie.nextTie;
+      tie.previousTie = null;
+      tie.nextTie = null;
+      tie.cut();
+      tie = next;
+    }
+    ties = null;
+    Links linked = links;
+    links = Links.NONE;
+    linked.forEach(other -> other.linkBroken(this, reason));
+    Watch.fireAll(watchers, this, reason);
+  }
+
+  /** Returns whether {@code other} is still above ground. */
+  private boolean withBothLocks(Mortal<?> other, boolean link) {
+    boolean thisFirst =
+        number != other.number
+            ? number < other.number
+            : node().incarnation() < other.node().incarnation();
+    synchronized (thisFirst ? this : other) {
+      synchronized (thisFirst ? other : this) {
+        if (!link) {
+          removeLink(other);
+          other.removeLink(this);
+          return true;
+        }
+        // If the link was there already, the burial is about to break it, with the real reason.
+        return !addLink(other) || other.linkFrom(this);
+      }
+    }
+  }
+
+  private synchronized boolean addLink(AnyPid<?> other) {
+    if (isBuried() || links.contains(other)) {
+      return false;
+    }
+    links = links.with(other);
+    return true;
+  }
+
+  private synchronized boolean removeLink(AnyPid<?> other) {
+    if (isBuried() || !links.contains(other)) {
+      return false;
+    }
+    links = links.without(other);
+    return true;
+  }
+}

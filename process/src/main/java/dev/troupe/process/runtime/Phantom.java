@@ -1,0 +1,38 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Reason;
+
+/** A local pid with no process behind it. It takes part in no link and heeds no exit signal. */
+class Phantom<M> extends LocalPid<M> {
+  Phantom(Engine engine) {
+    super(engine);
+  }
+
+  /** Stands for a process that is gone. */
+  static <M> Phantom<M> dead(Engine engine, long number) {
+    var dead = new Phantom<M>(engine);
+    dead.number = number;
+    dead.markBuried();
+    return dead;
+  }
+
+  @Override
+  public void deliver(M message, int bytes) {}
+
+  @Override
+  public final boolean linkFrom(AnyPid<?> other) {
+    return false;
+  }
+
+  @Override
+  public final void unlinkFrom(AnyPid<?> other) {}
+
+  @Override
+  public final void linkBroken(AnyPid<?> other, Reason reason) {}
+
+  @Override
+  public final void exitFrom(AnyPid<?> sender, Reason reason) {}
+
+  @Override
+  public void terminate(Reason reason) {}
+}

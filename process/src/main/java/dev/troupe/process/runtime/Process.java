@@ -1,0 +1,249 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
+import dev.troupe.process.schedule.Worker;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a behaviour: takes letters from the mailbox, a bounded turn at a time, and calls it. */
+final class Process<M> extends Mortal<M> {
+  private static final int LETTERS_PER_TURN = 64;
+
+  /** What a dead process holds in place of its state, since its pid may be kept for long. */
+  private static final Behavior<Object> DEAD = (_, _) -> {};
+
+  /** The process that spawned this one with a link. */
+  final @Nullable AnyPid<?> parent;
+
+  private Behavior<M> behavior;
+  private @Nullable Agenda agenda;
+  private volatile @Nullable Startup startup;
+  private boolean started;
+  private boolean slow;
+
+  /** Wraps around; only differences mean anything. */
+  private int handled;
+
+  Process(Engine engine, Behavior<M> behavior, MailboxLimit limit, @Nullable AnyPid<?> parent) {
+    super(engine, limit);
+    this.behavior = behavior;
+    this.parent = parent;
+  }
+
+  @Override
+  Class<?> kind() {
+    return behavior.getClass();
+  }
+
+  @Override
+  public boolean isSlow() {
+    return slow;
+  }
+
+  @Override
+  public void setSlow(boolean slow) {
+    this.slow = slow;
+  }
+
+  @Override
+  public void run(Worker worker) {
+    Turn mine = Turn.of(worker);
+    mine.process = this;
+    turn = mine;
+    Reason end = takeTurn(mine, new ProcessContext<>(this));
+    turn = null;
+    mine.process = null;
+    mine.handling = null;
+    if (end != null) {
+      finish(end);
+    }
+    if (!isAlive()) {
+      agenda = null;
+    }
+    rest();
+  }
+
+  /** Before the process first runs: somebody wants to know how its start goes. */
+  void report(Startup startup) {
+    this.startup = startup;
+    // Through its name, the process may have been found and buried already.
+    synchronized (this) {
+      if (!isBuried()) {
+        return;
+      }
+    }
+    startup.fail(Reason.KILLED);
+  }
+
+  Agenda agenda() {
+    if (agenda == null) {
+      agenda = new Agenda(this);
+    }
+    return agenda;
+  }
+
+  void become(Behavior<M> next) {
+    behavior = next;
+    if (agenda != null) {
+      agenda.retryPostponed();
+    }
+  }
+
+  /** Puts what the last handler asked for at the front of the mailbox. */
+  void reorder() {
+    if (agenda != null) {
+      agenda.reorder();
+    }
+  }
+
+  /** Something has been taken from the mailbox and handed to the behaviour. */
+  void onActivity() {
+    handled++;
+    if (agenda != null) {
+      agenda.cancelIdleTimeout();
+    }
+  }
+
+  void idle() throws Exception {
+    behavior.onIdle(new ProcessContext<>(this));
+  }
+
+  ProcessInfo describe() {
+    return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, turn != null);
+  }
+
+  @Override
+  void onTerminated() {
+    Turn running = turn;
+    if (running != null) {
+      running.interrupt(this);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // It accepts anything.
+  void onBuried(Reason reason) {
+    behavior = (Behavior<M>) DEAD;
+    Startup unfinished = startup;
+    if (unfinished != null) {
+      unfinished.fail(reason);
+    }
+  }
+
+  /** Returns the reason if the process is to end. */
+  private @Nullable Reason takeTurn(Turn mine, ProcessContext<M> self) {
+    Reason end;
+    try {
+      if (!started && mayAct()) {
+        start(self);
+      }
+      for (int i = 0; i < LETTERS_PER_TURN && stopReason() == null; i++) {
+        reorder();
+        Letter letter = take();
+        if (letter == null || !mayAct()) {
+          return null;
+        }
+        mine.handling = letter;
+        handle(letter, self);
+      }
+      reorder();
+      end = stopReason();
+      if (end != null && !end.isOrderly() && isAlive()) {
+        engine.reports.stopped(this, end);
+      }
+    } catch (Throwable thrown) {
+      end = crashed(mine, thrown);
+    }
+    return end != null && isAlive() ? stop(mine, self, end) : null;
+  }
+
+  private void start(ProcessContext<M> self) throws Exception {
+    behavior.onStart(self);
+    if (stopReason() != null) {
+      return;
+    }
+    started = true;
+    Startup waiting = startup;
+    if (waiting != null && isAlive()) {
+      waiting.succeed();
+      startup = null;
+    }
+    if (behavior instanceof Script<M> script) {
+      script.run(self);
+      agenda().stop(Reason.NORMAL, null);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Only a Pid<M> or a Context<M> puts messages here.
+  private void handle(Letter letter, ProcessContext<M> self) throws Exception {
+    if (letter.isMessage()) {
+      onActivity();
+      behavior.onMessage(self, (M) letter.content);
+      return;
+    }
+    switch (letter.content) {
+      case Down down -> {
+        if (ProcessMonitor.stillWanted(down)) {
+          onActivity();
+          behavior.onDown(self, down);
+        }
+      }
+      case Exit exit -> {
+        onActivity();
+        behavior.onExit(self, exit);
+      }
+      case ProcessTimer timer -> {
+        if (timer.takeUp()) {
+          ring(timer, self);
+        }
+      }
+      default -> {
+        onActivity();
+        ((Errand) letter.content).run();
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // A Context<M> set the timer.
+  private void ring(ProcessTimer timer, ProcessContext<M> self) throws Exception {
+    if (timer.content instanceof Errand errand) {
+      errand.run();
+    } else {
+      onActivity();
+      behavior.onMessage(self, (M) timer.content);
+    }
+  }
+
+  private @Nullable Reason stopReason() {
+    return agenda == null ? null : agenda.stopReason();
+  }
+
+  /** Runs the stop hook, and returns the final reason. */
+  private Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
+    mine.handling = null;
+    try {
+      if (started) {
+        behavior.onStop(self, reason);
+      }
+      if (agenda != null) {
+        agenda.sayFarewell();
+      }
+      beforeSend(null);
+      return reason;
+    } catch (Throwable thrown) {
+      return crashed(mine, thrown);
+    }
+  }
+
+  private Reason crashed(Turn mine, Throwable thrown) {
+    // What a handler throws after it was killed is only the echo of the kill.
+    if (isAlive()) {
+      engine.reports.crashed(this, mine.handling, thrown);
+    }
+    return Reason.Crashed.by(thrown);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A glance at a process from outside, for operators. The fields may be from different moments.
+ *
+ * @param parent the process that spawned it with a link
+ * @param handled messages and signals so far; it wraps around
+ * @param running whether it is inside a handler
+ */
+public record ProcessInfo(
+    Pid<?> pid,
+    Class<?> behavior,
+    @Nullable Pid<?> parent,
+    int backlog,
+    long backlogBytes,
+    int handled,
+    boolean running) {}

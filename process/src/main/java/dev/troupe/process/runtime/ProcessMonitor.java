@@ -1,0 +1,68 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Down;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.schedule.Fields;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/** A monitor: one object, in the target's list of watches and in the watcher's list of ties. */
+final class ProcessMonitor extends Watch implements Monitor {
+  private static final int ACTIVE = 0;
+  private static final int FIRED = 1;
+  private static final int CANCELLED = 2;
+  private static final VarHandle STATE = Fields.handle(MethodHandles.lookup(), "state", int.class);
+
+  private final Mortal<?> watcher;
+  private final Destination<?> target;
+  private volatile int state;
+
+  private ProcessMonitor(Mortal<?> watcher, Destination<?> target) {
+    this.watcher = watcher;
+    this.target = target;
+  }
+
+  /** Call this as an effect of {@code watcher}'s turn. */
+  static ProcessMonitor start(Mortal<?> watcher, Destination<?> target) {
+    var monitor = new ProcessMonitor(watcher, target);
+    watcher.tie(monitor);
+    target.watch(monitor);
+    return monitor;
+  }
+
+  /** False if the monitor was cancelled while its signal waited in the mailbox. */
+  static boolean stillWanted(Down down) {
+    return ((ProcessMonitor) down.monitor()).state != CANCELLED;
+  }
+
+  @Override
+  public void fire(Pid<?> pid, Reason reason) {
+    if (STATE.compareAndSet(this, ACTIVE, FIRED)) {
+      watcher.untie(this);
+      watcher.post(Letter.notice(new Down(this, pid, reason)));
+    }
+  }
+
+  @Override
+  public boolean cancel() {
+    Headroom.require();
+    if ((int) STATE.getAndSet(this, CANCELLED) != ACTIVE) {
+      return false;
+    }
+    watcher.untie(this);
+    target.unwatch(this);
+    return true;
+  }
+
+  @Override
+  void cut() {
+    cancel();
+  }
+
+  @Override
+  public String toString() {
+    return "Monitor[" + watcher + " of " + target + "]";
+  }
+}

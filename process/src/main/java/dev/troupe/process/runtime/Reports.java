@@ -1,0 +1,143 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Reason;
+import dev.troupe.process.time.Clock;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/**
+ * Logs crashes and overloads. The first of a kind is logged in full; the like ones that follow are
+ * counted, and the count is logged every few seconds.
+ */
+final class Reports {
+  private static final Logger LOG = LoggerFactory.getLogger("dev.troupe.process");
+  private static final Duration WINDOW = Duration.ofSeconds(5);
+  private static final int MAX_KINDS = 1000;
+
+  private record Kind(Level level, String summary) {}
+
+  final LongAdder crashes = new LongAdder();
+  final LongAdder overflows = new LongAdder();
+
+  private final Clock clock;
+  private final Map<Kind, Long> repeats = new LinkedHashMap<>();
+
+  Reports(Clock clock) {
+    this.clock = clock;
+  }
+
+  void crashed(Process<?> process, @Nullable Letter handling, Throwable thrown) {
+    crashes.increment();
+    String occasion = handling == null ? "" : " handling " + typeOf(handling);
+    // Not the exception's text, which often holds an id and would make each crash a kind.
+    report(
+        new Kind(Level.ERROR, nameOf(process) + " crashed" + occasion + ": " + origin(thrown)),
+        () -> "%s crashed%s: %s".formatted(introduce(process), occasion, thrown),
+        thrown);
+  }
+
+  void stopped(Process<?> process, Reason reason) {
+    crashes.increment();
+    report(
+        new Kind(Level.WARN, nameOf(process) + " stopped abnormally"),
+        () -> introduce(process) + " stopped: " + reason,
+        null);
+  }
+
+  void highMark(Mailbox<?> mailbox, MailboxLimit limit) {
+    report(
+        new Kind(Level.WARN, nameOf(mailbox) + " passed its mailbox's high mark"),
+        () ->
+            "%s is falling behind: %s are past the high mark, half of %s. Senders that use offer() now hold back"
+                .formatted(introduce(mailbox), backlog(mailbox), limit),
+        null);
+  }
+
+  void overflow(Mailbox<?> mailbox, MailboxLimit limit) {
+    overflows.increment();
+    report(
+        new Kind(Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW"),
+        () ->
+            "%s ends with MAILBOX_OVERFLOW: %s are past %s, and are lost. Send with offer(), or raise the limit"
+                .formatted(introduce(mailbox), backlog(mailbox), limit),
+        null);
+  }
+
+  void overBudget(Mailbox<?> mailbox, long budgetBytes) {
+    overflows.increment();
+    report(
+        new Kind(Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),
+        () ->
+            "%s ends with MAILBOX_OVERFLOW: the node's mailboxes are past their budget of %d bytes, and its %s are the most. Send with offer(), or raise the budget"
+                .formatted(introduce(mailbox), budgetBytes, backlog(mailbox)),
+        null);
+  }
+
+  /** Logs the counts so far. A kind that has not recurred is forgotten. */
+  void flush() {
+    Map<Kind, Long> counted;
+    synchronized (this) {
+      repeats.values().removeIf(count -> count == 0);
+      counted = new LinkedHashMap<>(repeats);
+      repeats.replaceAll((_, _) -> 0L);
+      if (!repeats.isEmpty()) {
+        clock.after(WINDOW.toNanos(), this::flush);
+      }
+    }
+    counted.forEach(
+        (kind, count) -> LOG.atLevel(kind.level()).log("{} more times: {}", count, kind.summary()));
+  }
+
+  private void report(Kind kind, Supplier<String> text, @Nullable Throwable cause) {
+    synchronized (this) {
+      if (repeats.isEmpty()) {
+        clock.after(WINDOW.toNanos(), this::flush);
+      }
+      if (repeats.size() >= MAX_KINDS && !repeats.containsKey(kind)) {
+        repeats.merge(new Kind(Level.ERROR, "other reports, of too many kinds"), 1L, Long::sum);
+        return;
+      }
+      if (repeats.merge(kind, 0L, (count, _) -> count + 1) > 0) {
+        return;
+      }
+    }
+    LOG.atLevel(kind.level()).setCause(cause).log(text.get());
+  }
+
+  private static String introduce(Mailbox<?> mailbox) {
+    String supervisor =
+        mailbox instanceof Process<?> process && process.parent != null
+            ? "supervised by " + process.parent
+            : "unsupervised";
+    return "Process %s (%s, %s)".formatted(mailbox, nameOf(mailbox), supervisor);
+  }
+
+  private static String nameOf(Mailbox<?> mailbox) {
+    return mailbox.kind().getName();
+  }
+
+  private static String backlog(Mailbox<?> mailbox) {
+    return mailbox.backlog() + " messages of " + mailbox.backlogBytes() + " bytes";
+  }
+
+  private static String typeOf(Letter letter) {
+    Object content = letter.content instanceof ProcessTimer timer ? timer.content : letter.content;
+    return content instanceof Errand ? "a callback" : content.getClass().getName();
+  }
+
+  /** A stack overflow strikes at a different place each time, so its place tells nothing. */
+  private static String origin(Throwable thrown) {
+    String type = thrown.getClass().getName();
+    StackTraceElement[] trace =
+        thrown instanceof StackOverflowError ? new StackTraceElement[0] : thrown.getStackTrace();
+    return trace.length == 0 ? type : type + " at " + trace[0];
+  }
+}

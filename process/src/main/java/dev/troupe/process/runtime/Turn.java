@@ -1,0 +1,184 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.KilledError;
+import dev.troupe.process.Pid;
+import dev.troupe.process.message.Messages;
+import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.schedule.Worker;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who is asking: the process that a thread is running, if any. There is one for each worker.
+ *
+ * <p>Invariant: a process affects others only between {@link #enter} and {@link #leave}. Entering
+ * raises a flag and then checks that the process lives; a killer marks it dead and then waits for
+ * the flag to fall. So every effect is either refused or complete before the burial.
+ */
+final class Turn {
+  private static final Turn OUTSIDE = new Turn(null);
+
+  final @Nullable Worker worker;
+  @Nullable Process<?> process;
+
+  /** The letter whose handler is running. */
+  @Nullable Letter handling;
+
+  private volatile boolean acting;
+  private int depth;
+  private volatile @Nullable Wait waitingAt;
+
+  private Turn(@Nullable Worker worker) {
+    this.worker = worker;
+  }
+
+  static Turn ofCaller() {
+    Worker worker = Worker.current();
+    return worker == null ? OUTSIDE : of(worker);
+  }
+
+  static Turn of(Worker worker) {
+    if (worker.local() instanceof Turn turn) {
+      return turn;
+    }
+    var turn = new Turn(worker);
+    worker.setLocal(turn);
+    return turn;
+  }
+
+  boolean isActing() {
+    return acting;
+  }
+
+  /** Begins an effect on others, which must not block. */
+  void enter() {
+    Process<?> self = process;
+    if (self == null) {
+      return;
+    }
+    Headroom.require();
+    if (depth++ == 0) {
+      acting = true;
+    }
+    if (!self.mayAct()) {
+      leave();
+      throw new KilledError(self);
+    }
+  }
+
+  void leave() {
+    if (process != null && --depth == 0) {
+      acting = false;
+    }
+  }
+
+  /** Runs {@code effect} between {@link #enter} and {@link #leave}. */
+  void act(Runnable effect) {
+    enter();
+    try {
+      effect.run();
+    } finally {
+      leave();
+    }
+  }
+
+  /** Checks a message. Passing on the one in hand costs nothing. */
+  int weigh(Object message) {
+    Letter letter = handling;
+    return letter != null && letter.content == message && letter.isMessage()
+        ? letter.bytes - Letter.OVERHEAD_BYTES
+        : Messages.weigh(message);
+  }
+
+  <M> void send(Destination<M> target, M message) {
+    int bytes = weigh(message);
+    beforeSend(target);
+    enter();
+    try {
+      target.deliver(message, bytes);
+    } finally {
+      leave();
+    }
+    target.pace();
+  }
+
+  @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
+  <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M message) {
+    int bytes = weigh(message);
+    // A copy, so that no application code runs in the middle of the effect.
+    Object[] all = receivers.toArray();
+    List<AnyPid<M>> remote = null;
+    for (Object receiver : all) {
+      if (!(receiver instanceof LocalPid)) {
+        remote = remote != null ? remote : new ArrayList<>();
+        remote.add(receiver instanceof AnyPid<?> pid ? (AnyPid<M>) pid : AnyPid.of((Pid<M>) receiver));
+      }
+    }
+    beforeSend(null);
+    enter();
+    try {
+      // Remote first: if the message cannot be encoded, nobody gets it.
+      if (remote != null) {
+        remote.getFirst().deliverAll(remote, message, bytes);
+      }
+      for (Object receiver : all) {
+        if (receiver instanceof LocalPid<?> local) {
+          ((LocalPid<M>) local).deliver(message, bytes);
+        }
+      }
+    } finally {
+      leave();
+    }
+    if (remote != null) {
+      remote.getFirst().paceAll(remote);
+    }
+  }
+
+  /** Sends an exit signal, which may end the sender too. */
+  void signal(AnyPid<?> target, Consumer<AnyPid<?>> signal) {
+    beforeSend(target);
+    act(() -> signal.accept(target));
+    if (process != null && process == target) {
+      process.requireAlive();
+    }
+  }
+
+  /** Blocks until {@code wait} opens or {@code patience} ends. A kill cuts it short. */
+  void await(Wait wait, Patience patience) {
+    Process<?> self = process;
+    if (self == null) {
+      patience.await(wait);
+      return;
+    }
+    Headroom.require();
+    waitingAt = wait;
+    if (self.isAlive()) {
+      patience.await(wait);
+    }
+    waitingAt = null;
+    self.requireAlive();
+  }
+
+  void sleep(Engine engine, long nanos) {
+    await(new Wait(), Patience.of(engine, nanos));
+  }
+
+  /** Another thread has killed {@code victim}: gets its handler out of whatever it waits for. */
+  void interrupt(Process<?> victim) {
+    if (worker != null && !worker.isCurrent() && worker.interrupt(victim)) {
+      Wait wait = waitingAt;
+      if (wait != null) {
+        wait.open();
+      }
+    }
+  }
+
+  private void beforeSend(@Nullable Destination<?> target) {
+    if (process != null) {
+      process.beforeSend(target);
+    }
+  }
+}

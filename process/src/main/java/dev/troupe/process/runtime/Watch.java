@@ -1,0 +1,54 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An interest in one process's death.
+ *
+ * <p>A watch is its own list node, so that keeping it costs the target nothing more. It is in at
+ * most one list, which is known by its first watch and guarded by whoever keeps it.
+ */
+public abstract class Watch extends Tie {
+  private @Nullable Watch previous;
+  private @Nullable Watch next;
+
+  /** For subclasses. */
+  protected Watch() {}
+
+  /** The process has died or is out of reach. Comes at most once, from any thread; must be brief. */
+  public abstract void fire(Pid<?> pid, Reason reason);
+
+  /** Puts this watch in front of {@code first}, and returns the list's new first. */
+  public final Watch addTo(@Nullable Watch first) {
+    next = first;
+    if (first != null) {
+      first.previous = this;
+    }
+    return this;
+  }
+
+  /** Takes this watch out of the list, if it is in one, and returns the list's new first. */
+  public final @Nullable Watch removeFrom(@Nullable Watch first) {
+    Watch newFirst = first == this ? next : first;
+    if (previous != null) {
+      previous.next = next;
+    }
+    if (next != null) {
+      next.previous = previous;
+    }
+    previous = null;
+    next = null;
+    return newFirst;
+  }
+
+  /** Fires and unlinks every watch of a list that nobody else will touch again. */
+  public static void fireAll(@Nullable Watch first, Pid<?> pid, Reason reason) {
+    while (first != null) {
+      Watch watch = first;
+      first = watch.removeFrom(watch);
+      watch.fire(pid, reason);
+    }
+  }
+}

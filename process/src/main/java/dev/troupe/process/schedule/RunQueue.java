@@ -1,0 +1,91 @@
+package dev.troupe.process.schedule;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A first-in, first-out ring that only its owner adds to and anyone takes from. It grows as needed,
+ * bounded by the number of processes, since each is queued at most once.
+ */
+final class RunQueue {
+  private static final int INITIAL_CAPACITY = 32;
+  private static final int MAX_STOLEN = 256;
+  private static final VarHandle HEAD =
+      Fields.handle(MethodHandles.lookup(), "head", long.class);
+
+  private volatile Task[] ring = new Task[INITIAL_CAPACITY];
+  private volatile long head;
+  private volatile long tail;
+
+  int size() {
+    long first = head;
+    return (int) (tail - first);
+  }
+
+  /** Owner only. */
+  void add(Task task) {
+    long end = tail;
+    Task[] slots = withRoomFor(1);
+    slots[(int) end & (slots.length - 1)] = task;
+    tail = end + 1;
+  }
+
+  @Nullable Task poll() {
+    while (true) {
+      long first = head;
+      if (first == tail) {
+        return null;
+      }
+      Task[] slots = ring;
+      Task task = slots[(int) first & (slots.length - 1)];
+      if (HEAD.compareAndSet(this, first, first + 1)) {
+        return task;
+      }
+    }
+  }
+
+  /** Owner only. Moves the older half of {@code victim} here, and says whether there was any. */
+  boolean stealFrom(RunQueue victim) {
+    while (true) {
+      long first = victim.head;
+      int count = (int) Math.min(MAX_STOLEN, (victim.tail - first + 1) / 2);
+      if (count == 0) {
+        return false;
+      }
+      Task[] from = victim.ring;
+      Task[] to = withRoomFor(count);
+      long end = tail;
+      // The copies count only if nobody took these tasks meanwhile, which the exchange proves.
+      for (int i = 0; i < count; i++) {
+        to[(int) (end + i) & (to.length - 1)] = from[(int) (first + i) & (from.length - 1)];
+      }
+      if (HEAD.compareAndSet(victim, first, first + count)) {
+        tail = end + count;
+        return true;
+      }
+    }
+  }
+
+  /** Owner only, when empty. Lets go of the ring that a burst left behind. */
+  void shrink() {
+    if (ring.length > 16 * MAX_STOLEN) {
+      ring = new Task[MAX_STOLEN];
+    }
+  }
+
+  private Task[] withRoomFor(int count) {
+    Task[] slots = ring;
+    long first = head;
+    long end = tail;
+    if (end - first + count <= slots.length) {
+      return slots;
+    }
+    Task[] larger = new Task[Integer.highestOneBit((int) (end - first) + count) * 2];
+    for (long i = first; i < end; i++) {
+      larger[(int) i & (larger.length - 1)] = slots[(int) i & (slots.length - 1)];
+    }
+    ring = larger;
+    return larger;
+  }
+}

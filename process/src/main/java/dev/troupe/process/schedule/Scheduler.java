@@ -1,0 +1,165 @@
+package dev.troupe.process.schedule;
+
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A fixed number of seats, each with a worker.
+ *
+ * <p>Work stays on the worker that made it. Another is woken only when none is awake, when a queue
+ * grows long, or when the watchdog finds tasks waiting. So light load keeps one core warm instead
+ * of waking all of them, and an idle scheduler does nothing at all.
+ */
+public final class Scheduler implements AutoCloseable {
+  final Arrivals arrivals = new Arrivals();
+
+  private final AtomicReferenceArray<Worker> seats;
+  private final ThreadFactory threads;
+  private final Watchdog watchdog;
+  private final AtomicInteger awake = new AtomicInteger();
+
+  /** Awake workers, and detached ones that are not in a {@link Wait}. */
+  private final AtomicInteger busy = new AtomicInteger();
+
+  private final LongAdder progress = new LongAdder();
+  private volatile boolean closed;
+
+  /** Starts {@code workers} workers, whose threads are called {@code name}. */
+  public Scheduler(String name, int workers) {
+    seats = new AtomicReferenceArray<>(workers);
+    threads = Thread.ofVirtual().name(name).inheritInheritableThreadLocals(false).factory();
+    watchdog = new Watchdog(this, name + "-watchdog");
+    for (int seat = 0; seat < workers; seat++) {
+      seats.set(seat, new Worker(this, seat, null, 0));
+    }
+    awake.set(workers);
+    busy.set(workers);
+    for (int seat = 0; seat < workers; seat++) {
+      seats.get(seat).start();
+    }
+    watchdog.start();
+  }
+
+  /** Queues a task, from any thread. */
+  public void submit(Task task) {
+    Worker worker = Worker.current();
+    if (worker != null && worker.scheduler == this) {
+      worker.submit(task);
+    } else {
+      submitFromOutside(task);
+    }
+  }
+
+  /** Whether nothing runs or is about to, apart from tasks parked in a {@link Wait}. */
+  public boolean isQuiet() {
+    return busy.get() == 0 && arrivals.isEmpty() && busy.get() == 0;
+  }
+
+  /** Whether no task is queued. Detached workers may still be running theirs. */
+  public boolean isDrained() {
+    return arrivals.isEmpty() && awake.get() == 0;
+  }
+
+  /** Whether {@link #close} has been called. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Stops the workers after the tasks in hand. Queued tasks are dropped. */
+  @Override
+  public void close() {
+    closed = true;
+    for (int seat = 0; seat < seats.length(); seat++) {
+      seats.get(seat).wake();
+    }
+    watchdog.wake();
+  }
+
+  void submitFromOutside(Task task) {
+    arrivals.add(task);
+    if (awake.get() == 0) {
+      wakeOne();
+    }
+  }
+
+  /** Low seats go first, since their caches are the warmest. */
+  void wakeOne() {
+    for (int seat = 0; seat < seats.length() && awake.get() < seats.length(); seat++) {
+      if (seats.get(seat).wake()) {
+        return;
+      }
+    }
+  }
+
+  boolean stealFor(Worker thief) {
+    for (int offset = 1; offset < seats.length() && awake.get() > 1; offset++) {
+      if (thief.queue.stealFrom(seats.get((thief.seat + offset) % seats.length()).queue)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void replace(Worker detached, int suspects) {
+    onDetachedRuns();
+    var successor = new Worker(this, detached.seat, detached.queue, suspects);
+    seats.set(detached.seat, successor);
+    successor.start();
+  }
+
+  Thread newThread(Runnable body) {
+    return threads.newThread(body);
+  }
+
+  int seatCount() {
+    return seats.length();
+  }
+
+  Worker workerAt(int seat) {
+    return seats.get(seat);
+  }
+
+  int awake() {
+    return awake.get();
+  }
+
+  /** Detached workers that are running, or blocked somewhere that the runtime cannot see. */
+  int unaccounted() {
+    return Math.max(0, busy.get() - awake.get());
+  }
+
+  /** Grows whenever a detached worker is seen to get or give up a carrier thread. */
+  long progress() {
+    return progress.sum();
+  }
+
+  void onProgress() {
+    progress.increment();
+  }
+
+  void onAwake() {
+    awake.incrementAndGet();
+    onBusy();
+  }
+
+  void onAsleep() {
+    awake.decrementAndGet();
+    busy.decrementAndGet();
+  }
+
+  void onDetachedRuns() {
+    onBusy();
+  }
+
+  void onDetachedRests() {
+    onProgress();
+    busy.decrementAndGet();
+  }
+
+  private void onBusy() {
+    busy.incrementAndGet();
+    watchdog.wake();
+  }
+}

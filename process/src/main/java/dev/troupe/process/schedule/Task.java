@@ -1,0 +1,16 @@
+package dev.troupe.process.schedule;
+
+/** One bounded piece of work. It must not throw. */
+@FunctionalInterface
+public interface Task {
+  /** Does the work on {@code worker}'s thread. */
+  void run(Worker worker);
+
+  /** Whether the last run was slow, so that the next should get a thread of its own. */
+  default boolean isSlow() {
+    return false;
+  }
+
+  /** Remembers a hint for {@link #isSlow}. */
+  default void setSlow(boolean slow) {}
+}

@@ -1,0 +1,66 @@
+package dev.troupe.process.schedule;
+
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gate that one thread waits at, once. A worker hands on its seat first, so the wait holds up
+ * nobody, and does not count as busy until the gate opens.
+ */
+public final class Wait {
+  private enum State {
+    NEW,
+    WAITING,
+    OPEN
+  }
+
+  private final AtomicReference<State> state = new AtomicReference<>(State.NEW);
+  private final Thread thread = Thread.currentThread();
+  private final @Nullable Worker worker = Worker.current();
+
+  /** Lets the waiter go on. Any thread may call this, any number of times. */
+  public void open() {
+    if (state.getAndSet(State.OPEN) == State.WAITING) {
+      if (worker != null) {
+        worker.scheduler.onDetachedRuns();
+      }
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /**
+   * Blocks the thread that made this until it is opened or {@code nanos} of real time have passed.
+   * An interrupt is kept for later.
+   */
+  public void await(long nanos) {
+    if (state.get() == State.OPEN) {
+      return;
+    }
+    if (worker != null) {
+      worker.detach();
+    }
+    if (!state.compareAndSet(State.NEW, State.WAITING)) {
+      return;
+    }
+    if (worker != null) {
+      worker.scheduler.onDetachedRests();
+    }
+    boolean interrupted = false;
+    long start = System.nanoTime();
+    while (state.get() != State.OPEN) {
+      long left = nanos - (System.nanoTime() - start);
+      if (nanos == Long.MAX_VALUE) {
+        LockSupport.park(this);
+      } else if (left > 0) {
+        LockSupport.parkNanos(this, left);
+      } else {
+        open();
+      }
+      interrupted |= Thread.interrupted();
+    }
+    if (interrupted) {
+      thread.interrupt();
+    }
+  }
+}

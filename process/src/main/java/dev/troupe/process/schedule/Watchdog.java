@@ -1,0 +1,100 @@
+package dev.troupe.process.schedule;
+
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Looks at the workers every millisecond while any is awake. It detaches those stuck in one task,
+ * wakes help for those with a queue, and sees to it that there are carrier threads for all.
+ */
+final class Watchdog {
+  private static final long TICK_NANOS = 1_000_000;
+
+  /** With only detached workers left there is less to watch: just that they get carriers. */
+  private static final long DOZE_NANOS = 20_000_000;
+
+  private static final int QUIET_TICKS_BEFORE_REST = 16;
+
+  /** A running task gets longer than a blocked one: the machine may merely be busy. */
+  private static final int TICKS_TO_CALL_IT_SPINNING = 4;
+
+  private static final int MAX_SUSPECTS = 1024;
+
+  private final Scheduler scheduler;
+  private final Thread thread;
+  private volatile boolean resting;
+
+  Watchdog(Scheduler scheduler, String name) {
+    this.scheduler = scheduler;
+    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void wake() {
+    if (resting) {
+      resting = false;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private void run() {
+    long[] steps = new long[scheduler.seatCount()];
+    int[] stuckTicks = new int[steps.length];
+    try (var carriers = new Carriers()) {
+      int quietTicks = 0;
+      while (!scheduler.isClosed()) {
+        LockSupport.parkNanos(this, TICK_NANOS);
+        boolean worked = scheduler.awake() > 0;
+        for (int seat = 0; seat < steps.length; seat++) {
+          Worker worker = scheduler.workerAt(seat);
+          long step = worker.step();
+          worked |= step != steps[seat];
+          stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
+          steps[seat] = step;
+          if (inspect(worker, step, stuckTicks[seat])) {
+            steps[seat] = 0;
+          }
+        }
+        if (!scheduler.arrivals.isEmpty()) {
+          scheduler.wakeOne();
+        }
+        boolean starved = carriers.adjust(scheduler.progress());
+        quietTicks = worked || starved ? 0 : quietTicks + 1;
+        if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
+          quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
+        }
+      }
+    }
+  }
+
+  /** Returns whether the worker was found stuck. */
+  private boolean inspect(Worker worker, long step, int stuckTicks) {
+    if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING || (stuckTicks > 0 && worker.isBlocked())) {
+      // Slow tasks come in crowds. Each one found costs a seat a tick, so the more are at large,
+      // the more of the next tasks get a thread each without being tried first.
+      worker.detachAsSlow(step, Math.min(MAX_SUSPECTS, scheduler.unaccounted()));
+      return true;
+    }
+    if (worker.queue.size() > 0) {
+      scheduler.wakeOne();
+    }
+    return false;
+  }
+
+  /** Returns whether new work ended the rest. */
+  private boolean rest() {
+    resting = true;
+    if (scheduler.awake() == 0 && !scheduler.isClosed()) {
+      if (scheduler.unaccounted() > 0) {
+        LockSupport.parkNanos(this, DOZE_NANOS);
+      } else {
+        LockSupport.park(this);
+      }
+    }
+    boolean woken = !resting;
+    resting = false;
+    return woken;
+  }
+}

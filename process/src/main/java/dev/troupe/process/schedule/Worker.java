@@ -1,0 +1,236 @@
+package dev.troupe.process.schedule;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A virtual thread that runs tasks from its queue for as long as it has a seat. Once detached it
+ * finishes the task in hand and ends, so interrupting it can never hit another task.
+ */
+public final class Worker {
+  static final long DETACHED = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+  private static final ThreadLocal<@Nullable Worker> CURRENT = new ThreadLocal<>();
+  private static final VarHandle STEP = Fields.handle(MethodHandles.lookup(), "step", long.class);
+  private static final VarHandle ASLEEP =
+      Fields.handle(MethodHandles.lookup(), "asleep", boolean.class);
+
+  /** Waking a thread costs as much as dozens of tasks, so a shorter queue is not shared. */
+  private static final int WORTH_SHARING = 64;
+
+  private static final int TASKS_BETWEEN_ARRIVALS = 16;
+  private static final long SLOW_NANOS = 1_000_000;
+
+  final Scheduler scheduler;
+  final int seat;
+  final RunQueue queue = new RunQueue();
+
+  private final Thread thread;
+
+  /** Odd inside a task and even between tasks, until it becomes {@link #DETACHED}. */
+  private volatile long step;
+
+  private volatile boolean asleep;
+  private @Nullable Task task;
+  private @Nullable Object local;
+
+  /** A worker for a seat, which first gives {@code suspects} tasks a thread each. */
+  Worker(Scheduler scheduler, int seat, @Nullable RunQueue inherited, int suspects) {
+    this.scheduler = scheduler;
+    this.seat = seat;
+    this.thread = scheduler.newThread(() -> serve(inherited, suspects));
+  }
+
+  /** A worker that is detached from the start, for one task. */
+  private Worker(Worker parent, Task only) {
+    this.scheduler = parent.scheduler;
+    this.seat = parent.seat;
+    this.task = only;
+    this.step = DETACHED;
+    this.thread = scheduler.newThread(() -> runAlone(only));
+  }
+
+  /** The worker that the calling thread is, if any. */
+  public static @Nullable Worker current() {
+    return CURRENT.get();
+  }
+
+  /** Whether the calling thread is this worker. */
+  public boolean isCurrent() {
+    return thread == Thread.currentThread();
+  }
+
+  /** A small number that differs between the workers that have seats. */
+  public int seat() {
+    return seat;
+  }
+
+  /** What tasks keep with this thread. */
+  public @Nullable Object local() {
+    return local;
+  }
+
+  /** Keeps a value with this thread. */
+  public void setLocal(Object value) {
+    local = value;
+  }
+
+  /** Hands the seat on, because the calling task is about to block. */
+  public void detach() {
+    detachAt(step, 0);
+  }
+
+  /** Interrupts this worker if, and only if, it is still running {@code victim}. */
+  public boolean interrupt(Task victim) {
+    long seen = step;
+    if (task == victim) {
+      detachAt(seen, 0);
+    }
+    if (step != DETACHED || task != victim) {
+      return false;
+    }
+    thread.interrupt();
+    return true;
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  long step() {
+    return step;
+  }
+
+  boolean isBlocked() {
+    return thread.getState() != Thread.State.RUNNABLE;
+  }
+
+  /** Detaches this worker if it is still inside the task that it ran at {@code seen}. */
+  void detachAsSlow(long seen, int suspects) {
+    Task slow = task;
+    if (detachAt(seen, suspects) && slow != null) {
+      slow.setSlow(true);
+    }
+  }
+
+  /** Wakes this worker, and says whether it was asleep. */
+  boolean wake() {
+    if (!asleep || !ASLEEP.compareAndSet(this, true, false)) {
+      return false;
+    }
+    scheduler.onAwake();
+    LockSupport.unpark(thread);
+    return true;
+  }
+
+  /** Queues a task from this worker's own thread. */
+  void submit(Task next) {
+    if (step == DETACHED) {
+      scheduler.submitFromOutside(next);
+      return;
+    }
+    queue.add(next);
+    if (step == DETACHED) {
+      // The successor may have emptied the queue just before this task went in.
+      for (Task left = queue.poll(); left != null; left = queue.poll()) {
+        scheduler.submitFromOutside(left);
+      }
+    } else if (queue.size() % WORTH_SHARING == WORTH_SHARING - 1) {
+      scheduler.wakeOne();
+    }
+  }
+
+  private boolean detachAt(long seen, int suspects) {
+    if (seen == DETACHED || seen % 2 == 0 || !STEP.compareAndSet(this, seen, DETACHED)) {
+      return false;
+    }
+    scheduler.replace(this, suspects);
+    return true;
+  }
+
+  private void serve(@Nullable RunQueue inherited, int suspects) {
+    CURRENT.set(this);
+    while (inherited != null && queue.stealFrom(inherited)) {
+      shareIfWorthIt();
+    }
+    int untried = suspects;
+    for (long between = 0; !scheduler.isClosed(); ) {
+      Task next = next(between / 2);
+      if (next == null) {
+        untried = 0;
+        sleep();
+      } else if (untried > 0 || next.isSlow()) {
+        untried = Math.max(0, untried - 1);
+        scheduler.onDetachedRuns();
+        new Worker(this, next).start();
+      } else {
+        task = next;
+        STEP.setRelease(this, between + 1);
+        run(next);
+        if (!STEP.compareAndSet(this, between + 1, between + 2)) {
+          scheduler.onDetachedRests();
+          return;
+        }
+        between += 2;
+        // An interrupt that a task left behind must not reach the next.
+        Thread.interrupted();
+      }
+    }
+  }
+
+  private void runAlone(Task only) {
+    CURRENT.set(this);
+    scheduler.onProgress();
+    long start = System.nanoTime();
+    only.setSlow(true);
+    run(only);
+    only.setSlow(System.nanoTime() - start > SLOW_NANOS);
+    scheduler.onDetachedRests();
+  }
+
+  private void run(Task next) {
+    try {
+      next.run(this);
+    } catch (Throwable bug) {
+      LOG.error("The runtime failed in {}; please report this", next, bug);
+    }
+  }
+
+  private @Nullable Task next(long tasksRun) {
+    if (tasksRun % TASKS_BETWEEN_ARRIVALS == 0 && scheduler.arrivals.drainTo(queue)) {
+      shareIfWorthIt();
+    }
+    Task next = queue.poll();
+    while (next == null && (scheduler.arrivals.drainTo(queue) || scheduler.stealFor(this))) {
+      shareIfWorthIt();
+      next = queue.poll();
+    }
+    return next;
+  }
+
+  private void shareIfWorthIt() {
+    if (queue.size() >= WORTH_SHARING) {
+      scheduler.wakeOne();
+    }
+  }
+
+  private void sleep() {
+    task = null;
+    queue.shrink();
+    scheduler.onAsleep();
+    asleep = true;
+    // Whoever submitted just now may have counted on this worker, or found nobody to wake.
+    if (!scheduler.arrivals.isEmpty() && ASLEEP.compareAndSet(this, true, false)) {
+      scheduler.onAwake();
+    }
+    while (asleep && !scheduler.isClosed()) {
+      LockSupport.park(this);
+      Thread.interrupted();
+    }
+  }
+}
