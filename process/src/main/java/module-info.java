@@ -5,11 +5,23 @@ module dev.troupe.process {
   requires jdk.management;
 
   exports dev.troupe.process;
+  exports dev.troupe.process.supervision;
   exports dev.troupe.process.message to
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node,
       dev.troupe.testkit;
-  exports dev.troupe.process.supervision;
+  exports dev.troupe.process.runtime to
+      dev.troupe.cluster,
+      dev.troupe.state,
+      dev.troupe.names,
+      dev.troupe.node,
+      dev.troupe.testkit;
+  exports dev.troupe.process.time to
+      dev.troupe.cluster,
+      dev.troupe.state,
+      dev.troupe.names,
+      dev.troupe.node,
+      dev.troupe.testkit;
 }

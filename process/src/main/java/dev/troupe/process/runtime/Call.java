@@ -84,7 +84,9 @@ final class Call<R> extends Phantom<R> {
     return future;
   }
 
-  /** A call on behalf of the running process, which hears of the outcome through {@code listener}. */
+  /**
+   * A call on behalf of the running process, which hears of the outcome through {@code listener}.
+   */
   static <M, R> void withListener(
       Destination<M> target,
       Function<Pid<R>, ? extends M> request,

@@ -11,7 +11,8 @@ import java.security.SecureRandom;
  * @param mailbox the limit of a process that was spawned without one
  * @param mailboxBudgetBytes the bound on all mailboxes together
  */
-public record EngineSettings(NodeId id, int workers, MailboxLimit mailbox, long mailboxBudgetBytes) {
+public record EngineSettings(
+    NodeId id, int workers, MailboxLimit mailbox, long mailboxBudgetBytes) {
   private static final long MIN_BUDGET_BYTES = 64 << 10;
 
   /** Checks the numbers. */

@@ -47,7 +47,8 @@ final class Headroom {
         ClassFile.of()
             .build(
                 ClassDesc.of(Headroom.class.getName() + "Frame"),
-                type -> type.withMethodBody("enter", MTD_void, ClassFile.ACC_STATIC, Headroom::body));
+                type ->
+                    type.withMethodBody("enter", MTD_void, ClassFile.ACC_STATIC, Headroom::body));
     try {
       var frame = MethodHandles.lookup().defineHiddenClass(bytes, true);
       return frame.findStatic(frame.lookupClass(), "enter", MethodType.methodType(void.class));

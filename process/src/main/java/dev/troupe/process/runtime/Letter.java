@@ -17,7 +17,8 @@ final class Letter {
   }
 
   static Letter message(Object message, int bytes) {
-    return new Letter(message, Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES);
+    return new Letter(
+        message, Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES);
   }
 
   /** A {@link dev.troupe.process.Signal}, a {@link ProcessTimer} or an {@link Errand}. */

@@ -124,7 +124,8 @@ final class LocalNames {
       }
       if (!hold.type.isAssignableFrom(type)) {
         throw new IllegalArgumentException(
-            "The %s is held for %s, not for %s".formatted(this, hold.type.getName(), type.getName()));
+            "The %s is held for %s, not for %s"
+                .formatted(this, hold.type.getName(), type.getName()));
       }
       return (Process<M>) hold.holder;
     }

@@ -82,7 +82,8 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   final synchronized void detach(Attachment attachment) {
-    attachments = Arrays.stream(attachments).filter(a -> a != attachment).toArray(Attachment[]::new);
+    attachments =
+        Arrays.stream(attachments).filter(a -> a != attachment).toArray(Attachment[]::new);
   }
 
   final synchronized void tie(Tie tie) {

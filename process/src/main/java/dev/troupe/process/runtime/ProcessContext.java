@@ -25,7 +25,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks each request of a handler, and passes it on. It has no state, so a handler may keep it. */
+/**
+ * Checks each request of a handler, and passes it on. It has no state, so a handler may keep it.
+ */
 record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public Pid<M> pid() {
@@ -80,7 +82,10 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     Headroom.require();
     stage.whenComplete(
         (value, failure) ->
-            post(failure == null ? () -> then.accept(value) : () -> otherwise.accept(cause(failure))));
+            post(
+                failure == null
+                    ? () -> then.accept(value)
+                    : () -> otherwise.accept(cause(failure))));
   }
 
   @Override

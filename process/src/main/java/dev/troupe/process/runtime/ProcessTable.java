@@ -121,7 +121,8 @@ final class ProcessTable {
 
     private void set(int slot, @Nullable LocalPid<?> pid) {
       int position = slot >>> CHUNK_BITS;
-      @Nullable Chunk[] all = position < chunks.length ? chunks : Arrays.copyOf(chunks, position * 2);
+      @Nullable Chunk[] all =
+          position < chunks.length ? chunks : Arrays.copyOf(chunks, position * 2);
       Chunk chunk = all[position];
       if (chunk == null) {
         chunk = new Chunk();

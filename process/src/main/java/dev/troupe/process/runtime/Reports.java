@@ -74,7 +74,8 @@ final class Reports {
   void overBudget(Mailbox<?> mailbox, long budgetBytes) {
     overflows.increment();
     report(
-        new Kind(Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),
+        new Kind(
+            Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),
         () ->
             "%s ends with MAILBOX_OVERFLOW: the node's mailboxes are past their budget of %d bytes, and its %s are the most. Send with offer(), or raise the budget"
                 .formatted(introduce(mailbox), budgetBytes, backlog(mailbox)),

@@ -93,7 +93,8 @@ record Spawning<T>(
         monitor = ProcessMonitor.start(spawner, process);
       }
       if (onStarted != null) {
-        process.report(new Startup(process, monitor, failure -> onStarted.accept(process, failure)));
+        process.report(
+            new Startup(process, monitor, failure -> onStarted.accept(process, failure)));
       }
       engine.scheduler.submit(process);
     } finally {

@@ -114,7 +114,8 @@ final class Turn {
     for (Object receiver : all) {
       if (!(receiver instanceof LocalPid)) {
         remote = remote != null ? remote : new ArrayList<>();
-        remote.add(receiver instanceof AnyPid<?> pid ? (AnyPid<M>) pid : AnyPid.of((Pid<M>) receiver));
+        remote.add(
+            receiver instanceof AnyPid<?> pid ? (AnyPid<M>) pid : AnyPid.of((Pid<M>) receiver));
       }
     }
     beforeSend(null);

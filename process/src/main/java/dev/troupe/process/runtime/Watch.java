@@ -17,7 +17,9 @@ public abstract class Watch extends Tie {
   /** For subclasses. */
   protected Watch() {}
 
-  /** The process has died or is out of reach. Comes at most once, from any thread; must be brief. */
+  /**
+   * The process has died or is out of reach. Comes at most once, from any thread; must be brief.
+   */
   public abstract void fire(Pid<?> pid, Reason reason);
 
   /** Puts this watch in front of {@code first}, and returns the list's new first. */

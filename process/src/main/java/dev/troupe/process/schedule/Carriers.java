@@ -34,7 +34,9 @@ final class Carriers implements AutoCloseable {
     int size = POOL.getParallelism();
     // A crowd of short-lived threads also fills the pool, but drains by itself.
     boolean starved =
-        waiting > 0 && progress - lastProgress < size && POOL.getMountedVirtualThreadCount() >= size;
+        waiting > 0
+            && progress - lastProgress < size
+            && POOL.getMountedVirtualThreadCount() >= size;
     lastProgress = progress;
     starvedTicks = starved ? starvedTicks + 1 : 0;
     calmTicks = starved ? 0 : calmTicks + 1;

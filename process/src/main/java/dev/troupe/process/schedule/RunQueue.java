@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private static final int INITIAL_CAPACITY = 32;
   private static final int MAX_STOLEN = 256;
-  private static final VarHandle HEAD =
-      Fields.handle(MethodHandles.lookup(), "head", long.class);
+  private static final VarHandle HEAD = Fields.handle(MethodHandles.lookup(), "head", long.class);
 
   private volatile Task[] ring = new Task[INITIAL_CAPACITY];
   private volatile long head;
