@@ -20,6 +20,7 @@ public final class Machine {
   private long slowDiskUntil;
   private int starts;
   private boolean retired;
+  private boolean powered;
 
   Machine(Simulation simulation, int index) {
     this.simulation = simulation;
@@ -81,6 +82,7 @@ public final class Machine {
       throw new IllegalStateException(this + " is running or has retired");
     }
     starts++;
+ powered = true;
     var started = new SimulatedNode(simulation, this);
     node = started;
     simulation.fault("start", started);
@@ -128,6 +130,9 @@ public final class Machine {
     slowDiskUntil = simulation.now() + duration.toNanos();
   }
 
+  /** Whether its kernel answers, as it does after a kill. */
+  boolean hasPower() { return powered; }
+
   long diskDelay() {
     return simulation.now() < slowDiskUntil
         ? simulation.between(Duration.ofMillis(10), Duration.ofMillis(500))
@@ -138,6 +143,7 @@ public final class Machine {
     SimulatedNode stopped = node();
     simulation.fault(how, stopped);
     node = null;
+ powered = closingConnections;
     stopped.stop(closingConnections);
     stores.values().forEach(store -> store.crash(simulation.random()));
     simulation.scenario().onCrash(stopped);

@@ -3,6 +3,9 @@ package dev.troupe.verify.simulation;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
@@ -27,7 +30,7 @@ final class SimulatedHost<M> implements Host<M> {
   private final Class<M> messages;
   private final SimulatedThread thread;
   private final RandomGenerator random;
-  private final Map<NodeId, ModelStreams.End> streams = new HashMap<>();
+  private final Map<NodeId, Stream> streams = new HashMap<>();
   private @Nullable Protocol<M> protocol;
 
   SimulatedHost(Simulation simulation, SimulatedNode node, String name, Class<M> messages) {
@@ -51,24 +54,14 @@ final class SimulatedHost<M> implements Host<M> {
     step("gets", new From(from, message), () -> protocol().onMessage(from, messages.cast(message)));
   }
 
-  void peerUp(Member peer, ModelStreams.End stream) {
-    step(
-        "peer up",
-        peer.id(),
-        () -> {
-          streams.put(peer.id(), stream);
-          protocol().onPeerUp(peer);
-        });
+  /** A protocol sends on the stream that it has been told of, even if a newer one is open. */
+  void peerUp(Stream stream) {
+    Member peer = stream.peer();
+    step("peer up", peer.id(), () -> {streams.put(peer.id(), stream); protocol().onPeerUp(peer);});
   }
 
-  void peerDown(NodeId peer) {
-    step(
-        "peer down",
-        peer,
-        () -> {
-          streams.remove(peer);
-          protocol().onPeerDown(peer);
-        });
+  void peerDown(NodeId peer, Ending ending) {
+    step("peer down", new From(peer, ending), () -> {streams.remove(peer); protocol().onPeerDown(peer);});
   }
 
   void view(View view) {
@@ -96,18 +89,21 @@ final class SimulatedHost<M> implements Host<M> {
       deliver(to, message);
       return true;
     }
-    var stream = streams.get(to);
-    return stream != null && node.streams.send(stream, lane, name, message);
+    Stream stream = streams.get(to);
+    if (stream == null) { return false; }
+    byte[] frame = Dispatcher.frame(simulation.codec(), name, message);
+    return stream.send(lane, Channel.PROTOCOLS, frame, 0, frame.length);
   }
 
   @Override
   public long backlog(NodeId to, Lane lane) {
-    return node.streams.backlog(to, lane);
+    Stream stream = streams.get(to);
+ return stream == null ? 0 : stream.backlog(lane);
   }
 
   @Override
   public void dial(Address address) {
-    node.streams.dial(address);
+    node.tcp.switchboard.dial(address);
   }
 
   @Override

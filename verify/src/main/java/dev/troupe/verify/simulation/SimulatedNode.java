@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One start of a node on a {@link Machine}. */
 public final class SimulatedNode implements Hosts {
   final DriftingClock clock;
-  final ModelStreams streams;
+  final SimulatedTcp tcp;
   final Map<String, SimulatedHost<?>> hosts = new LinkedHashMap<>();
   private final Simulation simulation;
   private final Machine machine;
@@ -40,12 +41,13 @@ public final class SimulatedNode implements Hosts {
     clock = new DriftingClock(simulation.timeline, simulation.random());
     disk = machine.store(SimulatedDisk.class, SimulatedDisk::new);
     application = new SimulatedThread(simulation, this);
-    streams = new ModelStreams(simulation, this);
+    tcp = new SimulatedTcp(simulation, this);
   }
 
   @Override
   public <M, P extends Protocol<M>> P install(
       String name, Class<M> messages, Function<Host<M>, P> make) {
+    simulation.codec().register(messages);
     var host = new SimulatedHost<>(simulation, this, name, messages);
     if (hosts.putIfAbsent(name, host) != null) {
       throw new IllegalArgumentException("there is already a protocol called " + name);
@@ -58,7 +60,7 @@ public final class SimulatedNode implements Hosts {
     if (view == null || newer.number() > view.number()) {
       view = newer;
       hosts.values().forEach(host -> host.view(newer));
-      streams.keepOpen(newer);
+      tcp.switchboard.keepOpen(newer.members().values());
     }
   }
 
@@ -129,11 +131,13 @@ public final class SimulatedNode implements Hosts {
   }
 
   void goOnline() {
-    streams.start();
+    tcp.switchboard.serve(Channel.PROTOCOLS, stream -> new Dispatcher(simulation, this, stream));
+ tcp.switchboard.start();
   }
 
   void stop(boolean closingConnections) {
     running = false;
+ if (closingConnections) { tcp.resetAll(); }
   }
 
   @Override

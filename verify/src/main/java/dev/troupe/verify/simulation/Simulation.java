@@ -1,5 +1,6 @@
 package dev.troupe.verify.simulation;
 
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.view.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class Simulation {
 
   final Timeline timeline = new Timeline();
   final Trace trace = new Trace();
+  private final Codec codec = new Codec();
   private final long seed;
   private final SplittableRandom random;
   private final Network network;
@@ -88,6 +90,9 @@ public final class Simulation {
   public Network network() {
     return network;
   }
+
+  /** What every node encodes with. The messages of installed protocols are registered. */
+  public Codec codec() { return codec; }
 
   /** True time in nanoseconds since the start, which no node knows. */
   public long now() {

@@ -116,7 +116,6 @@ final class Counter implements Protocol<Counter.Count> {
     End end = endOf(peer);
     ends.remove(peer);
     newestEnded.merge(peer, end.peersNumber, Math::max);
-    simulation.count("streams ended");
   }
 
   @Override
