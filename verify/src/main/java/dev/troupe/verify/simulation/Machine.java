@@ -82,7 +82,7 @@ public final class Machine {
       throw new IllegalStateException(this + " is running or has retired");
     }
     starts++;
- powered = true;
+    powered = true;
     var started = new SimulatedNode(simulation, this);
     node = started;
     simulation.fault("start", started);
@@ -131,7 +131,9 @@ public final class Machine {
   }
 
   /** Whether its kernel answers, as it does after a kill. */
-  boolean hasPower() { return powered; }
+  boolean hasPower() {
+    return powered;
+  }
 
   long diskDelay() {
     return simulation.now() < slowDiskUntil
@@ -143,7 +145,7 @@ public final class Machine {
     SimulatedNode stopped = node();
     simulation.fault(how, stopped);
     node = null;
- powered = closingConnections;
+    powered = closingConnections;
     stopped.stop(closingConnections);
     stores.values().forEach(store -> store.crash(simulation.random()));
     simulation.scenario().onCrash(stopped);

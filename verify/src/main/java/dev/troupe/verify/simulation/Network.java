@@ -69,7 +69,9 @@ public final class Network {
   /** Resets every connection of a machine. */
   public void reset(Machine machine) {
     simulation.fault("reset", machine);
- if (machine.isRunning()) { machine.node().tcp.resetAll(); }
+    if (machine.isRunning()) {
+      machine.node().tcp.resetAll();
+    }
   }
 
   /** Whether nothing is wrong with the network. */

@@ -57,11 +57,23 @@ final class SimulatedHost<M> implements Host<M> {
   /** A protocol sends on the stream that it has been told of, even if a newer one is open. */
   void peerUp(Stream stream) {
     Member peer = stream.peer();
-    step("peer up", peer.id(), () -> {streams.put(peer.id(), stream); protocol().onPeerUp(peer);});
+    step(
+        "peer up",
+        peer.id(),
+        () -> {
+          streams.put(peer.id(), stream);
+          protocol().onPeerUp(peer);
+        });
   }
 
   void peerDown(NodeId peer, Ending ending) {
-    step("peer down", new From(peer, ending), () -> {streams.remove(peer); protocol().onPeerDown(peer);});
+    step(
+        "peer down",
+        new From(peer, ending),
+        () -> {
+          streams.remove(peer);
+          protocol().onPeerDown(peer);
+        });
   }
 
   void view(View view) {
@@ -90,7 +102,9 @@ final class SimulatedHost<M> implements Host<M> {
       return true;
     }
     Stream stream = streams.get(to);
-    if (stream == null) { return false; }
+    if (stream == null) {
+      return false;
+    }
     byte[] frame = Dispatcher.frame(simulation.codec(), name, message);
     return stream.send(lane, Channel.PROTOCOLS, frame, 0, frame.length);
   }
@@ -98,7 +112,7 @@ final class SimulatedHost<M> implements Host<M> {
   @Override
   public long backlog(NodeId to, Lane lane) {
     Stream stream = streams.get(to);
- return stream == null ? 0 : stream.backlog(lane);
+    return stream == null ? 0 : stream.backlog(lane);
   }
 
   @Override

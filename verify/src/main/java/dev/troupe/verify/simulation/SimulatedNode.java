@@ -132,12 +132,14 @@ public final class SimulatedNode implements Hosts {
 
   void goOnline() {
     tcp.switchboard.serve(Channel.PROTOCOLS, stream -> new Dispatcher(simulation, this, stream));
- tcp.switchboard.start();
+    tcp.switchboard.start();
   }
 
   void stop(boolean closingConnections) {
     running = false;
- if (closingConnections) { tcp.resetAll(); }
+    if (closingConnections) {
+      tcp.resetAll();
+    }
   }
 
   @Override

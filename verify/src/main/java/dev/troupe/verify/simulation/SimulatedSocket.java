@@ -139,7 +139,8 @@ final class SimulatedSocket implements Connection {
     } else if (closed || broken || !node.isRunning()) {
       sendReset();
     } else {
-      int cut = simulation.random().nextInt(10) == 0 ? simulation.random().nextInt(packet.length) : 0;
+      int cut =
+          simulation.random().nextInt(10) == 0 ? simulation.random().nextInt(packet.length) : 0;
       deliver(packet, 0, cut);
       deliver(packet, cut, packet.length);
     }

@@ -92,7 +92,9 @@ public final class Simulation {
   }
 
   /** What every node encodes with. The messages of installed protocols are registered. */
-  public Codec codec() { return codec; }
+  public Codec codec() {
+    return codec;
+  }
 
   /** True time in nanoseconds since the start, which no node knows. */
   public long now() {
