@@ -1,6 +1,14 @@
 /** Messages, links and monitors between nodes, and who those nodes are. */
 module dev.troupe.cluster {
   requires transitive dev.troupe.process;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.common;
+  requires io.netty.handler;
+  requires io.netty.transport;
+  requires io.netty.transport.classes.epoll;
+  requires org.bouncycastle.pkix;
+  requires org.bouncycastle.provider;
   requires org.slf4j;
 
   exports dev.troupe.cluster.view;
@@ -11,5 +19,13 @@ module dev.troupe.cluster {
   exports dev.troupe.cluster.protocol to
       dev.troupe.state,
       dev.troupe.names,
+      dev.troupe.node;
+  exports dev.troupe.cluster.host to
+      dev.troupe.node;
+  exports dev.troupe.cluster.security to
+      dev.troupe.node;
+  exports dev.troupe.cluster.stream to
+      dev.troupe.node;
+  exports dev.troupe.cluster.transport to
       dev.troupe.node;
 }

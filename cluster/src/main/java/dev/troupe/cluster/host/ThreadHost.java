@@ -1,0 +1,216 @@
+package dev.troupe.cluster.host;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.Output;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.Receiver;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One protocol's world in a real node.
+ *
+ * <p>Its thread lags the network's, so it sends only on streams that the protocol has been told of.
+ * A message meant for a stream that has ended is refused, and never slips into the next.
+ */
+final class ThreadHost<M> implements Host<M> {
+  /** What a waiting message costs beside its bytes. */
+  private static final int OVERHEAD_BYTES = 160;
+
+  /** A peer with less than this waiting is not what fills the inbox. */
+  private static final int SMALL_SHARE_BYTES = 64 << 10;
+
+  private final String name;
+  private final Class<M> messages;
+  private final Streams streams;
+  private final Codec codec;
+  private final ProtocolThread thread;
+  private final long inboxLimit;
+  private final AtomicLong inboxBytes = new AtomicLong();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final Map<NodeId, Stream> known = new HashMap<>();
+  private final Output output = new Output();
+  private volatile @Nullable Protocol<M> protocol;
+
+  ThreadHost(
+      String name,
+      Class<M> messages,
+      Streams streams,
+      Codec codec,
+      ProtocolThread thread,
+      long inboxLimit) {
+    this.name = name;
+    this.messages = messages;
+    this.streams = streams;
+    this.codec = codec;
+    this.thread = thread;
+    this.inboxLimit = inboxLimit;
+  }
+
+  /** What opens each frame of the protocol with this name. */
+  static int tagOf(String name) {
+    return name.hashCode();
+  }
+
+  void setProtocol(Protocol<M> protocol) {
+    this.protocol = protocol;
+  }
+
+  Protocol<M> protocol() {
+    return Objects.requireNonNull(protocol);
+  }
+
+  ProtocolThread thread() {
+    return thread;
+  }
+
+  void publish(View view) {
+    thread.execute(() -> protocol().onView(view));
+  }
+
+  Receiver open(Stream stream) {
+    thread.execute(
+        () -> {
+          known.put(stream.peer().id(), stream);
+          protocol().onPeerUp(stream.peer());
+        });
+    return new Inflow(stream);
+  }
+
+  /** Carries one stream's frames over to the protocol's thread, and decodes them there. */
+  private final class Inflow implements Receiver {
+    private final Stream stream;
+    private final AtomicLong share = new AtomicLong();
+    private boolean broken;
+
+    Inflow(Stream stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
+      long waiting = inboxBytes.get();
+      if (waiting > 2 * inboxLimit || (waiting > inboxLimit && share.get() > SMALL_SHARE_BYTES)) {
+        stream.end("protocol '" + name + "' is " + waiting + " bytes behind with its messages");
+        return;
+      }
+      byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+      count(length + OVERHEAD_BYTES);
+      thread.execute(() -> handle(copy));
+    }
+
+    private void handle(byte[] bytes) {
+      count(-bytes.length - OVERHEAD_BYTES);
+      if (broken) {
+        return;
+      }
+      M message;
+      try {
+        message = codec.decode(bytes, messages);
+      } catch (DecodeException failure) {
+        broken = true;
+        stream.end("a message of '" + name + "' could not be decoded: " + failure.getMessage());
+        return;
+      }
+      protocol().onMessage(stream.peer().id(), message);
+    }
+
+    private void count(long bytes) {
+      share.addAndGet(bytes);
+      inboxBytes.addAndGet(bytes);
+    }
+
+    @Override
+    public void onEnded(Ending ending) {
+      thread.execute(
+          () -> {
+            known.remove(stream.peer().id());
+            protocol().onPeerDown(stream.peer().id());
+          });
+    }
+  }
+
+  @Override
+  public Member self() {
+    return streams.self();
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public boolean send(NodeId to, Lane lane, M message) {
+    if (to.equals(self().id())) {
+      thread.execute(() -> protocol().onMessage(to, message));
+      return true;
+    }
+    Stream stream = known.get(to);
+    if (stream == null) {
+      return false;
+    }
+    codec.encode(message, output.clear().writeInt(tagOf(name)));
+    return stream.send(lane, Channel.PROTOCOLS, output.array(), 0, output.size());
+  }
+
+  @Override
+  public long backlog(NodeId to, Lane lane) {
+    Stream stream = known.get(to);
+    return stream == null ? 0 : stream.backlog(lane);
+  }
+
+  @Override
+  public void dial(Address address) {
+    streams.dial(address);
+  }
+
+  @Override
+  public Scheduled schedule(Duration delay, Runnable task) {
+    return thread.schedule(delay, task);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    thread.execute(task);
+  }
+
+  @Override
+  public <T> void offload(Callable<T> work, Consumer<T> done, Consumer<Exception> failed) {
+    thread.offload(
+        () -> {
+          try {
+            T result = work.call();
+            thread.execute(() -> done.accept(result));
+          } catch (Exception failure) {
+            thread.execute(() -> failed.accept(failure));
+          }
+        });
+  }
+}

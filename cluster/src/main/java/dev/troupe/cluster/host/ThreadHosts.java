@@ -1,0 +1,155 @@
+package dev.troupe.cluster.host;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.Receiver;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.view.View;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each protocol of a real node on a thread of its own. Install them all, then start. */
+public final class ThreadHosts implements Hosts, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadHosts.class);
+  private static final Duration STOP_TIME = Duration.ofSeconds(30);
+
+  private final Streams streams;
+  private final Codec codec;
+  private final Consumer<Throwable> onFailure;
+  private final long inboxLimit;
+  private final Map<Integer, ThreadHost<?>> hosts = new ConcurrentHashMap<>();
+  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
+  private final AtomicBoolean failed = new AtomicBoolean();
+  private long newestView = Long.MIN_VALUE;
+
+  /**
+   * Takes {@link Channel#PROTOCOLS}.
+   *
+   * @param onFailure must stop the node. It is called once, on a thread of its own, if a protocol
+   *     throws. That protocol's state cannot be trusted, so by then all of them have been halted
+   */
+  public ThreadHosts(Streams streams, Codec codec, Consumer<Throwable> onFailure) {
+    this(streams, codec, onFailure, Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 32));
+  }
+
+  ThreadHosts(Streams streams, Codec codec, Consumer<Throwable> onFailure, long inboxLimit) {
+    this.streams = streams;
+    this.codec = codec;
+    this.onFailure = onFailure;
+    this.inboxLimit = inboxLimit;
+    streams.serve(Channel.PROTOCOLS, Dispatcher::new);
+  }
+
+  @Override
+  public <M, P extends Protocol<M>> P install(
+      String name, Class<M> messages, Function<Host<M>, P> make) {
+    if (started.isDone() || hosts.containsKey(ThreadHost.tagOf(name))) {
+      throw new IllegalStateException(
+          "'" + name + "' must be installed before the start, and differ from the other protocols");
+    }
+    codec.register(messages);
+    var thread =
+        new ProtocolThread(
+            "troupe-" + name + "-" + streams.self().name(), failure -> fail(name, failure));
+    var host = new ThreadHost<>(name, messages, streams, codec, thread, inboxLimit);
+    hosts.put(ThreadHost.tagOf(name), host);
+    // Queued first, so that it precedes whatever the protocol's constructor asks for.
+    thread.execute(
+        () -> {
+          if (started.join()) {
+            host.protocol().onStart();
+          }
+        });
+    P protocol = make.apply(host);
+    host.setProtocol(protocol);
+    return protocol;
+  }
+
+  /** Lets the protocols run. */
+  public void start() {
+    started.complete(true);
+  }
+
+  @Override
+  public synchronized void publish(View view) {
+    if (view.number() > newestView) {
+      newestView = view.number();
+      streams.keepOpen(view.members().values());
+      hosts.values().forEach(host -> host.publish(view));
+    }
+  }
+
+  private void fail(String protocol, Throwable failure) {
+    LOG.error("Protocol '{}' has failed, so {} must stop", protocol, streams.self().id(), failure);
+    halt();
+    if (failed.compareAndSet(false, true)) {
+      Thread.ofPlatform().name("troupe-failure").start(() -> onFailure.accept(failure));
+    }
+  }
+
+  private void halt() {
+    hosts.values().forEach(host -> host.thread().stop());
+    started.complete(false);
+  }
+
+  /**
+   * Stops the protocols, and waits for the steps and the offloaded work that are running, so that
+   * storage can be closed next. Not for a protocol's own thread.
+   */
+  @Override
+  public void close() {
+    halt();
+    try {
+      for (ThreadHost<?> host : hosts.values()) {
+        if (!host.thread().awaitStopped(STOP_TIME)) {
+          LOG.warn("{} did not stop within {}", host.protocol().getClass().getName(), STOP_TIME);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Hands each frame of one stream to the protocol whose tag opens it. */
+  private final class Dispatcher implements Receiver {
+    private final Stream stream;
+    private final Map<Integer, Receiver> receivers = new HashMap<>();
+    private boolean warned;
+
+    Dispatcher(Stream stream) {
+      this.stream = stream;
+      hosts.forEach((tag, host) -> receivers.put(tag, host.open(stream)));
+    }
+
+    @Override
+    public void onFrame(byte[] bytes, int offset, int length) {
+      Receiver receiver = receivers.get(ByteBuffer.wrap(bytes, offset, length).getInt());
+      if (receiver != null) {
+        receiver.onFrame(bytes, offset + Integer.BYTES, length - Integer.BYTES);
+      } else if (!warned) {
+        // Ending the stream instead would make it impossible to roll out a new protocol.
+        warned = true;
+        LOG.warn("Ignoring a protocol that {} runs and this node does not", stream.peer().id());
+      }
+    }
+
+    @Override
+    public void onEnded(Ending ending) {
+      receivers.values().forEach(receiver -> receiver.onEnded(ending));
+    }
+  }
+}

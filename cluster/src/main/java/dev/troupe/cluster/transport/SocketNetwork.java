@@ -1,0 +1,201 @@
+package dev.troupe.cluster.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.troupe.cluster.stream.Complaints;
+import dev.troupe.cluster.stream.Connection;
+import dev.troupe.cluster.stream.Network;
+import dev.troupe.cluster.view.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The stream protocol's world in a real node: one Netty event loop, on epoll where there is one.
+ */
+final class SocketNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketNetwork.class);
+
+  /** Busy senders never stop asking for flushes; after this long the sockets get their turn. */
+  private static final int TASK_QUANTUM_MILLIS = 1;
+
+  private final boolean epoll = Epoll.isAvailable();
+  private final ByteBufAllocator allocator = ByteBufAllocator.DEFAULT;
+  private final byte[] scratch = new byte[SocketConnection.BUFFER_BYTES];
+  private final Complaints complaints = new Complaints(LOG);
+  private final InetAddress local;
+  private final @Nullable Tls tls;
+  private final EventLoop loop;
+  private final ExecutorService handshakes;
+  private final Resolver resolver;
+
+  SocketNetwork(String node, InetAddress local, @Nullable Tls tls, Resolver.Lookup lookup) {
+    this.local = local;
+    this.tls = tls;
+    loop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory("troupe-network-" + node, true),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+    // Each pending connection queues one task at most, and the protocol bounds their number.
+    var pool =
+        new ThreadPoolExecutor(
+            2,
+            2,
+            10,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("troupe-handshake-" + node, true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    handshakes = pool;
+    resolver = new Resolver(lookup, this::execute, this::complain);
+  }
+
+  /** Takes the port. Connections wait in the kernel until the channel is set to read. */
+  Channel listen(int port, Function<Connection, Connection.Listener> accepting) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    prepare(channel, channel.remoteAddress(), false).start(accepting);
+                  }
+                })
+            .bind(local, port);
+    if (!bound.awaitUninterruptibly(30, SECONDS) || !bound.isSuccess()) {
+      throw new IOException(
+          bound.isDone() ? bound.cause().getMessage() : "timed out", bound.cause());
+    }
+    return bound.channel();
+  }
+
+  @Override
+  public void connect(Address address, Function<Connection, Connection.Listener> dialing) {
+    resolver.resolve(address, found -> connect(found, dialing));
+  }
+
+  private void connect(InetSocketAddress to, Function<Connection, Connection.Listener> dialing) {
+    SocketChannel channel;
+    try {
+      channel = epoll ? new EpollSocketChannel() : new NioSocketChannel();
+    } catch (RuntimeException failure) {
+      complain("Cannot dial " + to, "no socket could be opened (" + failure.getMessage() + ")");
+      return;
+    }
+    loop.register(channel)
+        .addListener(
+            registered -> {
+              if (registered.isSuccess()) {
+                prepare(channel, to, true).start(dialing);
+                execute(() -> dial(channel, to));
+              }
+            });
+  }
+
+  private void dial(SocketChannel channel, InetSocketAddress to) {
+    // Leaving from the address that it listens on lets firewalls tell a machine's nodes apart.
+    boolean bind = !local.isAnyLocalAddress() && local.getClass() == to.getAddress().getClass();
+    channel
+        .connect(to, bind ? new InetSocketAddress(local, 0) : null)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                LOG.debug("Cannot connect to {}: {}", to, connected.cause().toString());
+                channel.close();
+              }
+            });
+  }
+
+  private SocketConnection prepare(
+      SocketChannel channel, InetSocketAddress remote, boolean dialed) {
+    channel.config().setTcpNoDelay(true).setAllocator(allocator);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(dialed, allocator, handshakes));
+    }
+    return new SocketConnection(this, channel, remote);
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      LOG.trace("A task came after the node had stopped");
+    }
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    loop.schedule(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException | Error failure) {
+            LOG.error("A timer of the stream protocol has failed", failure);
+          }
+        },
+        delayNanos,
+        NANOSECONDS);
+  }
+
+  /** The JDK's ciphers work on arrays, and sockets on native memory. */
+  ByteBuf newBuffer(int size) {
+    return tls != null ? allocator.heapBuffer(size) : allocator.directBuffer(size);
+  }
+
+  byte[] scratch() {
+    return scratch;
+  }
+
+  void complain(String what, String reason) {
+    complaints.add(nanoTime(), what, reason);
+  }
+
+  /** Closes every socket, after the tasks that wait. */
+  void close() {
+    loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
+    handshakes.shutdown();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.troupe.cluster.transport;
+
+import dev.troupe.cluster.security.Pem;
+import dev.troupe.cluster.security.Security;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+
+/** Mutual TLS 1.3 for one node's connections. */
+final class Tls {
+  private static final List<String> CIPHERS =
+      List.of("TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384");
+  private static final int CLOSE_TIMEOUT_MILLIS = 500;
+  private static final int REHEARSAL_ROUNDS = 20;
+
+  private final SslContext server;
+  private final SslContext client;
+
+  /** Throws, with advice, unless two nodes with these files would accept each other. */
+  Tls(Security.MutualTls files) throws IOException {
+    var trusted = Pem.readCertificates(files.authority());
+    var chain = Pem.readCertificates(files.certificate());
+    var key = Pem.readKey(files.key());
+    try {
+      server =
+          build(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), trusted);
+      client = build(SslContextBuilder.forClient().keyManager(key, chain), trusted);
+      rehearse();
+    } catch (SSLException failure) {
+      throw new IOException(
+          ("other nodes would not accept %s with the key %s. The key must be the certificate's, and"
+                  + " the certificate signed by %s, in date, and valid for clients and servers (%s)")
+              .formatted(files.certificate(), files.key(), files.authority(), failure.getMessage()),
+          failure);
+    }
+  }
+
+  private static SslContext build(SslContextBuilder builder, List<X509Certificate> trusted)
+      throws SSLException {
+    return builder
+        .sslProvider(SslProvider.JDK)
+        .protocols("TLSv1.3")
+        .ciphers(CIPHERS)
+        .trustManager(trusted)
+        // Nodes move between addresses; the authority's signature is what makes a member.
+        .endpointIdentificationAlgorithm(null)
+        .build();
+  }
+
+  /**
+   * Shakes hands with itself in memory. Besides checking the files, this loads the classes of TLS
+   * before the network's thread has deadlines to keep.
+   */
+  private void rehearse() throws SSLException {
+    SSLEngine dialing = client.newEngine(ByteBufAllocator.DEFAULT);
+    SSLEngine accepting = server.newEngine(ByteBufAllocator.DEFAULT);
+    ByteBuffer there = ByteBuffer.allocate(1 << 17);
+    ByteBuffer back = ByteBuffer.allocate(1 << 17);
+    for (int round = 0; round < REHEARSAL_ROUNDS; round++) {
+      pass(dialing, there, accepting);
+      pass(accepting, back, dialing);
+    }
+  }
+
+  private static void pass(SSLEngine from, ByteBuffer wire, SSLEngine to) throws SSLException {
+    from.wrap(ByteBuffer.allocate(1), wire);
+    to.unwrap(wire.flip(), ByteBuffer.allocate(to.getSession().getApplicationBufferSize()));
+    wire.compact();
+    for (Runnable task = to.getDelegatedTask(); task != null; task = to.getDelegatedTask()) {
+      task.run();
+    }
+  }
+
+  /** A handshake's arithmetic runs on {@code helper}, so that a hundred at once delay no ping. */
+  SslHandler newHandler(boolean dialed, ByteBufAllocator allocator, Executor helper) {
+    SslHandler handler = (dialed ? client : server).newHandler(allocator, helper);
+    handler.setHandshakeTimeoutMillis(0); // The stream protocol's deadline covers it.
+    handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
+    return handler;
+  }
+
+  /** Says what went wrong in an operator's words. */
+  static String explain(SSLException failure) {
+    if (failure instanceof NotSslRecordException) {
+      return "it does not speak TLS; is it set to plaintext, or no Troupe node at all?";
+    }
+    boolean untrusted = false;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException
+          || cause instanceof CertificateNotYetValidException) {
+        return "its certificate is out of date (" + cause.getMessage() + ")";
+      }
+      untrusted |= cause instanceof CertificateException;
+    }
+    String message = String.valueOf(failure.getMessage());
+    if (untrusted) {
+      return "its certificate is not signed by this cluster's authority";
+    } else if (message.contains("Empty client certificate chain")) {
+      return "it showed no certificate from this cluster's authority";
+    } else if (message.contains("Received fatal alert") && message.contains("certificate")) {
+      return "it does not accept this node's certificate (" + message + ")";
+    }
+    return "TLS failed (" + message + ")";
+  }
+}

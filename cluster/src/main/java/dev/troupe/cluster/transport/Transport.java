@@ -1,0 +1,134 @@
+package dev.troupe.cluster.transport;
+
+import dev.troupe.cluster.security.Security;
+import dev.troupe.cluster.stream.Connection;
+import dev.troupe.cluster.stream.StreamSettings;
+import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.stream.Switchboard;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** One node's streams, over TCP. Make it, let each channel be served, then start it. */
+public final class Transport implements AutoCloseable {
+  private static final Duration DRAIN_TIME = Duration.ofSeconds(1);
+  private static final Duration STOP_TIME = Duration.ofSeconds(10);
+  private static final Duration DRAIN_POLL = Duration.ofMillis(2);
+
+  private final SocketNetwork network;
+  private final Channel server;
+  private final Switchboard switchboard;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /**
+   * Checks the certificates and takes the port.
+   *
+   * @param listen port 0 takes any that is free; if the node's own address has port 0 as well, it
+   *     gets the one taken
+   * @throws IOException with a message fit for an operator
+   */
+  public Transport(StreamSettings settings, Address listen, Security security) throws IOException {
+    this(settings, listen, security, InetAddress::getAllByName);
+  }
+
+  Transport(StreamSettings settings, Address listen, Security security, Resolver.Lookup lookup)
+      throws IOException {
+    Tls tls =
+        switch (security) {
+          case Security.MutualTls files -> new Tls(files);
+          case Security.Plaintext _ -> null;
+        };
+    network = new SocketNetwork(settings.self().name(), localHost(listen), tls, lookup);
+    try {
+      server = network.listen(listen.port(), this::accept);
+      switchboard = new Switchboard(withPortOf(server, settings), network);
+    } catch (IOException failure) {
+      network.close();
+      throw cannotListen(listen, failure);
+    } catch (RuntimeException failure) {
+      network.close();
+      throw failure;
+    }
+  }
+
+  private static InetAddress localHost(Address listen) throws IOException {
+    try {
+      return InetAddress.getByName(listen.host());
+    } catch (IOException failure) {
+      throw cannotListen(listen, failure);
+    }
+  }
+
+  private static IOException cannotListen(Address listen, IOException failure) {
+    String advice =
+        String.valueOf(failure.getMessage()).contains("in use")
+            ? "the port is in use; stop what holds it, or choose another"
+            : failure.getMessage() + "; is that an address of this machine?";
+    return new IOException("cannot listen on " + listen + ": " + advice, failure);
+  }
+
+  private static StreamSettings withPortOf(Channel server, StreamSettings settings) {
+    Member self = settings.self();
+    if (self.address().port() != 0) {
+      return settings;
+    }
+    int port = ((InetSocketAddress) server.localAddress()).getPort();
+    return new StreamSettings(
+        settings.cluster(),
+        new Member(self.id(), new Address(self.address().host(), port), self.zone()),
+        settings.peerBudgetBytes(),
+        settings.nodeBudgetBytes());
+  }
+
+  private Connection.Listener accept(Connection connection) {
+    return switchboard.accept(connection);
+  }
+
+  /** The streams, none of which opens before {@link #start}. */
+  public Streams streams() {
+    return switchboard;
+  }
+
+  /** Goes on the network. */
+  public void start() {
+    switchboard.start();
+    network.execute(() -> server.config().setAutoRead(true));
+  }
+
+  /** The counts so far. */
+  public StreamStatistics statistics() {
+    return switchboard.statistics();
+  }
+
+  /**
+   * Gives what was sent up to a second to arrive, ends every stream so that the peers know at once,
+   * and frees the port. Not for the network's thread.
+   */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      var stopped = new CompletableFuture<Boolean>();
+      long deadline = network.nanoTime() + DRAIN_TIME.toNanos();
+      network.execute(() -> stopOnceDrained(deadline, stopped));
+      stopped.completeOnTimeout(false, STOP_TIME.toNanos(), TimeUnit.NANOSECONDS).join();
+      network.close();
+    }
+  }
+
+  private void stopOnceDrained(long deadline, CompletableFuture<Boolean> stopped) {
+    if (switchboard.isDrained() || network.nanoTime() - deadline > 0) {
+      switchboard.stop();
+      stopped.complete(true);
+    } else {
+      network.schedule(DRAIN_POLL.toNanos(), () -> stopOnceDrained(deadline, stopped));
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.troupe.cluster.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @Test
+  void theLastWriteIsReadAfterARestartEvenBesideHalfADraft(@TempDir Path folder)
+      throws IOException {
+    Path data = folder.resolve("new/folder");
+    var disk = new FileDisk(data);
+    assertThat(disk.read("view")).isEmpty();
+    disk.write("view", new byte[] {1, 2, 3});
+    disk.write("view", new byte[] {4});
+    Files.write(data.resolve("view~"), new byte[100]);
+
+    var restarted = new FileDisk(data);
+    assertThat(restarted.read("view").orElseThrow()).containsExactly(4);
+    restarted.write("view", new byte[0]);
+    assertThat(restarted.read("view").orElseThrow()).isEmpty();
+  }
+
+  @Test
+  void everyFlippedByteAndEveryTruncationIsNoticed(@TempDir Path folder) throws IOException {
+    var disk = new FileDisk(folder);
+    disk.write("view", new byte[] {1, 2, 3, 4, 5});
+    byte[] whole = Files.readAllBytes(folder.resolve("view"));
+
+    for (int index = 0; index < whole.length; index++) {
+      byte[] flipped = whole.clone();
+      flipped[index] ^= 1;
+      for (byte[] damaged : new byte[][] {flipped, Arrays.copyOf(whole, index)}) {
+        Files.write(folder.resolve("view"), damaged);
+        assertThatThrownBy(() -> disk.read("view")).hasMessageContaining("is damaged");
+      }
+    }
+  }
+
+  @Test
+  void aNameCannotLeaveTheFolder(@TempDir Path folder) {
+    assertThatThrownBy(() -> new FileDisk(folder).write("../view", new byte[0]))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.troupe.cluster.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CertificateAuthorityTest {
+  @Test
+  void aReopenedAuthoritySignsForMoreNodesAndKeysArePrivate(@TempDir Path folder) throws Exception {
+    CertificateAuthority.create(folder, "chat");
+    var files = CertificateAuthority.open(folder).issue("n1", folder.resolve("n1"));
+
+    var certificate = Pem.readCertificates(files.certificate()).getFirst();
+    certificate.verify(Pem.readCertificates(files.authority()).getFirst().getPublicKey());
+    assertThat(certificate.getBasicConstraints()).as("may not sign others").isEqualTo(-1);
+    for (Path key : new Path[] {files.key(), folder.resolve("ca.key")}) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+          .isEqualTo("rw-------");
+    }
+  }
+
+  @Test
+  void noKeyIsEverReplaced(@TempDir Path folder) throws IOException {
+    var authority = CertificateAuthority.create(folder, "chat");
+    String key = Files.readString(folder.resolve("ca.key"));
+
+    assertThatThrownBy(() -> CertificateAuthority.create(folder, "chat"))
+        .hasMessageContaining("already exists");
+    assertThatThrownBy(() -> authority.issue("ca", folder)).hasMessageContaining("already exists");
+    assertThat(folder.resolve("ca.key")).hasContent(key);
+  }
+}
