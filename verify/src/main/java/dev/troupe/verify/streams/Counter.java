@@ -40,9 +40,12 @@ final class Counter implements Protocol<Counter.Count> {
     final long[] received = new long[LANES];
     final long[] latestSentAt = new long[LANES];
     long peersNumber = -1;
-    long orphanedAt = -1;
 
-    End(long number, SimulatedNode peer) {
+    /** When there was last no reason for this end to close. */
+    long excusedAt;
+
+    End(long number, SimulatedNode peer, long now) {
+      excusedAt = now;
       this.number = number;
       this.peer = peer;
     }
@@ -108,7 +111,7 @@ final class Counter implements Protocol<Counter.Count> {
         "%s has two streams to %s",
         node,
         peer.name());
-    ends.put(peer.id(), new End(streams++, other));
+    ends.put(peer.id(), new End(streams++, other, simulation.now()));
   }
 
   @Override
@@ -139,24 +142,22 @@ final class Counter implements Protocol<Counter.Count> {
   /** A paused node cannot notice anything, so its 5 s start when it wakes. */
   void checkEndsAreSeen() {
     for (End end : ends.values()) {
-      if (node.isPaused() || isMatched(end)) {
-        end.orphanedAt = -1;
-      } else if (end.orphanedAt < 0) {
-        end.orphanedAt = simulation.now();
-      } else {
-        check(
-            simulation.now() - end.orphanedAt < SIGNAL_WITHIN,
-            "%s has not noticed within 5 s that %s is out of reach",
-            node,
-            end.peer);
+      if (node.isPaused()) {
+        end.excusedAt = simulation.now();
+      } else if (isMatched(end)) {
+        end.excusedAt = Math.max(end.excusedAt, end.peer.awakeAt());
       }
+      check(
+          simulation.now() - end.excusedAt < SIGNAL_WITHIN,
+          "%s has not noticed within 5 s that %s is out of reach",
+          node,
+          end.peer);
     }
   }
 
   private boolean isMatched(End end) {
     End other = end.peer.part(Counter.class).ends.get(node.id());
     return end.peer.isRunning()
-        && !end.peer.isPaused()
         && other != null
         && (end.peersNumber < 0 || end.peersNumber == other.number);
   }

@@ -45,7 +45,7 @@ public final class StreamScenario implements Scenario {
           }
         });
     simulation.every(
-        Duration.ofMillis(100),
+        Duration.ofMillis(50),
         () -> simulation.nodes().forEach(node -> node.part(Counter.class).checkEndsAreSeen()));
   }
 
