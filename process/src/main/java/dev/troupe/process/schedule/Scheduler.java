@@ -32,7 +32,7 @@ public final class Scheduler implements AutoCloseable {
     threads = Thread.ofVirtual().name(name).inheritInheritableThreadLocals(false).factory();
     watchdog = new Watchdog(this, name + "-watchdog");
     for (int seat = 0; seat < workers; seat++) {
-      seats.set(seat, new Worker(this, seat, null, 0));
+      seats.set(seat, new Worker(this, seat));
     }
     awake.set(workers);
     busy.set(workers);
@@ -104,7 +104,7 @@ public final class Scheduler implements AutoCloseable {
 
   void replace(Worker detached, int suspects) {
     onDetachedRuns();
-    var successor = new Worker(this, detached.seat, detached.queue, suspects);
+    var successor = new Worker(detached, suspects);
     seats.set(detached.seat, successor);
     successor.start();
   }

@@ -28,7 +28,7 @@ public final class Worker {
 
   final Scheduler scheduler;
   final int seat;
-  final RunQueue queue = new RunQueue();
+  final RunQueue queue;
 
   private final Thread thread;
 
@@ -39,10 +39,22 @@ public final class Worker {
   private @Nullable Task task;
   private @Nullable Object local;
 
-  /** A worker for a seat, which first gives {@code suspects} tasks a thread each. */
-  Worker(Scheduler scheduler, int seat, @Nullable RunQueue inherited, int suspects) {
+  /** The first worker of a seat. */
+  Worker(Scheduler scheduler, int seat) {
     this.scheduler = scheduler;
     this.seat = seat;
+    this.queue = new RunQueue();
+    this.thread = scheduler.newThread(() -> serve(null, 0));
+  }
+
+  /** The successor of a detached worker. It first gives {@code suspects} tasks a thread each. */
+  Worker(Worker detached, int suspects) {
+    this.scheduler = detached.scheduler;
+    this.seat = detached.seat;
+    // A worker that was detached against its will may be in the middle of adding to its queue.
+    boolean willing = detached.isCurrent();
+    this.queue = willing ? detached.queue : new RunQueue();
+    RunQueue inherited = willing ? null : detached.queue;
     this.thread = scheduler.newThread(() -> serve(inherited, suspects));
   }
 
@@ -50,6 +62,7 @@ public final class Worker {
   private Worker(Worker parent, Task only) {
     this.scheduler = parent.scheduler;
     this.seat = parent.seat;
+    this.queue = parent.queue;
     this.task = only;
     this.step = DETACHED;
     this.thread = scheduler.newThread(() -> runAlone(only));
