@@ -9,12 +9,15 @@ module dev.troupe.cluster {
   requires io.netty.transport.classes.epoll;
   requires org.bouncycastle.pkix;
   requires org.bouncycastle.provider;
+  requires microraft;
   requires org.slf4j;
 
   exports dev.troupe.cluster.view;
   exports dev.troupe.cluster.codec to
       dev.troupe.state,
       dev.troupe.names,
+      dev.troupe.node;
+  exports dev.troupe.cluster.membership to
       dev.troupe.node;
   exports dev.troupe.cluster.protocol to
       dev.troupe.state,

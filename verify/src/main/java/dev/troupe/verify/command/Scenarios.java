@@ -1,5 +1,6 @@
 package dev.troupe.verify.command;
 
+import dev.troupe.verify.membership.MembershipScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.streams.StreamScenario;
@@ -14,6 +15,7 @@ final class Scenarios {
   static Map<String, Function<Simulation, Scenario>> all() {
     var all = new LinkedHashMap<String, Function<Simulation, Scenario>>();
     all.put("streams", StreamScenario::new);
+    all.put("membership", MembershipScenario::new);
     return all;
   }
 }

@@ -1,0 +1,139 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.membership.MembershipMessage.Convene;
+import dev.troupe.cluster.membership.MembershipMessage.Propose;
+import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to start an epoch without a leader: gather promises, propose, gather acceptances.
+ *
+ * <p><b>Invariant:</b> the proposal is released only once every keeper has promised, and then saved
+ * it with its promise still standing. Of two rival calls, the later therefore finds the earlier's
+ * proposal or makes it fail.
+ */
+final class Call {
+  /**
+   * How far the view's number jumps at a restart. If more disks were lost than we can bear, the
+   * last few views may be lost with them, and their numbers must not be used again.
+   */
+  private static final long LEAP = 1_000;
+
+  private static final long WAIT_FOR_BYSTANDERS = Duration.ofSeconds(2).toNanos();
+  private static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
+
+  private final Host<?> host;
+  private final Peers peers;
+  private final Quorum quorum;
+  private final int shards;
+  private final long id;
+  private final long startedAt;
+  private final Map<NodeId, Member> invited = new LinkedHashMap<>();
+  private final Map<String, Member> promised = new LinkedHashMap<>();
+  private final Set<NodeId> yetToAccept = new HashSet<>();
+  private @Nullable Agreement proposal;
+
+  Call(Host<?> host, Peers peers, Quorum quorum, int shards) {
+    this.host = host;
+    this.peers = peers;
+    this.quorum = quorum;
+    this.shards = shards;
+    id = host.random().nextLong();
+    startedAt = host.nanoTime();
+    Convene convene = new Convene(id, Change.whole(quorum.base()));
+    for (Member member : peers.all()) {
+      invited.put(member.id(), member);
+      peers.send(member.id(), convene);
+    }
+  }
+
+  /** Whether it has run out of time, or something newer than its base has turned up. */
+  boolean hasFailed(Agreement known) {
+    return host.nanoTime() - startedAt > TIMEOUT
+        || (known.number() != quorum.base().number() && !known.equals(proposal));
+  }
+
+  void onPromised(NodeId from, long call) {
+    Member member = invited.get(from);
+    if (call == id && member != null) {
+      promised.put(member.name(), member);
+    }
+  }
+
+  /** Any node in reach may know better, so even those that are not needed get time to say so. */
+  void proposeIfPromised() {
+    boolean mayGoOn =
+        promised.size() == invited.size()
+            || (quorum.base().exists() && host.nanoTime() - startedAt > WAIT_FOR_BYSTANDERS);
+    if (proposal != null
+        || !mayGoOn
+        || !promised.containsKey(host.self().name())
+        || quorum.missing(promised.values()).isPresent()) {
+      return;
+    }
+    proposal = quorum.base().exists() ? restart(quorum.base()) : found();
+    Set<String> keepers = proposal.keepers();
+    keepers.addAll(quorum.keepers());
+    Propose propose = new Propose(id, Change.whole(proposal));
+    for (Member member : promised.values()) {
+      if (keepers.contains(member.name())) {
+        yetToAccept.add(member.id());
+        peers.send(member.id(), propose);
+      }
+    }
+  }
+
+  /** The proposal, if this was the last acceptance that it needed. */
+  Optional<Agreement> onAccepted(NodeId from, long call) {
+    return call == id && yetToAccept.remove(from) && yetToAccept.isEmpty()
+        ? Optional.ofNullable(proposal)
+        : Optional.empty();
+  }
+
+  /** It is written as a seal, so that a second view follows at once and binds the nodes to it. */
+  private Agreement found() {
+    View view = Placement.first(promised.values(), shards);
+    List<NodeId> voters = Electorate.first(view, host.self().id());
+    return new Agreement(host.random().nextLong() | 1, view.number(), voters, voters, view);
+  }
+
+  private Agreement restart(Agreement base) {
+    View old = base.view();
+    Map<String, Member> members = new HashMap<>(old.members());
+    members.replaceAll(promised::getOrDefault);
+    members.put(host.self().name(), host.self());
+    Set<String> leaving = new HashSet<>(old.leaving());
+    leaving.removeIf(name -> promised.containsKey(name) && !old.holds(promised.get(name).id()));
+    View view = new View(old.number() + LEAP, members, leaving, old.groups());
+    return new Agreement(base.cluster(), view.number(), survivors(base), List.of(), view);
+  }
+
+  private List<NodeId> survivors(Agreement base) {
+    List<NodeId> voters = new ArrayList<>();
+    for (NodeId voter : base.voters()) {
+      Member member = promised.get(voter.name());
+      if (member != null) {
+        voters.add(member.id());
+      }
+    }
+    if (voters.isEmpty()) {
+      voters.add(host.self().id());
+    } else if (voters.size() % 2 == 0) {
+      voters.removeLast();
+    }
+    return List.copyOf(voters);
+  }
+}

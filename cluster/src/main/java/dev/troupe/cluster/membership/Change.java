@@ -1,0 +1,193 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What differs between two agreements, packed: a seat takes two bytes. The change from nothing is
+ * the whole agreement, so one format serves the log, the network and the disk.
+ */
+public record Change(Bytes bytes) {
+  private static final byte FORMAT = 1;
+
+  private interface Writer<T> {
+    void write(T element) throws IOException;
+  }
+
+  private interface Reader<T> {
+    T read() throws IOException;
+  }
+
+  static Change whole(Agreement agreement) {
+    return between(Agreement.NONE, agreement);
+  }
+
+  static Change between(Agreement base, Agreement next) {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new DataOutputStream(bytes)) {
+      out.writeByte(FORMAT);
+      out.writeLong(base.number());
+      out.writeLong(next.number());
+      out.writeLong(next.cluster());
+      out.writeLong(next.epoch());
+      writeAll(out, next.voters(), voter -> writeId(out, voter));
+      writeAll(out, next.outgoing(), voter -> writeId(out, voter));
+      writeMembers(out, base.view().members(), next.view().members());
+      writeAll(out, next.view().leaving(), out::writeUTF);
+      writeGroups(out, base.view().groups(), next.view());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Change(Bytes.copyOf(bytes.toByteArray()));
+  }
+
+  /** The number of the agreement that it applies to. */
+  long base() {
+    return bytes.asBuffer().getLong(1);
+  }
+
+  /** The number of the agreement that it leads to. */
+  long number() {
+    return bytes.asBuffer().getLong(9);
+  }
+
+  long cluster() {
+    return bytes.asBuffer().getLong(17);
+  }
+
+  Agreement applyTo(Agreement base) {
+    try (var in = new DataInputStream(new ByteArrayInputStream(bytes.toArray()))) {
+      if (in.readByte() != FORMAT || in.readLong() != base.number()) {
+        throw new IOException("a view in an unknown format, or meant to follow another view");
+      }
+      long number = in.readLong();
+      long cluster = in.readLong();
+      long epoch = in.readLong();
+      List<NodeId> voters = readAll(in, () -> readId(in));
+      List<NodeId> outgoing = readAll(in, () -> readId(in));
+      Map<String, Member> members = readMembers(in, base.view().members());
+      Set<String> leaving = Set.copyOf(readAll(in, in::readUTF));
+      List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
+      return new Agreement(
+          cluster, epoch, voters, outgoing, new View(number, members, leaving, groups));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "view " + base() + " to " + number() + " in " + bytes.length() + " bytes";
+  }
+
+  private static void writeMembers(
+      DataOutputStream out, Map<String, Member> before, Map<String, Member> after)
+      throws IOException {
+    writeAll(
+        out,
+        before.keySet().stream().filter(name -> !after.containsKey(name)).toList(),
+        out::writeUTF);
+    writeAll(
+        out,
+        after.values().stream()
+            .filter(member -> !member.equals(before.get(member.name())))
+            .toList(),
+        member -> {
+          writeId(out, member.id());
+          out.writeUTF(member.address().host());
+          out.writeShort(member.address().port());
+          out.writeUTF(member.zone());
+        });
+  }
+
+  private static Map<String, Member> readMembers(DataInputStream in, Map<String, Member> before)
+      throws IOException {
+    Map<String, Member> members = new TreeMap<>(before);
+    readAll(in, in::readUTF).forEach(members::remove);
+    Reader<Member> reader =
+        () ->
+            new Member(readId(in), new Address(in.readUTF(), in.readUnsignedShort()), in.readUTF());
+    readAll(in, reader).forEach(member -> members.put(member.name(), member));
+    return members;
+  }
+
+  private static void writeGroups(DataOutputStream out, List<Group> before, View after)
+      throws IOException {
+    List<String> names = List.copyOf(after.members().keySet());
+    List<Integer> changed =
+        IntStream.range(0, after.groups().size())
+            .filter(shard -> before.isEmpty() || !before.get(shard).equals(after.group(shard)))
+            .boxed()
+            .toList();
+    writeAll(
+        out,
+        changed,
+        shard -> {
+          out.writeShort(shard);
+          out.writeLong(after.group(shard).since());
+          writeAll(
+              out,
+              after.group(shard).seats(),
+              seat -> out.writeShort(Collections.binarySearch(names, seat)));
+        });
+  }
+
+  private static List<Group> readGroups(DataInputStream in, List<Group> before, List<String> names)
+      throws IOException {
+    List<Group> groups = new ArrayList<>(before);
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      int shard = in.readUnsignedShort();
+      long since = in.readLong();
+      Group group = new Group(readAll(in, () -> names.get(in.readUnsignedShort())), since);
+      if (shard == groups.size()) {
+        groups.add(group);
+      } else {
+        groups.set(shard, group);
+      }
+    }
+    return groups;
+  }
+
+  private static void writeId(DataOutputStream out, NodeId id) throws IOException {
+    out.writeUTF(id.name());
+    out.writeLong(id.incarnation());
+  }
+
+  private static NodeId readId(DataInputStream in) throws IOException {
+    return new NodeId(in.readUTF(), in.readLong());
+  }
+
+  private static <T> void writeAll(DataOutputStream out, Collection<T> elements, Writer<T> writer)
+      throws IOException {
+    out.writeShort(elements.size());
+    for (T element : elements) {
+      writer.write(element);
+    }
+  }
+
+  private static <T> List<T> readAll(DataInputStream in, Reader<T> reader) throws IOException {
+    List<T> elements = new ArrayList<>();
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      elements.add(reader.read());
+    }
+    return List.copyOf(elements);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this node makes a {@link Call}: to found the cluster, or to restart it once most of
+ * its voters have stopped. Nothing here bears on safety; a needless call only costs time.
+ */
+final class Convener {
+  private static final long MOST_BACKOFF = Duration.ofSeconds(1).toNanos();
+
+  private final Host<MembershipMessage> host;
+  private final MembershipSettings settings;
+  private final Peers peers;
+  private final Ledger ledger;
+  private final Roster roster;
+  private final Gossip gossip;
+  private final Declarations declarations;
+  private int expected;
+  private long notBefore;
+  private @Nullable Call call;
+
+  Convener(
+      Host<MembershipMessage> host,
+      MembershipSettings settings,
+      Peers peers,
+      Ledger ledger,
+      Roster roster,
+      Gossip gossip,
+      Declarations declarations) {
+    this.host = host;
+    this.settings = settings;
+    this.peers = peers;
+    this.ledger = ledger;
+    this.roster = roster;
+    this.gossip = gossip;
+    this.declarations = declarations;
+    gather();
+  }
+
+  void expect(int nodes) {
+    expected = nodes;
+  }
+
+  boolean isFounding() {
+    return expected > 0 && !ledger.known().exists();
+  }
+
+  /** In words, who is missing for a founding or a restart. */
+  Optional<String> missing() {
+    return quorum().missing(peers.all());
+  }
+
+  void tick() {
+    if (call != null && call.hasFailed(ledger.known())) {
+      call = null;
+      notBefore = host.nanoTime() + host.random().nextLong(MOST_BACKOFF);
+    }
+    if (call != null) {
+      call.proposeIfPromised();
+    } else if (isFounding()) {
+      peers.any().ifPresent(peer -> peers.send(peer.id(), new WhoIsThere()));
+      callIf(isFirstFounder() && missing().isEmpty());
+    } else if (isStalled()) {
+      callIf(true);
+    } else {
+      gather();
+    }
+  }
+
+  void onPromised(NodeId from, long id) {
+    if (call != null) {
+      call.onPromised(from, id);
+      if (!call.hasFailed(ledger.known())) {
+        call.proposeIfPromised();
+      }
+    }
+  }
+
+  void onAccepted(NodeId from, long id) {
+    Optional<Agreement> accepted = call == null ? Optional.empty() : call.onAccepted(from, id);
+    if (accepted.isPresent()) {
+      call = null;
+      // Even with no gathering, the new voters need a moment to say that they vote.
+      notBefore = host.nanoTime() + MOST_BACKOFF + settings.gathering().toNanos();
+      gossip.release(Agreement.NONE, accepted.get());
+    }
+  }
+
+  private void callIf(boolean due) {
+    if (due && host.nanoTime() - notBefore >= 0) {
+      call = new Call(host, peers, quorum(), settings.shards());
+    }
+  }
+
+  private void gather() {
+    notBefore = host.nanoTime() + settings.gathering().toNanos();
+  }
+
+  private boolean isFirstFounder() {
+    String name = host.self().name();
+    return roster.reports().stream()
+        .filter(report -> report.stage() == Stage.FOUNDING)
+        .noneMatch(report -> report.member().name().compareTo(name) < 0);
+  }
+
+  /** Whether the keepers are all in reach and too few of them vote, and it is our turn to act. */
+  private boolean isStalled() {
+    Agreement known = ledger.known();
+    List<String> keepers = quorum().keepers();
+    boolean ourTurn = !declarations.names().isEmpty() || keepers.indexOf(host.self().name()) == 0;
+    if (!known.exists() || !ourTurn || roster.leader().isPresent() || missing().isPresent()) {
+      return false;
+    }
+    List<Report> reports =
+        keepers.stream()
+            .flatMap(name -> peers.named(name).map(Member::id).flatMap(roster::report).stream())
+            .toList();
+    return reports.size() == keepers.size()
+        && reports.stream().filter(report -> report.voting() >= known.epoch()).count()
+            < known.majority();
+  }
+
+  private Quorum quorum() {
+    return new Quorum(ledger.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Host;
+
+/**
+ * The two agreements that a node holds. The <i>known</i> one is the newest that it has come across,
+ * and goes to disk. The <i>released</i> one is the newest that is sure to outlive a crash of all
+ * nodes, and only that may be used.
+ */
+final class Ledger {
+  private final Archive archive;
+  private final Runnable onChange;
+  private Agreement known = Agreement.NONE;
+  private Agreement released = Agreement.NONE;
+
+  /** Calls {@code onChange} as a later step, whenever more is known, released or saved. */
+  Ledger(Host<?> host, Disk disk, Runnable onChange) {
+    this.onChange = () -> host.execute(onChange);
+    archive = new Archive(host, disk, this::changed);
+  }
+
+  void load(Runnable loaded) {
+    archive.load(
+        found -> {
+          known = found;
+          loaded.run();
+        });
+  }
+
+  Agreement known() {
+    return known;
+  }
+
+  Agreement released() {
+    return released;
+  }
+
+  /** The cluster that this node is bound to, or 0. A founding that came to nothing binds nobody. */
+  long cluster() {
+    return released.exists() || known.number() > 1 ? known.cluster() : 0;
+  }
+
+  boolean isForeign(long cluster) {
+    return cluster() != 0 && cluster != 0 && cluster != cluster();
+  }
+
+  void learn(Agreement agreement) {
+    if (agreement.number() > known.number() && !isForeign(agreement.cluster())) {
+      known = agreement;
+      changed();
+    }
+  }
+
+  void release(Agreement agreement) {
+    if (agreement.number() > released.number() && !isForeign(agreement.cluster())) {
+      released = agreement;
+      // A proposal that failed can have the same number as the one that then succeeded.
+      if (agreement.number() >= known.number()) {
+        known = agreement;
+      }
+      changed();
+    }
+  }
+
+  void retrySaving() {
+    if (archive.isFailing()) {
+      archive.save(known);
+    }
+  }
+
+  boolean isSaved() {
+    return archive.holds(known);
+  }
+
+  long savedNumber() {
+    return archive.savedNumber();
+  }
+
+  boolean isDiskFailing() {
+    return archive.isFailing();
+  }
+
+  private void changed() {
+    archive.save(known);
+    onChange.run();
+  }
+}

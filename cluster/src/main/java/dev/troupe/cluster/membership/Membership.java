@@ -1,0 +1,286 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.membership.MembershipMessage.Accepted;
+import dev.troupe.cluster.membership.MembershipMessage.Answer;
+import dev.troupe.cluster.membership.MembershipMessage.Convene;
+import dev.troupe.cluster.membership.MembershipMessage.Fetch;
+import dev.troupe.cluster.membership.MembershipMessage.Found;
+import dev.troupe.cluster.membership.MembershipMessage.Neighbours;
+import dev.troupe.cluster.membership.MembershipMessage.Promised;
+import dev.troupe.cluster.membership.MembershipMessage.Propose;
+import dev.troupe.cluster.membership.MembershipMessage.Raft;
+import dev.troupe.cluster.membership.MembershipMessage.Relay;
+import dev.troupe.cluster.membership.MembershipMessage.Released;
+import dev.troupe.cluster.membership.MembershipMessage.Tell;
+import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * One node's part in agreeing on the view.
+ *
+ * <p><b>Invariant:</b> the views that nodes use form one history, in which no number is used twice.
+ * That holds through any crashes, cuts and pauses, as long as fewer than half of the voters lose or
+ * roll back their disks before they have caught up.
+ *
+ * <p>A few members are the voters of an epoch, and commit changes through Raft ({@link Voting}). A
+ * committed view is used only once it is on a majority of their disks. To change voters, the leader
+ * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
+ * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
+ * Call} to all of them. So does the first.
+ *
+ * <p>{@link #init}, {@link #leave}, {@link #declareDown} and {@link #status} are thread-safe.
+ */
+public final class Membership implements Protocol<MembershipMessage> {
+  /** The name to install it under. */
+  public static final String NAME = "membership";
+
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  private final Host<MembershipMessage> host;
+  private final MembershipSettings settings;
+  private final LongSupplier settledView;
+  private final Peers peers;
+  private final Ledger ledger;
+  private final Roster roster;
+  private final Standing standing;
+  private final Declarations declarations;
+  private final Gossip gossip;
+  private final Voting voting;
+  private final Witness witness;
+  private final Convener convener;
+  private final Notices notices;
+  private boolean loaded;
+  private long ticks;
+
+  /**
+   * A node that will look for its cluster.
+   *
+   * @param views gets each view that this node may use
+   * @param settledView the newest view that this node's protocols have finished acting on; no group
+   *     takes its next step before that
+   * @param removed is told why, if the cluster has gone on without this node. It must then stop
+   */
+  public Membership(
+      Host<MembershipMessage> host,
+      Disk disk,
+      MembershipSettings settings,
+      Consumer<View> views,
+      LongSupplier settledView,
+      Consumer<String> removed) {
+    this.host = host;
+    this.settings = settings;
+    this.settledView = settledView;
+    NodeId self = host.self().id();
+    peers = new Peers(host);
+    ledger = new Ledger(host, disk, this::onLedgerChange);
+    roster = new Roster(host);
+    standing = new Standing(self, views, removed);
+    declarations = new Declarations(peers, ledger);
+    gossip = new Gossip(host, peers, ledger, roster, this::report);
+    Steward steward = new Steward(self, roster, settings.repairAfter());
+    voting = new Voting(host, peers, ledger, roster, gossip, steward);
+    witness = new Witness(self, peers, ledger, voting);
+    convener = new Convener(host, settings, peers, ledger, roster, gossip, declarations);
+    notices = new Notices(host, ledger, roster, convener);
+  }
+
+  /**
+   * Founds a cluster once that many nodes are in touch, this one included, and none of them knows
+   * of one. The first view is spread over them all. If any knows of a cluster, this node joins that
+   * instead, so the call is harmless at every start and on every node.
+   */
+  public void init(int expectedNodes) {
+    if (expectedNodes < 1) {
+      throw new IllegalArgumentException("a cluster needs at least 1 node, not " + expectedNodes);
+    }
+    host.execute(() -> convener.expect(expectedNodes));
+  }
+
+  /**
+   * Gives up this node's seats and vote for good. A mere restart needs none of this.
+   *
+   * @return completes once the node is out of the view, which needs a leader and settled groups;
+   *     giving up on it does not call off the leaving. Fails if no other node could take over
+   */
+  public CompletableFuture<Void> leave() {
+    return asStep(() -> standing.leave(ledger.released().view()));
+  }
+
+  /**
+   * Takes an operator's word that a node is gone for good, so that nothing waits for it any more.
+   * If it is in fact running, or held the last copy of something, promises may break. To declare
+   * several nodes, tell the same node about all of them.
+   *
+   * @return completes once the node is out of the view. Fails if it is no member, or is in reach
+   */
+  public CompletableFuture<Void> declareDown(String name) {
+    return asStep(() -> declarations.declare(name));
+  }
+
+  /** How things stood at most a quarter of a second ago. */
+  public MembershipStatus status() {
+    return notices.status();
+  }
+
+  @Override
+  public void onStart() {
+    peers.dial(settings.seeds());
+    ledger.load(
+        () -> {
+          loaded = true;
+          peers.others().forEach(gossip::tell);
+          tick();
+        });
+  }
+
+  @Override
+  public void onPeerUp(Member peer) {
+    peers.add(peer);
+    if (isActive()) {
+      declarations.review();
+      gossip.tell(peer);
+    }
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    peers.remove(peer);
+  }
+
+  @Override
+  public void onMessage(NodeId from, MembershipMessage message) {
+    if (!isActive()) {
+      return;
+    }
+    switch (message) {
+      case Tell(Report report) -> hear(report, () -> gossip.onTell(from, report));
+      case Answer(Report report) -> hear(report, () -> gossip.onAnswer(from, report));
+      case Relay relay -> gossip.onRelay(relay);
+      case Fetch fetch -> gossip.onFetch(from, fetch);
+      case Released(Change change) -> gossip.onReleased(from, change);
+      case Found(Change whole) -> ledger.learn(whole.applyTo(Agreement.NONE));
+      case Raft raft -> voting.onRaft(from, raft);
+      case WhoIsThere() ->
+          peers.send(from, new Neighbours(peers.others().stream().map(Member::address).toList()));
+      case Neighbours(List<Address> addresses) -> peers.dial(addresses);
+      case Convene convene -> onConvene(from, convene);
+      case Promised(long call) -> convener.onPromised(from, call);
+      case Propose propose -> witness.onPropose(from, propose);
+      case Accepted(long call) -> convener.onAccepted(from, call);
+    }
+    // At once, since the next message may already be from the new epoch.
+    followLedger();
+  }
+
+  /** A node that the base has removed must not promise, or it would be taken back in. */
+  private void onConvene(NodeId from, Convene convene) {
+    ledger.learn(convene.base().applyTo(Agreement.NONE));
+    followLedger();
+    if (isActive()) {
+      witness.onConvene(from, convene);
+    }
+  }
+
+  private void hear(Report report, Runnable handling) {
+    if (ledger.isForeign(report.cluster())) {
+      notices.noteForeigner(report.member());
+      return;
+    }
+    handling.run();
+    voting.releaseIfSaved();
+  }
+
+  private void tick() {
+    if (!isActive()) {
+      return;
+    }
+    host.schedule(TICK, this::tick);
+    roster.forgetStaleReports();
+    ledger.retrySaving();
+    gossip.report();
+    peers.any().ifPresent(gossip::tell);
+    if (ledger.released().keepers().contains(host.self().name())) {
+      roster.countSilence(ledger.released().view(), TICK);
+    } else {
+      roster.forgetSilence();
+    }
+    voting.releaseIfSaved();
+    voting.propose();
+    convener.tick();
+    if (ticks++ % 2 == 0 && (standing.published() == 0 || roster.leader().isEmpty())) {
+      search();
+    }
+    notices.update(stage());
+  }
+
+  /** The host keeps streams open only to the members of a view that is in use. */
+  private void search() {
+    List<Address> addresses = new ArrayList<>(settings.seeds());
+    ledger.known().view().members().values().forEach(member -> addresses.add(member.address()));
+    peers.dial(addresses);
+  }
+
+  private void onLedgerChange() {
+    followLedger();
+    if (isActive()) {
+      witness.replyIfSaved();
+      declarations.review();
+      // Somebody waits for these. The other members' news can wait for their next tick.
+      if (voting.epoch() != 0 || standing.published() == 0) {
+        gossip.report();
+        voting.releaseIfSaved();
+      }
+    }
+    notices.update(stage());
+  }
+
+  private void followLedger() {
+    standing.review(ledger);
+    if (isActive()) {
+      voting.follow(ledger.released());
+    } else {
+      voting.quitThrough(Long.MAX_VALUE);
+    }
+  }
+
+  private boolean isActive() {
+    return loaded && standing.stage() != Stage.OUT;
+  }
+
+  private Stage stage() {
+    return convener.isFounding() ? Stage.FOUNDING : standing.stage();
+  }
+
+  private Report report() {
+    return new Report(
+        host.self(),
+        stage(),
+        ledger.cluster(),
+        ledger.savedNumber(),
+        ledger.released().number(),
+        Math.min(settledView.getAsLong(), standing.published()),
+        voting.epoch(),
+        voting.isLeader(),
+        ledger.isDiskFailing(),
+        declarations.names());
+  }
+
+  private CompletableFuture<Void> asStep(Supplier<CompletableFuture<Void>> request) {
+    CompletableFuture<CompletableFuture<Void>> started = new CompletableFuture<>();
+    host.execute(() -> started.complete(request.get()));
+    return started.thenCompose(outcome -> outcome);
+  }
+}

@@ -1,0 +1,21 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.process.NodeId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one node knows about membership, for an operator.
+ *
+ * @param view the number of the newest view that it has heard of, or 0
+ * @param epoch the number of the view with which these voters began
+ * @param leader empty if none has been heard from in the last 3 s
+ * @param waitingFor in words, why it is not a member or has no leader
+ */
+public record MembershipStatus(
+    Stage stage,
+    long view,
+    long epoch,
+    List<NodeId> voters,
+    Optional<NodeId> leader,
+    Optional<String> waitingFor) {}

@@ -1,0 +1,93 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells the operator how things stand: in a status, and in the log when a wait drags on. */
+final class Notices {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long PATIENCE = Duration.ofSeconds(10).toNanos();
+
+  private final Host<?> host;
+  private final Ledger ledger;
+  private final Roster roster;
+  private final Convener convener;
+  private volatile MembershipStatus status =
+      new MembershipStatus(
+          Stage.JOINING, 0, 0, List.of(), Optional.empty(), Optional.of("its disk"));
+  private long quietSince;
+  private long foreignerNotedAt;
+
+  Notices(Host<?> host, Ledger ledger, Roster roster, Convener convener) {
+    this.host = host;
+    this.ledger = ledger;
+    this.roster = roster;
+    this.convener = convener;
+    quietSince = host.nanoTime();
+    foreignerNotedAt = quietSince - PATIENCE;
+  }
+
+  MembershipStatus status() {
+    return status;
+  }
+
+  void update(Stage stage) {
+    Agreement known = ledger.known();
+    Optional<NodeId> leader = roster.leader();
+    Optional<String> waitingFor = waitingFor(stage, leader.isPresent());
+    if (known.epoch() != status.epoch()) {
+      LOG.info("From view {} on, the voters are {}", known.epoch(), known.voters());
+    }
+    status =
+        new MembershipStatus(
+            stage, known.number(), known.epoch(), known.voters(), leader, waitingFor);
+    if (waitingFor.isEmpty()) {
+      quietSince = host.nanoTime();
+    } else if (host.nanoTime() - quietSince >= PATIENCE) {
+      quietSince = host.nanoTime();
+      LOG.warn("{} is waiting for {}", host.self().id(), waitingFor.get());
+    }
+  }
+
+  void noteForeigner(Member foreigner) {
+    if (host.nanoTime() - foreignerNotedAt >= PATIENCE) {
+      foreignerNotedAt = host.nanoTime();
+      LOG.error(
+          "Ignoring {} at {}: its data folder and this node's are from different clusters",
+          foreigner.id(),
+          foreigner.address());
+    }
+  }
+
+  private Optional<String> waitingFor(Stage stage, boolean hasLeader) {
+    return switch (stage) {
+      case FOUNDING -> Optional.of(convener.missing().orElse("the founding of the cluster"));
+      case JOINING -> Optional.of(whyNotJoined(hasLeader));
+      case MEMBER, LEAVING -> hasLeader ? Optional.empty() : Optional.of(whyNoLeader());
+      case OUT -> Optional.empty();
+    };
+  }
+
+  private String whyNotJoined(boolean hasLeader) {
+    if (!ledger.known().exists()) {
+      return "a cluster to join; check the seeds, or found one by saying how many nodes to expect";
+    }
+    if (!hasLeader) {
+      return whyNoLeader();
+    }
+    Member namesake = ledger.known().view().members().get(host.self().name());
+    return namesake == null || namesake.address().equals(host.self().address())
+        ? "the leader to admit it"
+        : "the node of the same name at " + namesake.address() + " to stop; or rename this one";
+  }
+
+  private String whyNoLeader() {
+    return "a leader" + convener.missing().map(who -> ", or else for " + who).orElse("");
+  }
+}

@@ -1,0 +1,64 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Who must answer before an epoch may start without a leader.
+ *
+ * <p>Any disk may be old, so a restart needs every keeper of the newest agreement found: whatever
+ * was released later is on most of their disks. It also needs most of the members, and as many
+ * nodes as make most of the seeds, so that a few disks from the cluster's youth cannot start a
+ * second history among themselves. Nodes that an operator has declared gone are not waited for.
+ *
+ * @param base the newest agreement found, which does not exist at a founding
+ * @param expected how many nodes a founding waits for
+ */
+record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int expected) {
+  List<String> keepers() {
+    return base.keepers().stream().filter(name -> !declared.contains(name)).toList();
+  }
+
+  /** In words, who is still needed beside those present. */
+  Optional<String> missing(Collection<Member> present) {
+    Set<String> names = new HashSet<>();
+    present.forEach(member -> names.add(member.name()));
+    List<String> keepers = keepers().stream().filter(name -> !names.contains(name)).toList();
+    if (!keepers.isEmpty()) {
+      return Optional.of("the voters " + keepers + "; start them, or declare them down");
+    }
+    Set<String> members = new HashSet<>(base.view().members().keySet());
+    members.removeAll(declared);
+    long membersPresent = members.stream().filter(names::contains).count();
+    if (!members.isEmpty() && membersPresent <= members.size() / 2) {
+      return Optional.of(
+          "most of the %d members, of which %d are in reach; start more, or declare some down"
+              .formatted(members.size(), membersPresent));
+    }
+    int needed = Math.max(base.exists() ? 0 : expected, seeds.size() / 2 + 1 - declared.size());
+    if (names.size() < needed) {
+      return Optional.of(
+          "%d nodes, of which %d are in reach; start more, or check the list of %d seeds"
+              .formatted(needed, names.size(), seeds.size()));
+    }
+    return base.exists() ? Optional.empty() : missingSeeds(present);
+  }
+
+  /**
+   * A seed that has lost its disk must not found a second cluster with a few newcomers. Seeds can
+   * be told from other nodes only if they are listed under the addresses that they announce.
+   */
+  private Optional<String> missingSeeds(Collection<Member> present) {
+    List<Address> absent = new ArrayList<>(seeds);
+    present.forEach(member -> absent.remove(member.address()));
+    return absent.size() == seeds.size() || 2 * absent.size() < seeds.size()
+        ? Optional.empty()
+        : Optional.of("most of the seeds; no node in reach announces any of " + absent);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.view.Member;
+import java.util.List;
+
+/**
+ * What a node says about itself. It is at once a heartbeat, a request to join or leave, the
+ * acknowledgement of a write to disk, and news of a newer view.
+ *
+ * @param cluster 0 if it is not bound to one
+ * @param saved the number of the agreement on its disk
+ * @param released the newest agreement that it knows to be fit for use
+ * @param settled the newest view that its protocols have finished acting on
+ * @param voting the epoch in which it votes, or 0
+ * @param declared the nodes that an operator has told it are gone
+ */
+public record Report(
+    Member member,
+    Stage stage,
+    long cluster,
+    long saved,
+    long released,
+    long settled,
+    long voting,
+    boolean leading,
+    boolean diskFailing,
+    List<String> declared) {}

@@ -1,0 +1,15 @@
+package dev.troupe.cluster.membership;
+
+/** How far one start of a node has come. It never goes back. */
+public enum Stage {
+  /** It knows of no cluster, and will found one once enough nodes are there. */
+  FOUNDING,
+  /** It has not yet seen itself in a view. */
+  JOINING,
+  /** It is in the view. */
+  MEMBER,
+  /** It is in the view, and wants to give up its seats. */
+  LEAVING,
+  /** It has left or was removed. Only a new start can join again. */
+  OUT
+}

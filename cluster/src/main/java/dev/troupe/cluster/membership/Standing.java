@@ -1,0 +1,93 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's own place in the cluster, and the views that it hands on.
+ *
+ * <p><b>Invariant:</b> it hands on only released views that hold its incarnation, which were
+ * therefore agreed after it started. Once such a view is followed by one without it, it is out.
+ */
+final class Standing {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+
+  private final NodeId self;
+  private final Consumer<View> views;
+  private final Consumer<String> removed;
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private long published;
+  private boolean wantsToLeave;
+  private boolean out;
+
+  Standing(NodeId self, Consumer<View> views, Consumer<String> removed) {
+    this.self = self;
+    this.views = views;
+    this.removed = removed;
+  }
+
+  Stage stage() {
+    if (out) {
+      return Stage.OUT;
+    }
+    if (published == 0) {
+      return Stage.JOINING;
+    }
+    return wantsToLeave ? Stage.LEAVING : Stage.MEMBER;
+  }
+
+  /** The number of the last view that was handed on, or 0. */
+  long published() {
+    return published;
+  }
+
+  CompletableFuture<Void> leave(View view) {
+    boolean hasHeir =
+        view.members().keySet().stream()
+            .anyMatch(name -> !name.equals(self.name()) && !view.leaving().contains(name));
+    if (!hasHeir && !wantsToLeave) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException("no other node could take over; stop this one instead"));
+    }
+    wantsToLeave = true;
+    return left;
+  }
+
+  void review(Ledger ledger) {
+    View known = ledger.known().view();
+    View released = ledger.released().view();
+    if (out) {
+      return;
+    }
+    if (published > 0 && !known.holds(self)) {
+      end(known);
+    } else if (released.number() > published && released.holds(self)) {
+      if (published == 0) {
+        LOG.info("{} is one of {} members", self, released.members().size());
+      }
+      published = released.number();
+      views.accept(released);
+    }
+  }
+
+  private void end(View view) {
+    out = true;
+    left.complete(null);
+    if (wantsToLeave) {
+      LOG.info("{} has left the cluster", self);
+      return;
+    }
+    Member namesake = view.members().get(self.name());
+    String reason =
+        namesake == null
+            ? self + " was removed from the cluster while out of reach; restart it to join again"
+            : self + " was replaced by a node of the same name at " + namesake.address();
+    LOG.error(reason);
+    removed.accept(reason);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.placement.Conditions;
+import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader wants changed next: members, seats and voters, all in one batch. */
+final class Steward {
+  private record Situation(long view, Conditions conditions) {}
+
+  private final NodeId self;
+  private final Roster roster;
+  private final Duration repairAfter;
+  private @Nullable Situation atRest;
+
+  Steward(NodeId self, Roster roster, Duration repairAfter) {
+    this.self = self;
+    this.roster = roster;
+    this.repairAfter = repairAfter;
+  }
+
+  /** The agreement that should follow {@code current}, if any should. */
+  Optional<Agreement> after(Agreement current, boolean needsNewLog) {
+    View next = nextView(current);
+    List<NodeId> voters = new Electorate(roster, current, next, conditions(next)).choose(self);
+    boolean sameVoters = Set.copyOf(voters).equals(Set.copyOf(current.voters()));
+    if (!voters.isEmpty() && (!sameVoters || needsNewLog || hasQuitter(current))) {
+      return Optional.of(current.sealedBy(next, voters));
+    }
+    // Until something follows a seal, a restart would have to wait for the outgoing voters too.
+    return current.outgoing().isEmpty() && isAlike(current.view(), next)
+        ? Optional.empty()
+        : Optional.of(current.followedBy(next));
+  }
+
+  private View nextView(Agreement current) {
+    View view = current.view();
+    Conditions conditions = conditions(view);
+    Map<String, Member> members = new HashMap<>(view.members());
+    Set<String> leaving = new HashSet<>(view.leaving());
+    List<Group> groups = place(view, conditions);
+    members.keySet().removeAll(departed(current, conditions));
+    for (Report report : roster.reports()) {
+      Member member = report.member();
+      if (mayJoin(report, view)) {
+        members.put(member.name(), member);
+        leaving.remove(member.name());
+      } else if (report.stage() == Stage.LEAVING && member.equals(members.get(member.name()))) {
+        leaving.add(member.name());
+      }
+    }
+    leaving.retainAll(members.keySet());
+    return new View(view.number() + 1, members, leaving, groups);
+  }
+
+  /**
+   * Only a node that has seen the current view may join. Otherwise a late report could bring back
+   * an incarnation that has been a member, and was removed or replaced.
+   */
+  private boolean mayJoin(Report report, View view) {
+    if (report.stage() != Stage.JOINING || report.released() != view.number()) {
+      return false;
+    }
+    Member joiner = report.member();
+    Member namesake = view.members().get(joiner.name());
+    // Two nodes cannot listen at one address, so there the earlier start must be over.
+    return namesake == null
+        || namesake.address().equals(joiner.address())
+        || roster.isAbsent(namesake.id());
+  }
+
+  /** The members that are going, and have no duty left. */
+  private static Set<String> departed(Agreement current, Conditions conditions) {
+    View view = current.view();
+    long lastMove = view.groups().stream().mapToLong(Group::since).max().orElseThrow();
+    Set<String> departed = new HashSet<>();
+    for (String name : view.members().keySet()) {
+      boolean hasHandedOver =
+          view.leaving().contains(name) && conditions.hasSettled(name, lastMove);
+      if (hasHandedOver || conditions.isGone(name)) {
+        departed.add(name);
+      }
+    }
+    if (!departed.isEmpty()) {
+      view.groups().forEach(group -> group.seats().forEach(departed::remove));
+      departed.removeAll(current.keepers());
+    }
+    return departed;
+  }
+
+  /** Placement looks at every node for every seat, so it is not asked the same thing twice. */
+  private List<Group> place(View view, Conditions conditions) {
+    Situation situation = new Situation(view.number(), conditions);
+    if (situation.equals(atRest)) {
+      return view.groups();
+    }
+    List<Group> groups = Placement.next(view, conditions);
+    if (groups.equals(view.groups())) {
+      atRest = situation;
+    }
+    return groups;
+  }
+
+  /** Whether a voter has stopped voting, for a restart of the cluster that came to nothing. */
+  private boolean hasQuitter(Agreement current) {
+    return current.voters().stream()
+        .flatMap(voter -> roster.report(voter).stream())
+        .anyMatch(report -> report.released() >= current.epoch() && report.voting() == 0);
+  }
+
+  private Conditions conditions(View view) {
+    return roster.conditions(view, repairAfter);
+  }
+
+  private static boolean isAlike(View one, View other) {
+    return one.members().equals(other.members())
+        && one.leaving().equals(other.leaving())
+        && one.groups().equals(other.groups());
+  }
+}

@@ -1,0 +1,126 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.consensus.ReplicatedLog;
+import dev.troupe.cluster.membership.MembershipMessage.Raft;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's vote, in one epoch after another.
+ *
+ * <p><b>Invariant:</b> a node votes in an epoch only after the agreement that names it has been
+ * released, and never again once it has stopped. A change counts only if it is the first in the log
+ * to follow its base, and nothing counts after the change that seals the epoch.
+ */
+final class Voting {
+  private final Host<MembershipMessage> host;
+  private final Peers peers;
+  private final Ledger ledger;
+  private final Roster roster;
+  private final Gossip gossip;
+  private final Steward steward;
+  private @Nullable ReplicatedLog log;
+  private List<NodeId> voters = List.of();
+  private Agreement committed = Agreement.NONE;
+  private long epoch;
+  private long doneThrough;
+
+  Voting(
+      Host<MembershipMessage> host,
+      Peers peers,
+      Ledger ledger,
+      Roster roster,
+      Gossip gossip,
+      Steward steward) {
+    this.host = host;
+    this.peers = peers;
+    this.ledger = ledger;
+    this.roster = roster;
+    this.gossip = gossip;
+    this.steward = steward;
+  }
+
+  /** The epoch in which this node votes, or 0. */
+  long epoch() {
+    return epoch;
+  }
+
+  boolean isLeader() {
+    return log != null && log.isLeader();
+  }
+
+  /** Moves on to the epoch of the released agreement, as a voter or not. */
+  void follow(Agreement released) {
+    if (released.epoch() == epoch || released.epoch() <= doneThrough) {
+      return;
+    }
+    quitThrough(epoch);
+    if (released.voters().contains(host.self().id())) {
+      epoch = released.epoch();
+      voters = released.voters();
+      committed = released;
+      log =
+          new ReplicatedLog(
+              host,
+              "epoch " + epoch,
+              voters,
+              (to, packet) -> peers.send(to, new Raft(released.epoch(), packet)),
+              this::onCommitted);
+    }
+  }
+
+  /** Stops voting, and will not start in an epoch that began with that view or an earlier one. */
+  void quitThrough(long number) {
+    doneThrough = Math.max(doneThrough, Math.max(number, epoch));
+    if (log != null) {
+      log.stop();
+    }
+    log = null;
+    epoch = 0;
+  }
+
+  void onRaft(NodeId from, Raft message) {
+    if (log != null && message.epoch() == epoch && voters.contains(from)) {
+      log.receive(from, message.packet());
+    }
+  }
+
+  /** As the leader, offers the next change if one is due and the last has been released. */
+  void propose() {
+    boolean isCurrent = committed.number() == ledger.released().number();
+    if (log != null && log.isLeader() && !log.isProposing() && isCurrent) {
+      ReplicatedLog current = log;
+      steward
+          .after(committed, log.isLong())
+          .ifPresent(next -> current.propose(Change.between(committed, next).bytes()));
+    }
+  }
+
+  /** As the leader, releases what a majority of the voters have on disk. */
+  void releaseIfSaved() {
+    if (isLeader()
+        && committed.number() > ledger.released().number()
+        && voters.stream().filter(this::hasSaved).count() > voters.size() / 2) {
+      gossip.release(ledger.released(), committed);
+    }
+  }
+
+  /** A voter that has quit does not count: it may have promised that it had nothing newer. */
+  private boolean hasSaved(NodeId voter) {
+    return roster
+        .report(voter)
+        .filter(report -> report.voting() == epoch && report.saved() == committed.number())
+        .isPresent();
+  }
+
+  private void onCommitted(Bytes command) {
+    Change change = new Change(command);
+    if (committed.epoch() == epoch && change.base() == committed.number()) {
+      committed = change.applyTo(committed);
+      ledger.learn(committed);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.membership.MembershipMessage.Accepted;
+import dev.troupe.cluster.membership.MembershipMessage.Convene;
+import dev.troupe.cluster.membership.MembershipMessage.Found;
+import dev.troupe.cluster.membership.MembershipMessage.Promised;
+import dev.troupe.cluster.membership.MembershipMessage.Propose;
+import dev.troupe.process.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a {@link Convener}.
+ *
+ * <p><b>Invariant:</b> between promising and accepting, a node has not voted, has learned nothing
+ * newer than the base, and has promised nobody else. A promise need not be saved, because the
+ * proposal goes to this very start of the node.
+ */
+final class Witness {
+  private record Promise(NodeId convener, long call, long base) {}
+
+  private record Reply(NodeId to, MembershipMessage message, Agreement once) {}
+
+  private final NodeId self;
+  private final Peers peers;
+  private final Ledger ledger;
+  private final Voting voting;
+  private @Nullable Promise promise;
+  private @Nullable Reply owed;
+
+  Witness(NodeId self, Peers peers, Ledger ledger, Voting voting) {
+    this.self = self;
+    this.peers = peers;
+    this.ledger = ledger;
+    this.voting = voting;
+  }
+
+  void onConvene(NodeId from, Convene convene) {
+    if (ledger.isForeign(convene.base().cluster())) {
+      return;
+    }
+    if (ledger.known().number() > convene.base().number()) {
+      peers.send(from, new Found(Change.whole(ledger.known())));
+      return;
+    }
+    Agreement base = convene.base().applyTo(Agreement.NONE);
+    voting.quitThrough(base.number());
+    ledger.learn(base);
+    promise = new Promise(from, convene.call(), base.number());
+    if (base.keepers().contains(self.name())) {
+      replyOnceSaved(from, new Promised(convene.call()));
+    } else {
+      peers.send(from, new Promised(convene.call()));
+    }
+  }
+
+  void onPropose(NodeId from, Propose propose) {
+    Agreement proposal = propose.whole().applyTo(Agreement.NONE);
+    Agreement known = ledger.known();
+    if (promise != null
+        && promise.convener().equals(from)
+        && promise.call() == propose.call()
+        && (known.number() == promise.base() || known.equals(proposal))) {
+      ledger.learn(proposal);
+      replyOnceSaved(from, new Accepted(propose.call()));
+    }
+  }
+
+  /** Sends the reply that was waiting for the disk, unless it has become untrue. */
+  void replyIfSaved() {
+    if (owed != null && ledger.isSaved()) {
+      if (ledger.known().equals(owed.once())) {
+        peers.send(owed.to(), owed.message());
+      }
+      owed = null;
+    }
+  }
+
+  private void replyOnceSaved(NodeId to, MembershipMessage message) {
+    owed = new Reply(to, message, ledger.known());
+    replyIfSaved();
+  }
+}
