@@ -27,7 +27,7 @@ final class ProcessTable {
   /** Gives {@code pid} its number. */
   void add(LocalPid<?> pid) {
     Worker worker = Worker.current();
-    stripeOf(worker != null ? worker.seat() : Thread.currentThread().threadId()).add(pid);
+    stripeOf(worker != null ? worker.stripe() : Thread.currentThread().threadId()).add(pid);
   }
 
   void remove(LocalPid<?> pid) {

@@ -3,8 +3,11 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.schedule.Worker;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Turn {
   private static final Turn OUTSIDE = new Turn(null);
+  private static final VarHandle ACTING =
+      Fields.handle(MethodHandles.lookup(), "acting", boolean.class);
 
   final @Nullable Worker worker;
   @Nullable Process<?> process;
@@ -71,7 +76,7 @@ final class Turn {
 
   void leave() {
     if (process != null && --depth == 0) {
-      acting = false;
+      ACTING.setRelease(this, false);
     }
   }
 

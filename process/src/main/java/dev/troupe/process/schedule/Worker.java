@@ -78,9 +78,9 @@ public final class Worker {
     return thread == Thread.currentThread();
   }
 
-  /** A small number that differs between the workers that have seats. */
-  public int seat() {
-    return seat;
+  /** A number whose low bits tend to differ between the workers that run at the same time. */
+  public long stripe() {
+    return step == DETACHED ? thread.threadId() : seat;
   }
 
   /** What tasks keep with this thread. */
