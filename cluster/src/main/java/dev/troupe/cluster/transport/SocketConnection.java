@@ -131,7 +131,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private void onTlsFailure(SSLException failure) {
     if (!closed) {
       closed = true; // Netty closes it, once the alert is out.
-      network.complain("Turned away " + remote, Tls.explain(failure));
+      network.complain("No TLS session with " + remote, Tls.explain(failure));
     }
   }
 
