@@ -12,7 +12,12 @@ module dev.troupe.cluster {
   requires microraft;
   requires org.slf4j;
 
+  exports dev.troupe.cluster;
   exports dev.troupe.cluster.view;
+  exports dev.troupe.cluster.remote to
+      dev.troupe.state,
+      dev.troupe.names,
+      dev.troupe.node;
   exports dev.troupe.cluster.codec to
       dev.troupe.state,
       dev.troupe.names,

@@ -18,6 +18,9 @@ module dev.troupe.process {
       dev.troupe.names,
       dev.troupe.node,
       dev.troupe.testkit;
+  exports dev.troupe.process.schedule to
+      dev.troupe.cluster,
+      dev.troupe.names;
   exports dev.troupe.process.time to
       dev.troupe.cluster,
       dev.troupe.state,

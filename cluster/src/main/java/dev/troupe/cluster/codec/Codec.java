@@ -65,6 +65,9 @@ public final class Codec {
     int start = out.size();
     try {
       Writers.write(out, Objects.requireNonNull(value), this, 0);
+      if (out.size() - start > MAX_BYTES) {
+        throw tooLarge();
+      }
     } catch (Flaw flaw) {
       out.resize(start);
       throw flaw.in(value);
@@ -97,5 +100,9 @@ public final class Codec {
       throw Expected.mismatch(type, value);
     }
     return type.cast(Objects.requireNonNull(value));
+  }
+
+  static Flaw tooLarge() {
+    return new Flaw("takes more than " + (MAX_BYTES >> 20) + " MiB; send it in pieces");
   }
 }

@@ -69,6 +69,11 @@ public final class Input {
     return (int) count;
   }
 
+  /** Passes over {@code length} bytes. */
+  public void skip(int length) {
+    advance(length);
+  }
+
   long readSigned() {
     long zigzag = readVarint();
     return (zigzag >>> 1) ^ -(zigzag & 1);
@@ -93,7 +98,7 @@ public final class Input {
   /** Passes over {@code length} bytes, and returns where in the array they begin. */
   int advance(int length) {
     int start = position;
-    if (length > end - start) {
+    if (length < 0 || length > end - start) {
       throw truncated();
     }
     position = start + length;

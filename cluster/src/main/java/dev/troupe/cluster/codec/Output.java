@@ -1,11 +1,11 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.process.message.Flaw;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A growing array of bytes, for one thread at a time. Reuse one to encode without garbage. */
 public final class Output {
@@ -13,6 +13,9 @@ public final class Output {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** The largest value, and room for an envelope around it. */
+  private static final int MAX_BYTES = Codec.MAX_BYTES + (4 << 20);
 
   private static final int INITIAL_BYTES = 256;
   private static final int MAX_KEPT_BYTES = 1 << 20;
@@ -85,6 +88,16 @@ public final class Output {
     return this;
   }
 
+  /** Replaces 4 bytes that were written earlier. */
+  public void overwriteInt(int position, int value) {
+    INT.set(bytes, Objects.checkFromIndexSize(position, Integer.BYTES, size), value);
+  }
+
+  /** Drops all but the first {@code kept} bytes. */
+  public void truncate(int kept) {
+    size = Objects.checkIndex(kept, size + 1);
+  }
+
   void write(Bytes source) {
     source.copyTo(reserve(source.length()), size);
     size += source.length();
@@ -109,11 +122,10 @@ public final class Output {
 
   private void grow(int more) {
     long needed = (long) size + more;
-    if (needed > Codec.MAX_BYTES) {
-      throw new Flaw(
-          "takes the message past " + (Codec.MAX_BYTES >> 20) + " MiB; send it in pieces");
+    if (needed > MAX_BYTES) {
+      throw Codec.tooLarge();
     }
     long roomy = Math.max(needed + INITIAL_BYTES, 2L * bytes.length);
-    bytes = Arrays.copyOf(bytes, (int) Math.min(roomy, Codec.MAX_BYTES));
+    bytes = Arrays.copyOf(bytes, (int) Math.min(roomy, MAX_BYTES));
   }
 }

@@ -22,12 +22,16 @@ final class Registry {
   private static final Set<Class<?>> BUILT_IN =
       Set.of(Object.class, List.class, Set.class, Map.class);
 
+  private final Set<Class<?>> roots = new HashSet<>();
   private final Map<Integer, NamedFormat> admitted = new HashMap<>();
 
   /** The same, by open addressing on the id, so that a look-up takes no lock and boxes nothing. */
   private volatile @Nullable NamedFormat[] table = new NamedFormat[1];
 
   synchronized void add(Class<?> root) {
+    if (roots.contains(root)) {
+      return;
+    }
     checkRoot(root);
     Map<Integer, NamedFormat> grown = new HashMap<>(admitted);
     gather(root, new HashSet<>(), grown);
@@ -35,6 +39,7 @@ final class Registry {
       admitted.putAll(grown);
       table = tabulate();
     }
+    roots.add(root);
   }
 
   /** Refuses to write what a node with the same registrations would refuse to read. */

@@ -62,7 +62,7 @@ class CodecTest {
     assertRefused(new Box<>(new int[1]), "Box.content is a int[]; use List.copyOf");
     assertRefused(new Box<Object>(Collections.singleton(null)), "Box.content[element] is null");
     assertRefused(new Declared(new ArrayList<>()), "Declared.names", "declare it as a List");
-    assertRefused(Collections.nCopies(73, Bytes.copyOf(new byte[1 << 20])), "past 72 MiB");
+    assertRefused(Collections.nCopies(73, Bytes.copyOf(new byte[1 << 20])), "more than 72 MiB");
   }
 
   @Test

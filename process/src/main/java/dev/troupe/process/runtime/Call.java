@@ -34,6 +34,11 @@ final class Call<R> extends Phantom<R> {
         }
 
         @Override
+        public @Nullable Pid<?> owner() {
+          return caller;
+        }
+
+        @Override
         void cut() {
           settle(new Outcome.Failed<>(Reason.KILLED));
         }

@@ -47,6 +47,14 @@ public abstract class Destination<M> implements Recipient<M> {
     return false;
   }
 
+  /**
+   * Whether an offered message of this weight may be sent now. Unlike {@link #isCongested} this
+   * takes up room, and may wait a round trip to learn how much there is.
+   */
+  public boolean admit(int bytes) {
+    return !isCongested();
+  }
+
   /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
   public void pace() {}
 
@@ -57,9 +65,10 @@ public abstract class Destination<M> implements Recipient<M> {
 
   @Override
   public final boolean offer(M message, Duration patience) {
+    int bytes = Turn.ofCaller().weigh(message);
     long left = Clock.nanos(patience);
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.
-    for (long pause = FIRST_RETRY_NANOS; isCongested(); pause *= 2) {
+    for (long pause = FIRST_RETRY_NANOS; !admit(bytes); pause *= 2) {
       if (left <= 0) {
         return false;
       }

@@ -4,6 +4,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Launch;
 import dev.troupe.process.LocalGroup;
 import dev.troupe.process.LocalName;
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Processes;
@@ -97,6 +98,30 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** Spawns a process that holds {@code attachment} from its first moment. */
   public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options, Attachment attachment) {
     return new Spawning<>(this, null, behavior, options, attachment).spawn();
+  }
+
+  /** Makes a process without running it. {@code parent} is to link to it, from any node. */
+  public <T> Unborn<T> prepare(
+      Behavior<T> behavior, @Nullable MailboxLimit mailbox, @Nullable Pid<?> parent) {
+    var options = new SpawnOptions(false, false, null, mailbox);
+    return new Spawning<>(this, null, behavior, options, null)
+        .prepare(parent == null ? null : AnyPid.of(parent));
+  }
+
+  /** A pid that never dies. {@code handler} runs in each sender, so it must be brief. */
+  public <T> AnyPid<T> endpoint(Consumer<T> handler) {
+    return new Phantom<>(this) {
+      @Override
+      public void deliver(T message, int bytes) {
+        handler.accept(message);
+      }
+    };
+  }
+
+  /** What a local process has room for. A dead one takes anything. */
+  public MailboxRoom roomIn(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null && process.isAlive() ? process.room() : MailboxRoom.ENDLESS;
   }
 
   @Override

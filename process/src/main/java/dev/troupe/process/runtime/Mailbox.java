@@ -64,6 +64,17 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return now > 0 && (isPastHighMark(now) || engine.budget.isTightFor(bytesOf(now)));
   }
 
+  /** The bytes leave out what the letters themselves will weigh, so a sender need not know it. */
+  final MailboxRoom room() {
+    if (isCongested()) {
+      return MailboxRoom.NONE;
+    }
+    long bytes = Math.min(limit.bytes() / 2, engine.settings.mailboxBudgetBytes() / 4);
+    long half = Math.max(1, (bytes - backlogBytes()) / 2);
+    long messages = Math.min(limit.messages() / 2 - backlog(), half / Letter.OVERHEAD_BYTES);
+    return new MailboxRoom(Math.max(1, messages), half);
+  }
+
   final int backlog() {
     return (int) (Math.max(0, load) >>> BYTES_BITS);
   }

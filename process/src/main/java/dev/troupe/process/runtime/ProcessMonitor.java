@@ -46,6 +46,11 @@ final class ProcessMonitor extends Watch implements Monitor {
   }
 
   @Override
+  public Pid<?> owner() {
+    return watcher;
+  }
+
+  @Override
   public boolean cancel() {
     Headroom.require();
     if ((int) STATE.getAndSet(this, CANCELLED) != ACTIVE) {

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Launch;
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
@@ -42,6 +43,12 @@ record Spawning<T>(
     return spawn(null);
   }
 
+  Unborn<T> prepare(@Nullable AnyPid<?> parent) {
+    var process = new Process<>(engine, behavior, mailboxLimit(), parent);
+    admit(process);
+    return new Unborn<>(process);
+  }
+
   Launch<T> launch() {
     var started = new CompletableFuture<Pid<T>>();
     // The stages of the future are application code, so they get a task of their own.
@@ -79,8 +86,8 @@ record Spawning<T>(
   }
 
   private Process<T> spawn(@Nullable BiConsumer<Pid<T>, @Nullable CallFailedException> onStarted) {
-    var limit = options.mailbox() != null ? options.mailbox() : engine.settings.mailbox();
-    var process = new Process<>(engine, behavior, limit, options.linked() ? spawner : null);
+    var process =
+        new Process<>(engine, behavior, mailboxLimit(), options.linked() ? spawner : null);
     Turn turn = Turn.ofCaller();
     turn.enter();
     try {
@@ -103,6 +110,10 @@ record Spawning<T>(
     return process;
   }
 
+  private MailboxLimit mailboxLimit() {
+    return options.mailbox() != null ? options.mailbox() : engine.settings.mailbox();
+  }
+
   private void admit(Process<T> process) {
     if (attachment != null) {
       process.attach(attachment);
@@ -118,7 +129,7 @@ record Spawning<T>(
     }
   }
 
-  private static <T> void complete(
+  static <T> void complete(
       CompletableFuture<Pid<T>> started, Pid<T> pid, @Nullable CallFailedException failure) {
     if (failure == null) {
       started.complete(pid);

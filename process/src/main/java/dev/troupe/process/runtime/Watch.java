@@ -2,6 +2,8 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,20 @@ public abstract class Watch extends Tie {
    * The process has died or is out of reach. Comes at most once, from any thread; must be brief.
    */
   public abstract void fire(Pid<?> pid, Reason reason);
+
+  /** The process on whose behalf this watches, if that is known. */
+  public @Nullable Pid<?> owner() {
+    return null;
+  }
+
+  /** The watches of a list, which stays as it is. */
+  public static List<Watch> listOf(@Nullable Watch first) {
+    List<Watch> all = new ArrayList<>();
+    for (Watch watch = first; watch != null; watch = watch.next) {
+      all.add(watch);
+    }
+    return all;
+  }
 
   /** Puts this watch in front of {@code first}, and returns the list's new first. */
   public final Watch addTo(@Nullable Watch first) {

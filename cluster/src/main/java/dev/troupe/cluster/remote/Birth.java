@@ -1,0 +1,32 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages of a start on another node. It takes two calls: the first makes a process that does
+ * not run yet, and the second lets it. In between, the caller sets an ordinary link or monitor,
+ * which the stream's order puts in place before the process's first step.
+ */
+sealed interface Birth {
+  /** To a node's {@link Nursery}. The process is dropped unless it is begun within the timeout. */
+  record Prepare(
+      String factory,
+      Object argument,
+      @Nullable Pid<?> parent,
+      @Nullable MailboxLimit mailbox,
+      Duration timeout,
+      Pid<Birth> replyTo)
+      implements Birth {}
+
+  record Prepared(Pid<?> child, Pid<Begin> midwife) implements Birth {}
+
+  record Begin(Pid<Birth> replyTo) implements Birth {}
+
+  record Started() implements Birth {}
+
+  record Failed(Reason reason) implements Birth {}
+}

@@ -1,0 +1,39 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.process.Reason;
+
+/**
+ * What two sessions say to each other, apart from messages. Processes go by their numbers: {@code
+ * from} is on the node that sends the frame and {@code to} on the one that gets it.
+ *
+ * <p>The names of these records and of their fields are on the wire.
+ */
+sealed interface Control {
+  /** Somebody here watches {@code to}; however many do, this is sent once. */
+  record Watch(long to) implements Control {}
+
+  record Unwatch(long to) implements Control {}
+
+  record Down(long from, Reason reason) implements Control {}
+
+  record Link(long from, long to) implements Control {}
+
+  record Unlink(long from, long to, long id) implements Control {}
+
+  /** Answers an {@link Unlink}. */
+  record Unlinked(long from, long to, long id) implements Control {}
+
+  record LinkBroken(long from, long to, Reason reason) implements Control {}
+
+  record Exit(long from, long to, Reason reason) implements Control {}
+
+  record Terminate(long to, Reason reason) implements Control {}
+
+  /** A message that {@code to} sent to {@code from} could not be read. */
+  record Lost(long from, long to) implements Control {}
+
+  record AskRoom(long to) implements Control {}
+
+  /** How much may follow the {@link AskRoom} that this answers. */
+  record Room(long from, long messages, long bytes) implements Control {}
+}

@@ -1,0 +1,96 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.Output;
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One thread's room for making frames.
+ *
+ * <p>A frame is the length of a value (4 bytes) and the value. If that is all, the value is a
+ * {@link Control}. Otherwise it is a message, and varints follow: the number of the process that
+ * sent it, or 0, and those of its receivers. They come last so that a fan-out keeps the message in
+ * place and rewrites only the addresses for each node.
+ */
+final class Envelope {
+  private static final ThreadLocal<Envelope> OF_THREAD = ThreadLocal.withInitial(Envelope::new);
+
+  /** Keeps the addresses within the room that a frame has beside the largest message. */
+  private static final int MAX_RECEIVERS = 100_000;
+
+  private final Output out = new Output();
+  private final long[] smallOrder = new long[128];
+
+  static Envelope ofThread() {
+    return OF_THREAD.get();
+  }
+
+  /** The number of the running process, or 0. */
+  static long sender() {
+    Pid<?> sender = Engine.currentProcess();
+    return sender == null ? 0 : sender.number();
+  }
+
+  void send(Session session, Control control) {
+    put(session.peer.peers.codec, control);
+    session.transmit(out);
+    out.clear();
+  }
+
+  /** Encodes even if there is no session, so that a bad message fails whatever the weather. */
+  void send(RemotePid<?> receiver, Object message) {
+    put(receiver.peer.peers.codec, message);
+    Session session = receiver.session();
+    if (session != null) {
+      session.transmitMessage(out.writeVarint(sender()).writeVarint(receiver.number()));
+    }
+    out.clear();
+  }
+
+  <M> void sendAll(List<AnyPid<M>> receivers, M message) {
+    long[] order = byPeer(receivers);
+    put(remote(receivers.getFirst()).peer.peers.codec, message);
+    int unaddressed = out.writeVarint(sender()).size();
+    for (int next = 0; next < receivers.size(); ) {
+      Peer peer = remote(receivers.get((int) order[next])).peer;
+      Session session = peer.session();
+      int limit = Math.min(receivers.size(), next + MAX_RECEIVERS);
+      for (; next < limit && order[next] >>> Integer.SIZE == peer.index; next++) {
+        AnyPid<M> receiver = receivers.get((int) order[next]);
+        if (session != null && session.node.incarnation() == receiver.node().incarnation()) {
+          out.writeVarint(receiver.number());
+        }
+      }
+      if (session != null && out.size() > unaddressed) {
+        session.transmitMessage(out);
+        out.truncate(unaddressed);
+      }
+    }
+    out.clear();
+  }
+
+  /** The receivers' positions in the low halves, sorted by their peers in the high halves. */
+  private long[] byPeer(List<? extends AnyPid<?>> receivers) {
+    int count = receivers.size();
+    long[] order = count <= smallOrder.length ? smallOrder : new long[count];
+    for (int position = 0; position < count; position++) {
+      order[position] =
+          (long) remote(receivers.get(position)).peer.index << Integer.SIZE | position;
+    }
+    Arrays.sort(order, 0, count);
+    return order;
+  }
+
+  private void put(Codec codec, Object value) {
+    codec.encode(value, out.clear().writeInt(0));
+    out.overwriteInt(0, out.size() - Integer.BYTES);
+  }
+
+  private static RemotePid<?> remote(AnyPid<?> pid) {
+    return (RemotePid<?>) pid;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's ends of one session's links. Guarded by the peer's lock.
+ *
+ * <p>Invariant: once no frame is under way, a link is at both ends or at neither. As in OTP 23.3
+ * and later, an end that unlinks keeps an inactive entry until the other acknowledges that very
+ * unlink, and meanwhile ignores what the other said before hearing of it.
+ *
+ * <p>A process changes its own set of links before it comes here, and a frame may slip in between.
+ * So each step here sets the process's end again, and this lock alone decides the order.
+ */
+final class LinkTable {
+  private static final long ACTIVE = 0;
+
+  private record Pair(long local, long remote) {
+    @Override
+    public int hashCode() {
+      return Long.hashCode((local * 0x9E37_79B9_7F4A_7C15L + remote) * 0x9E37_79B9_7F4A_7C15L);
+    }
+  }
+
+  /** {@code unlinkId} is {@link #ACTIVE}, or the unlink that awaits its acknowledgement. */
+  private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId) {}
+
+  private final Consumer<Control> out;
+  private final Map<Pair, End> ends = new HashMap<>();
+  private long lastUnlinkId;
+
+  LinkTable(Consumer<Control> out) {
+    this.out = out;
+  }
+
+  void link(AnyPid<?> local, AnyPid<?> remote) {
+    if (active(local.number(), remote.number()) == null && local.linkFrom(remote)) {
+      ends.put(new Pair(local.number(), remote.number()), new End(local, remote, ACTIVE));
+      out.accept(new Control.Link(local.number(), remote.number()));
+    }
+  }
+
+  void unlink(long local, long remote) {
+    End end = active(local, remote);
+    if (end != null) {
+      end.local.unlinkFrom(end.remote);
+      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId));
+      out.accept(new Control.Unlink(local, remote, lastUnlinkId));
+    }
+  }
+
+  /** The local process has died. */
+  void ended(long local, long remote, Reason reason) {
+    if (removeActive(local, remote) != null) {
+      out.accept(new Control.LinkBroken(local, remote, reason));
+    }
+  }
+
+  /** Signals the local end while both processes live; the other node does the same for its own. */
+  void sever(long local, long remote) {
+    End end = active(local, remote);
+    if (end != null) {
+      end.local.linkBroken(end.remote, Reason.NO_CONNECTION);
+      unlink(local, remote);
+    }
+  }
+
+  void onLink(AnyPid<?> local, AnyPid<?> remote) {
+    Pair pair = new Pair(local.number(), remote.number());
+    if (ends.containsKey(pair)) {
+      return;
+    }
+    if (local.linkFrom(remote)) {
+      ends.put(pair, new End(local, remote, ACTIVE));
+    } else {
+      out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS));
+    }
+  }
+
+  void onUnlink(long local, long remote, long id) {
+    End end = removeActive(local, remote);
+    if (end != null) {
+      end.local.unlinkFrom(end.remote);
+    }
+    out.accept(new Control.Unlinked(local, remote, id));
+  }
+
+  void onUnlinked(long local, long remote, long id) {
+    ends.computeIfPresent(new Pair(local, remote), (_, end) -> end.unlinkId == id ? null : end);
+  }
+
+  void onBroken(long local, long remote, Reason reason) {
+    End end = removeActive(local, remote);
+    if (end != null) {
+      end.local.linkBroken(end.remote, reason);
+    }
+  }
+
+  /** The signals of a detached session. */
+  Iterator<Runnable> breakAll() {
+    return ends.values().stream()
+        .filter(end -> end.unlinkId == ACTIVE)
+        .<Runnable>map(end -> () -> end.local.linkBroken(end.remote, Reason.NO_CONNECTION))
+        .iterator();
+  }
+
+  private @Nullable End active(long local, long remote) {
+    End end = ends.get(new Pair(local, remote));
+    return end != null && end.unlinkId == ACTIVE ? end : null;
+  }
+
+  private @Nullable End removeActive(long local, long remote) {
+    return active(local, remote) == null ? null : ends.remove(new Pair(local, remote));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.message.Messages;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Watch;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** Which nodes are within reach, and who wants to know. Its lock keeps the events in one order. */
+final class NodeEvents {
+  private final class Subscription<M> extends Watch implements Monitor {
+    private final AnyPid<M> subscriber;
+    private final Function<NodeEvent, ? extends M> asMessage;
+
+    Subscription(AnyPid<M> subscriber, Function<NodeEvent, ? extends M> asMessage) {
+      this.subscriber = subscriber;
+      this.asMessage = asMessage;
+    }
+
+    void tell(NodeEvent event) {
+      try {
+        M message = asMessage.apply(event);
+        subscriber.deliver(message, Messages.weigh(message));
+      } catch (RuntimeException failure) {
+        // It is the subscriber's code, and it must not live on having missed an event.
+        subscriber.terminate(Reason.Crashed.by(failure));
+      }
+    }
+
+    @Override
+    public void fire(Pid<?> pid, Reason reason) {
+      subscriptions.remove(this);
+    }
+
+    @Override
+    public boolean cancel() {
+      subscriber.unwatch(this);
+      return subscriptions.remove(this);
+    }
+  }
+
+  private final Set<Subscription<?>> subscriptions = ConcurrentHashMap.newKeySet();
+  private final Map<String, Member> byName = new TreeMap<>();
+  private volatile List<Member> reachable = List.of();
+
+  synchronized <M> Monitor subscribe(
+      AnyPid<M> subscriber, Function<NodeEvent, ? extends M> asMessage) {
+    Subscription<M> subscription = new Subscription<>(subscriber, asMessage);
+    subscriptions.add(subscription);
+    subscriber.watch(subscription);
+    reachable.forEach(node -> subscription.tell(new NodeEvent.Up(node)));
+    return subscription;
+  }
+
+  synchronized void publish(NodeEvent event) {
+    switch (event) {
+      case NodeEvent.Up(Member node) -> byName.put(node.name(), node);
+      case NodeEvent.Down(Member node, _) -> byName.remove(node.name());
+    }
+    reachable = List.copyOf(byName.values());
+    subscriptions.forEach(subscription -> subscription.tell(event));
+  }
+
+  List<Member> reachable() {
+    return reachable;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whoever goes by one node name, over all its incarnations and streams.
+ *
+ * <p>Its lock guards the tables of its session, and the change from one session to the next. A
+ * process's lock may be taken inside it, but no watch is fired there, since that can lead to
+ * another peer. Messages take no lock here.
+ */
+final class Peer {
+  private static final int REMEMBERED_INCARNATIONS = 64;
+
+  final Peers peers;
+
+  /** Differs between the peers of one node. */
+  final int index;
+
+  final Pacer pacer;
+
+  private final SequencedSet<Long> incarnations = new LinkedHashSet<>();
+  private volatile @Nullable Session session;
+
+  Peer(Peers peers, int index) {
+    this.peers = peers;
+    this.index = index;
+    this.pacer = new Pacer(peers.engine);
+  }
+
+  /** The open session with this incarnation, if there is one. */
+  @Nullable Session sessionWith(NodeId node) {
+    Session open = session;
+    return open != null && open.node.incarnation() == node.incarnation() ? open : null;
+  }
+
+  @Nullable Session session() {
+    return session;
+  }
+
+  /**
+   * Why there is no session with an incarnation. Only one that is known to have been replaced is
+   * called dead: an unknown one may be newer than the one that this node still has a stream to.
+   */
+  synchronized Reason whyUnreachable(NodeId node) {
+    boolean replaced =
+        node.name().equals(peers.engine.id().name())
+            || (session != null && incarnations.contains(node.incarnation()));
+    return replaced ? Reason.NO_PROCESS : Reason.NO_CONNECTION;
+  }
+
+  /** The network's thread only. */
+  Session open(Stream stream) {
+    pacer.finish();
+    Session opened = new Session(this, stream);
+    synchronized (this) {
+      incarnations.addLast(opened.node.incarnation());
+      if (incarnations.size() > REMEMBERED_INCARNATIONS) {
+        incarnations.removeFirst();
+      }
+      session = opened;
+    }
+    peers.events.publish(new NodeEvent.Up(stream.peer()));
+    return opened;
+  }
+
+  /** From now on nobody but the caller touches the session's tables. */
+  synchronized void detach() {
+    session = null;
+  }
+}

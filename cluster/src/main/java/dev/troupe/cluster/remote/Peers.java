@@ -1,0 +1,54 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.stream.Receiver;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The nodes that this one has heard of, and the way from an address to a pid. */
+final class Peers {
+  /** Where a node takes requests to start a process. No process has a negative number. */
+  static final long NURSERY = -1;
+
+  final Engine engine;
+  final Codec codec;
+  final NodeEvents events = new NodeEvents();
+
+  private final AnyPid<?> nursery;
+  private final Map<String, Peer> byName = new ConcurrentHashMap<>();
+  private final AtomicInteger made = new AtomicInteger();
+
+  Peers(Engine engine, AnyPid<?> nursery) {
+    this.engine = engine;
+    this.nursery = nursery;
+    this.codec = new Codec(this::pid).register(Control.class, NodeEvent.class);
+  }
+
+  Receiver open(Stream stream) {
+    return named(stream.peer().name()).open(stream);
+  }
+
+  <M> AnyPid<M> pid(NodeId node, long number) {
+    return node.equals(engine.id())
+        ? local(number)
+        : new RemotePid<>(named(node.name()), node, number);
+  }
+
+  @SuppressWarnings("unchecked") // Numbers are untyped.
+  <M> AnyPid<M> local(long number) {
+    return number == NURSERY ? (AnyPid<M>) nursery : engine.pid(number);
+  }
+
+  Peer named(String name) {
+    Peer known = byName.get(name);
+    return known != null
+        ? known
+        : byName.computeIfAbsent(name, _ -> new Peer(this, made.getAndIncrement()));
+  }
+}

@@ -1,0 +1,162 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Watch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A process on another node. It hands each request to the session of the moment. */
+final class RemotePid<M> extends AnyPid<M> {
+  final Peer peer;
+
+  private final NodeId node;
+  private final long number;
+
+  RemotePid(Peer peer, NodeId node, long number) {
+    this.peer = peer;
+    this.node = node;
+    this.number = number;
+  }
+
+  @Override
+  public NodeId node() {
+    return node;
+  }
+
+  @Override
+  public long number() {
+    return number;
+  }
+
+  @Override
+  public Engine engine() {
+    return peer.peers.engine;
+  }
+
+  @Override
+  public void deliver(M message, int bytes) {
+    Envelope.ofThread().send(this, message);
+  }
+
+  @Override
+  public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
+    Envelope.ofThread().sendAll(receivers, message);
+  }
+
+  @Override
+  public void pace() {
+    Session session = session();
+    if (session != null) {
+      session.throttle.holdBack();
+    }
+  }
+
+  @Override
+  public boolean isCongested() {
+    Session session = session();
+    return session != null && (session.throttle.isCongested() || session.credits.isFull(number));
+  }
+
+  @Override
+  public boolean admit(int bytes) {
+    Session session = session();
+    return session == null
+        || (!session.throttle.isCongested() && session.credits.spend(number, bytes));
+  }
+
+  @Override
+  public void watch(Watch watch) {
+    Reason unreachable;
+    synchronized (peer) {
+      Session session = session();
+      if (session != null) {
+        session.watched.add(this, watch);
+        return;
+      }
+      unreachable = peer.whyUnreachable(node);
+    }
+    watch.fire(this, unreachable);
+  }
+
+  @Override
+  public void unwatch(Watch watch) {
+    synchronized (peer) {
+      Session session = session();
+      if (session != null) {
+        session.watched.remove(number, watch);
+      }
+    }
+  }
+
+  @Override
+  public boolean linkFrom(AnyPid<?> local) {
+    synchronized (peer) {
+      Session session = session();
+      if (session != null) {
+        session.links.link(local, this);
+      } else {
+        local.linkBroken(this, peer.whyUnreachable(node));
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void unlinkFrom(AnyPid<?> local) {
+    synchronized (peer) {
+      Session session = session();
+      if (session != null) {
+        session.links.unlink(local.number(), number);
+      }
+    }
+  }
+
+  @Override
+  public void linkBroken(AnyPid<?> local, Reason reason) {
+    synchronized (peer) {
+      Session session = session();
+      if (session != null) {
+        session.links.ended(local.number(), number, reason);
+      }
+    }
+  }
+
+  @Override
+  public void exitFrom(AnyPid<?> sender, Reason reason) {
+    signal(new Control.Exit(sender.number(), number, reason));
+  }
+
+  @Override
+  public void terminate(Reason reason) {
+    signal(new Control.Terminate(number, reason));
+  }
+
+  @Nullable Session session() {
+    return peer.sessionWith(node);
+  }
+
+  private void signal(Control control) {
+    Session session = session();
+    if (session != null) {
+      session.send(control);
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RemotePid<?> that && number == that.number && node.equals(that.node);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode((number + node.incarnation()) * 0x9E37_79B9_7F4A_7C15L);
+  }
+
+  @Override
+  public String toString() {
+    return "<" + node.name() + "." + number + ">";
+  }
+}

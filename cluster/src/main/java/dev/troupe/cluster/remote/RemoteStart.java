@@ -1,0 +1,97 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.Factory;
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The caller's side of one {@link Birth}. It blocks. */
+final class RemoteStart<A, M> {
+  private final Peers peers;
+  private final String node;
+  private final Factory<A, M> factory;
+  private final Duration timeout;
+  private final long began;
+
+  RemoteStart(Peers peers, String node, Factory<A, M> factory, Duration timeout) {
+    this.peers = peers;
+    this.node = node;
+    this.factory = factory;
+    this.timeout = timeout;
+    this.began = peers.engine.nanoTime();
+  }
+
+  /** {@code self} may be null if the options ask for no link or monitor. */
+  @SuppressWarnings("unchecked") // The factory's name stands for its types on every node.
+  Pid<M> run(@Nullable Context<?> self, A argument, SpawnOptions options) {
+    if (options.name() != null) {
+      throw new IllegalArgumentException(
+          "A local name belongs to this node; let the new process register one on its own");
+    }
+    Pid<?> parent = self != null && options.linked() ? self.pid() : null;
+    Birth.Prepared prepared =
+        (Birth.Prepared)
+            call(
+                nursery(),
+                replyTo ->
+                    new Birth.Prepare(
+                        factory.name(), argument, parent, options.mailbox(), timeout, replyTo));
+    Pid<?> child = prepared.child();
+    Monitor monitor = self != null && options.monitored() ? self.monitor(child) : null;
+    if (self != null && parent != null) {
+      self.link(child);
+    }
+    try {
+      call(prepared.midwife(), Birth.Begin::new);
+      return (Pid<M>) child;
+    } catch (CallFailedException failure) {
+      if (monitor != null) {
+        monitor.cancel();
+      }
+      if (self != null && parent != null) {
+        self.unlink(child);
+        self.receiveSignal(
+            signal -> signal instanceof Exit && signal.pid().equals(child), Duration.ZERO);
+      }
+      peers.engine.kill(child);
+      throw failure;
+    }
+  }
+
+  private Pid<Birth.Prepare> nursery() {
+    NodeId self = peers.engine.id();
+    if (node.equals(self.name())) {
+      return peers.local(Peers.NURSERY);
+    }
+    Session session = peers.named(node).session();
+    if (session == null) {
+      throw failure(Reason.NO_CONNECTION);
+    }
+    return peers.pid(session.node, Peers.NURSERY);
+  }
+
+  private <Q> Birth call(Pid<Q> target, Function<Pid<Birth>, Q> request) {
+    Birth answer;
+    try {
+      answer = target.call(request, timeout.minusNanos(peers.engine.nanoTime() - began));
+    } catch (CallFailedException unanswered) {
+      throw failure(unanswered.reason());
+    }
+    if (answer instanceof Birth.Failed(Reason reason)) {
+      throw failure(reason);
+    }
+    return answer;
+  }
+
+  private CallFailedException failure(Reason reason) {
+    return new CallFailedException("The start of a '" + factory.name() + "' on " + node, reason);
+  }
+}

@@ -1,0 +1,197 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.Input;
+import dev.troupe.cluster.codec.Output;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.Receiver;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import dev.troupe.process.message.Messages;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.MailboxRoom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All that the processes of two nodes have to do with each other during one stream. */
+final class Session implements Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+  private static final int MAX_PROBLEMS_LOGGED = 16;
+
+  final Peer peer;
+  final NodeId node;
+  final LinkTable links;
+  final WatchedTable watched;
+  final Credits credits;
+  final Throttle throttle;
+
+  private final Peers peers;
+  private final Stream stream;
+  private final WatcherTable watchers;
+
+  // The network's thread only.
+  private final Input value = new Input();
+  private final Input addresses = new Input();
+  private final Set<String> problemsLogged = new HashSet<>();
+
+  Session(Peer peer, Stream stream) {
+    this.peer = peer;
+    this.peers = peer.peers;
+    this.stream = stream;
+    this.node = stream.peer().id();
+    this.links = new LinkTable(this::send);
+    this.watched = new WatchedTable(this::send, this::later);
+    this.watchers = new WatcherTable(this::send);
+    this.credits = new Credits(this::send, this::later);
+    this.throttle = new Throttle(stream);
+  }
+
+  void send(Control control) {
+    try {
+      Envelope.ofThread().send(this, control);
+    } catch (InvalidMessageException unsendable) {
+      // Only an exit reason of many megabytes can do this, and its signal must not go missing.
+      stream.end(String.valueOf(unsendable.getMessage()));
+    }
+  }
+
+  void transmit(Output frame) {
+    stream.send(Lane.LIVE, Channel.PROCESSES, frame.array(), 0, frame.size());
+  }
+
+  void transmitMessage(Output frame) {
+    transmit(frame);
+    throttle.count(frame.size());
+  }
+
+  @Override
+  public void onFrame(byte[] bytes, int offset, int length) {
+    int valueLength = addresses.wrap(bytes, offset, length).readInt();
+    addresses.skip(valueLength);
+    value.wrap(bytes, offset + Integer.BYTES, valueLength);
+    if (addresses.remaining() == 0) {
+      onControl(peers.codec.decode(value, Control.class));
+    } else {
+      onMessage(addresses.readVarint());
+    }
+    value.release();
+    addresses.release();
+  }
+
+  @Override
+  public void onEnded(Ending ending) {
+    peer.detach();
+    credits.close();
+    Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
+    peer.pacer.run(
+        List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator()));
+  }
+
+  /** A message is decoded and weighed once, however many get it. */
+  private void onMessage(long sender) {
+    Object message;
+    int weight;
+    try {
+      message = peers.codec.decode(value, Object.class);
+      weight = Messages.weigh(message);
+    } catch (DecodeException | InvalidMessageException unreadable) {
+      log(String.valueOf(unreadable.getMessage()));
+      while (addresses.remaining() > 0) {
+        long receiver = addresses.readVarint();
+        send(new Control.Lost(receiver, sender));
+        signalLoss(receiver, sender);
+      }
+      return;
+    }
+    while (addresses.remaining() > 0) {
+      peers.local(addresses.readVarint()).deliver(message, weight);
+    }
+  }
+
+  private void onControl(Control control) {
+    switch (control) {
+      case Control.Watch(long to) -> watchers.add(to, peers.local(to));
+      case Control.Unwatch(long to) -> watchers.remove(to);
+      case Control.Down(long from, Reason reason) -> onDown(from, reason);
+      case Control.Link(long from, long to) ->
+          whileOpen(() -> links.onLink(peers.local(to), remote(from)));
+      case Control.Unlink(long from, long to, long id) ->
+          whileOpen(() -> links.onUnlink(to, from, id));
+      case Control.Unlinked(long from, long to, long id) ->
+          whileOpen(() -> links.onUnlinked(to, from, id));
+      case Control.LinkBroken(long from, long to, Reason reason) ->
+          whileOpen(() -> links.onBroken(to, from, reason));
+      case Control.Exit(long from, long to, Reason reason) ->
+          peers.local(to).exitFrom(remote(from), reason);
+      case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
+      case Control.Lost(long from, long to) -> signalLoss(to, from);
+      case Control.AskRoom(long to) -> send(shareOfRoom(to));
+      case Control.Room room -> credits.onRoom(room);
+    }
+  }
+
+  private void onDown(long number, Reason reason) {
+    List<Runnable> signals;
+    synchronized (peer) {
+      signals = watched.onDown(number, reason);
+    }
+    peer.pacer.run(List.of(signals.iterator()));
+  }
+
+  /**
+   * One message between two processes was lost, so what ties those two fires as if the stream had
+   * ended. Ending it in earnest would hit all other processes, again and again in a rolling
+   * upgrade.
+   */
+  private void signalLoss(long local, long remote) {
+    List<Runnable> signals;
+    synchronized (peer) {
+      links.sever(local, remote);
+      signals = watched.onLoss(local, remote);
+    }
+    signals.forEach(Runnable::run);
+  }
+
+  /** Every node may be asking, so each gets a share. */
+  private Control.Room shareOfRoom(long number) {
+    MailboxRoom room = peers.engine.roomIn(peers.local(number));
+    int shares = Math.max(1, peers.events.reachable().size());
+    return new Control.Room(
+        number, Math.ceilDiv(room.messages(), shares), Math.ceilDiv(room.bytes(), shares));
+  }
+
+  private void log(String problem) {
+    if (problemsLogged.size() < MAX_PROBLEMS_LOGGED && problemsLogged.add(problem)) {
+      LOG.warn(
+          "A message from {} cannot be read, so it and any like it are dropped, and the links and"
+              + " monitors between sender and receiver fire: {}",
+          node,
+          problem);
+    }
+  }
+
+  private AnyPid<?> remote(long number) {
+    return new RemotePid<>(peer, node, number);
+  }
+
+  /** Runs a step under the peer's lock, unless the session has ended. */
+  private void whileOpen(Runnable step) {
+    synchronized (peer) {
+      if (peer.session() == this) {
+        step.run();
+      }
+    }
+  }
+
+  private void later(long nanos, Runnable step) {
+    peers.engine.clock().after(nanos, () -> peers.engine.execute(() -> whileOpen(step)));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.stream.Stream;
+import dev.troupe.process.schedule.Wait;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Holds back the senders that fill a congested stream, and only those. A room with one member on a
+ * silent node must go on serving the others, so each sender has an allowance for each spell of
+ * congestion. Only when very many have drawn on theirs does everybody wait.
+ */
+final class Throttle {
+  private static final long ALLOWANCE_BYTES = 256 << 10;
+  private static final long ALL_ALLOWANCES_BYTES = 32 << 20;
+
+  /** A stream that stays congested ends well before this. */
+  private static final long LONGEST_WAIT_NANOS = 10_000_000_000L;
+
+  private final Stream stream;
+
+  // Guarded by this.
+  private Map<Long, Long> drawn = new HashMap<>();
+  private long drawnByAll;
+
+  Throttle(Stream stream) {
+    this.stream = stream;
+  }
+
+  boolean isCongested() {
+    return stream.isCongested(Lane.LIVE);
+  }
+
+  /** The calling thread has sent a frame. */
+  void count(int bytes) {
+    if (isCongested() && draw(sender(), Math.min(bytes, ALLOWANCE_BYTES))) {
+      stream.whenClear(Lane.LIVE, this::forgive);
+    }
+  }
+
+  /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
+  void holdBack() {
+    if (isCongested() && isOverdrawn(sender())) {
+      Wait wait = new Wait();
+      stream.whenClear(Lane.LIVE, wait::open);
+      wait.await(LONGEST_WAIT_NANOS);
+    }
+  }
+
+  /** Returns whether this begins a spell. */
+  private synchronized boolean draw(long sender, long bytes) {
+    drawn.merge(sender, bytes, Long::sum);
+    drawnByAll += bytes;
+    return drawnByAll == bytes;
+  }
+
+  private synchronized boolean isOverdrawn(long sender) {
+    return drawnByAll >= ALL_ALLOWANCES_BYTES || drawn.getOrDefault(sender, 0L) >= ALLOWANCE_BYTES;
+  }
+
+  private synchronized void forgive() {
+    drawn = new HashMap<>();
+    drawnByAll = 0;
+  }
+
+  private static long sender() {
+    long process = Envelope.sender();
+    return process != 0 ? process : -Thread.currentThread().threadId();
+  }
+}

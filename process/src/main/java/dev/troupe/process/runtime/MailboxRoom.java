@@ -1,0 +1,9 @@
+package dev.troupe.process.runtime;
+
+/** How much more a mailbox takes before it is past its high mark. */
+public record MailboxRoom(long messages, long bytes) {
+  static final MailboxRoom NONE = new MailboxRoom(0, 0);
+
+  /** Where there is no mailbox to fill. */
+  static final MailboxRoom ENDLESS = new MailboxRoom(Integer.MAX_VALUE, Integer.MAX_VALUE);
+}
