@@ -13,7 +13,6 @@ final class Agenda {
   private final Process<?> process;
   private @Nullable List<Letter> postponed;
   private @Nullable List<Letter> continuations;
-  private boolean retry;
   private @Nullable Reason stopReason;
   private @Nullable Runnable farewell;
 
@@ -30,20 +29,15 @@ final class Agenda {
     postponed = keep(postponed, letter);
   }
 
-  void retryPostponed() {
-    retry = true;
-  }
-
   void continueWith(Letter letter) {
     continuations = keep(continuations, letter);
   }
 
-  void reorder() {
-    if (retry && postponed != null) {
+  void reorder(boolean retryPostponed) {
+    if (retryPostponed && postponed != null) {
       postponed.reversed().forEach(process::putFirst);
       postponed = null;
     }
-    retry = false;
     if (continuations != null) {
       continuations.reversed().forEach(process::putFirst);
       continuations = null;

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.Down;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a mailbox: a message, or a notice from the runtime, which weighs nothing. */
@@ -24,6 +25,16 @@ final class Letter {
   /** A {@link dev.troupe.process.Signal}, a {@link ProcessTimer} or an {@link Errand}. */
   static Letter notice(Object notice) {
     return new Letter(notice, 0);
+  }
+
+  /** Whether this is the signal of a monitor, or the tick of a timer, that has been cancelled. */
+  boolean isCancelled() {
+    return !isMessage()
+        && switch (content) {
+          case Down down -> !ProcessMonitor.stillWanted(down);
+          case ProcessTimer timer -> !timer.isPending();
+          default -> false;
+        };
   }
 
   boolean isMessage() {

@@ -65,6 +65,15 @@ final class LocalGroups {
 
     @Override
     public boolean join(Pid<? super M> pid) {
+      return Turn.ofCaller().attempt(() -> add(pid));
+    }
+
+    @Override
+    public boolean leave(Pid<? super M> pid) {
+      return Turn.ofCaller().attempt(() -> remove(pid));
+    }
+
+    private boolean add(Pid<? super M> pid) {
       Process<?> process = engine.process(pid);
       synchronized (rosters) {
         Roster roster = roster();
@@ -79,8 +88,7 @@ final class LocalGroups {
       }
     }
 
-    @Override
-    public boolean leave(Pid<? super M> pid) {
+    private boolean remove(Pid<? super M> pid) {
       synchronized (rosters) {
         Roster roster = roster();
         if (roster == null || !roster.remove(pid)) {

@@ -50,15 +50,19 @@ final class LocalNames {
     @Override
     public boolean register(Pid<? super M> pid) {
       Process<?> process = engine.process(pid);
-      return process != null && claim(process);
+      return process != null && Turn.ofCaller().attempt(() -> claim(process));
     }
 
     @Override
     public void unregister() {
-      Hold hold = holds.remove(text);
-      if (hold != null) {
-        hold.holder.detach(hold);
-      }
+      Turn.ofCaller()
+          .act(
+              () -> {
+                Hold hold = holds.remove(text);
+                if (hold != null) {
+                  hold.holder.detach(hold);
+                }
+              });
     }
 
     @Override

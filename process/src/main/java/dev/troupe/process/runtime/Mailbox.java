@@ -137,17 +137,21 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   /**
    * The process only. Takes the oldest letter that matches, waiting for more as long as {@code
-   * patience} lasts.
+   * patience} lasts. It drops cancelled letters, which nothing else would do for a script.
    */
   final @Nullable Letter select(Predicate<Letter> matches, Patience patience) {
     Letter skipped = null;
     Letter letter = oldest;
     for (boolean lastLook = false; ; ) {
-      for (; letter != null; skipped = letter, letter = letter.next) {
-        if (matches.test(letter)) {
+      for (; letter != null; letter = letter.next) {
+        if (letter.isCancelled()) {
+          follow(skipped, letter.next);
+        } else if (matches.test(letter)) {
           follow(skipped, letter.next);
           discharge(letter);
           return letter;
+        } else {
+          skipped = letter;
         }
       }
       if (lastLook || inbox == CLOSED) {

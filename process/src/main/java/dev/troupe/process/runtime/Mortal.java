@@ -165,7 +165,10 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   @Override
   public final synchronized void exitFrom(AnyPid<?> sender, Reason reason) {
-    if (trapping) {
+    if (engine.isClosed()) {
+      // Everyone is about to end. A supervisor must not take the first to go for a failure.
+      terminate(Reason.SHUTDOWN);
+    } else if (trapping) {
       post(Letter.notice(new Exit(sender, reason)));
     } else if (reason != Reason.NORMAL) {
       terminate(reason);

@@ -16,13 +16,14 @@ final class Process<M> extends Mortal<M> {
   /** What a dead process holds in place of its state, since its pid may be kept for long. */
   private static final Behavior<Object> DEAD = (_, _) -> {};
 
-  /** The process that spawned this one with a link. */
-  final @Nullable AnyPid<?> parent;
+  /** The process that spawned this one with a link. The dead forget it, to keep no ancestors. */
+  @Nullable AnyPid<?> parent;
 
   private Behavior<M> behavior;
   private @Nullable Agenda agenda;
   private volatile @Nullable Startup startup;
   private boolean started;
+  private boolean changedBehavior;
   private boolean slow;
 
   /** Wraps around; only differences mean anything. */
@@ -79,6 +80,12 @@ final class Process<M> extends Mortal<M> {
     startup.fail(Reason.KILLED);
   }
 
+  /** See {@link Startup#abandon}. */
+  boolean abandonStart() {
+    Startup waiting = startup;
+    return waiting != null && waiting.abandon();
+  }
+
   Agenda agenda() {
     if (agenda == null) {
       agenda = new Agenda(this);
@@ -88,16 +95,15 @@ final class Process<M> extends Mortal<M> {
 
   void become(Behavior<M> next) {
     behavior = next;
-    if (agenda != null) {
-      agenda.retryPostponed();
-    }
+    changedBehavior = true;
   }
 
   /** Puts what the last handler asked for at the front of the mailbox. */
   void reorder() {
     if (agenda != null) {
-      agenda.reorder();
+      agenda.reorder(changedBehavior);
     }
+    changedBehavior = false;
   }
 
   /** Something has been taken from the mailbox and handed to the behaviour. */
@@ -131,7 +137,9 @@ final class Process<M> extends Mortal<M> {
     Startup unfinished = startup;
     if (unfinished != null) {
       unfinished.fail(reason);
+      startup = null;
     }
+    parent = null;
   }
 
   /** Returns the reason if the process is to end. */
@@ -168,8 +176,7 @@ final class Process<M> extends Mortal<M> {
     }
     started = true;
     Startup waiting = startup;
-    if (waiting != null && isAlive()) {
-      waiting.succeed();
+    if (waiting != null && isAlive() && waiting.succeed()) {
       startup = null;
     }
     if (behavior instanceof Script<M> script) {
@@ -240,6 +247,17 @@ final class Process<M> extends Mortal<M> {
   }
 
   private Reason crashed(Turn mine, Throwable thrown) {
+    try {
+      return report(mine, thrown);
+    } catch (RuntimeException | StackOverflowError _) {
+      // An exception's description is application code too.
+      return report(
+          mine,
+          new IllegalStateException(thrown.getClass().getName() + " failed to describe itself"));
+    }
+  }
+
+  private Reason report(Turn mine, Throwable thrown) {
     // What a handler throws after it was killed is only the echo of the kill.
     if (isAlive()) {
       engine.reports.crashed(this, mine.handling, thrown);

@@ -2,7 +2,6 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
-import dev.troupe.process.Down;
 import dev.troupe.process.Launch;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Outcome;
@@ -184,9 +183,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
         select(
             candidate -> {
               M message = messageIn(candidate);
-              return message != null
-                  && (candidate.isMessage() || ((ProcessTimer) candidate.content).isPending())
-                  && matches.test(message);
+              return message != null && matches.test(message);
             },
             timeout);
     if (letter != null && letter.content instanceof ProcessTimer timer && !letter.isMessage()) {
@@ -202,7 +199,6 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
             candidate ->
                 !candidate.isMessage()
                     && candidate.content instanceof Signal signal
-                    && !(signal instanceof Down down && !ProcessMonitor.stillWanted(down))
                     && matches.test(signal),
             timeout);
     return Optional.ofNullable(letter == null ? null : (Signal) letter.content);

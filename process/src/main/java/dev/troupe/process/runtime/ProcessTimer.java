@@ -74,7 +74,9 @@ final class ProcessTimer extends Tie implements Timer {
   }
 
   private synchronized boolean arm(long delay) {
-    if (!over) {
+    if (!over && delay == 0) {
+      owner.post(Letter.notice(this));
+    } else if (!over) {
       alarm = owner.engine.clock.after(delay, () -> owner.post(Letter.notice(this)));
     }
     return !over;

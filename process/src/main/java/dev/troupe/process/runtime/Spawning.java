@@ -69,13 +69,14 @@ record Spawning<T>(
               atLast.open();
             });
     Turn.ofCaller().await(inTime, patience);
-    if (!started.isDone()) {
-      if (spawner != null) {
-        // It may yet start before the kill lands, and then its end would be an ordinary one.
-        Turn.ofCaller().act(() -> spawner.unlink(process));
-      }
+    boolean tooSlow = process.abandonStart();
+    if (tooSlow) {
       process.terminate(Reason.KILLED);
+    }
+    if (!started.isDone()) {
       Turn.ofCaller().await(atLast, Patience.of(engine, BURIAL_NANOS));
+    }
+    if (tooSlow) {
       throw new CallFailedException("The start of " + process, Reason.TIMEOUT);
     }
     if (started.isCompletedExceptionally()) {

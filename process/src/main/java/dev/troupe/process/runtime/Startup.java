@@ -2,16 +2,23 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Reason;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a spawner, once, how a start went. A failed start is reported here and not by a signal. */
 final class Startup {
+  private enum State {
+    PENDING,
+    /** The spawner has lost patience, so the start can only fail. */
+    ABANDONED,
+    DECIDED
+  }
+
   private final Process<?> process;
   private final @Nullable ProcessMonitor monitor;
   private final Consumer<@Nullable CallFailedException> listener;
-  private final AtomicBoolean decided = new AtomicBoolean();
+  private final AtomicReference<State> state = new AtomicReference<>(State.PENDING);
 
   /** {@code listener} gets null on success. It must be brief. */
   Startup(
@@ -23,18 +30,29 @@ final class Startup {
     this.listener = listener;
   }
 
-  void succeed() {
-    if (decided.compareAndSet(false, true)) {
+  /** Returns false if it is too late for that. */
+  boolean succeed() {
+    boolean inTime = state.compareAndSet(State.PENDING, State.DECIDED);
+    if (inTime) {
       listener.accept(null);
     }
+    return inTime;
+  }
+
+  /**
+   * Returns false if the start has just been decided. Otherwise the caller must kill the process.
+   */
+  boolean abandon() {
+    return state.compareAndSet(State.PENDING, State.ABANDONED);
   }
 
   void fail(Reason reason) {
-    if (!decided.compareAndSet(false, true)) {
+    if (state.getAndSet(State.DECIDED) == State.DECIDED) {
       return;
     }
-    if (process.parent != null) {
-      process.parent.unlinkFrom(process);
+    AnyPid<?> parent = process.parent;
+    if (parent != null) {
+      parent.unlinkFrom(process);
     }
     if (monitor != null) {
       monitor.cancel();

@@ -11,6 +11,7 @@ import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,16 @@ final class Turn {
     enter();
     try {
       effect.run();
+    } finally {
+      leave();
+    }
+  }
+
+  /** Like {@link #act}, for an effect that says whether it took place. */
+  boolean attempt(BooleanSupplier effect) {
+    enter();
+    try {
+      return effect.getAsBoolean();
     } finally {
       leave();
     }

@@ -33,17 +33,18 @@ final class Carriers implements AutoCloseable {
     long waiting = POOL.getQueuedVirtualThreadCount();
     int size = POOL.getParallelism();
     // A crowd of short-lived threads also fills the pool, but drains by itself.
-    boolean starved =
-        waiting > 0
-            && progress - lastProgress < size
-            && POOL.getMountedVirtualThreadCount() >= size;
+    boolean starved = waiting > 0 && progress - lastProgress < size;
+    boolean full = starved && POOL.getMountedVirtualThreadCount() >= size;
     lastProgress = progress;
     starvedTicks = starved ? starvedTicks + 1 : 0;
-    calmTicks = starved ? 0 : calmTicks + 1;
+    calmTicks = full ? 0 : calmTicks + 1;
     if (starvedTicks >= STARVED_TICKS_BEFORE_GROWTH) {
       starvedTicks = 0;
-      resize((int) Math.min(MAX_ADDED, added + Math.min(waiting + SPARE, added)));
-      // The pool starts carriers only when it is handed something.
+      if (full) {
+        resize((int) Math.min(MAX_ADDED, added + Math.min(waiting + SPARE, added)));
+      }
+      // The pool wakes or starts one carrier when it is handed something. If that one picks a
+      // spinner, the rest wait for good beside idle carriers, unless the pool is handed more.
       Thread.startVirtualThread(() -> {});
     } else if (calmTicks >= CALM_TICKS_BEFORE_SHRINKING && added > SPARE) {
       calmTicks = 0;

@@ -2,6 +2,7 @@ package dev.troupe.process.schedule;
 
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -13,6 +14,8 @@ import java.util.concurrent.atomic.LongAdder;
  * of waking all of them, and an idle scheduler does nothing at all.
  */
 public final class Scheduler implements AutoCloseable {
+  private static final long ONE_RISE = 1L << Integer.SIZE;
+
   final Arrivals arrivals = new Arrivals();
 
   private final AtomicReferenceArray<Worker> seats;
@@ -20,8 +23,11 @@ public final class Scheduler implements AutoCloseable {
   private final Watchdog watchdog;
   private final AtomicInteger awake = new AtomicInteger();
 
-  /** Awake workers, and detached ones that are not in a {@link Wait}. */
-  private final AtomicInteger busy = new AtomicInteger();
+  /**
+   * The low half counts awake workers, and detached ones that are not in a {@link Wait}. It is
+   * raised before a worker is set going, so it is never too low. The high half counts the rises.
+   */
+  private final AtomicLong busy = new AtomicLong();
 
   private final LongAdder progress = new LongAdder();
   private volatile boolean closed;
@@ -54,7 +60,8 @@ public final class Scheduler implements AutoCloseable {
 
   /** Whether nothing runs or is about to, apart from tasks parked in a {@link Wait}. */
   public boolean isQuiet() {
-    return busy.get() == 0 && arrivals.isEmpty() && busy.get() == 0;
+    long before = busy.get();
+    return (int) before == 0 && arrivals.isEmpty() && busy.get() == before;
   }
 
   /** Whether no task is queued. Detached workers may still be running theirs. */
@@ -103,7 +110,6 @@ public final class Scheduler implements AutoCloseable {
   }
 
   void replace(Worker detached, int suspects) {
-    onDetachedRuns();
     var successor = new Worker(detached, suspects);
     seats.set(detached.seat, successor);
     successor.start();
@@ -127,7 +133,7 @@ public final class Scheduler implements AutoCloseable {
 
   /** Detached workers that are running, or blocked somewhere that the runtime cannot see. */
   int unaccounted() {
-    return Math.max(0, busy.get() - awake.get());
+    return Math.max(0, (int) busy.get() - awake.get());
   }
 
   /** Grows whenever a detached worker is seen to get or give up a carrier thread. */
@@ -141,7 +147,7 @@ public final class Scheduler implements AutoCloseable {
 
   void onAwake() {
     awake.incrementAndGet();
-    onBusy();
+    watchdog.wake();
   }
 
   void onAsleep() {
@@ -149,17 +155,19 @@ public final class Scheduler implements AutoCloseable {
     busy.decrementAndGet();
   }
 
-  void onDetachedRuns() {
-    onBusy();
-  }
-
   void onDetachedRests() {
     onProgress();
     busy.decrementAndGet();
   }
 
-  private void onBusy() {
-    busy.incrementAndGet();
+  /** A worker is about to be set going. */
+  void onBusy() {
+    busy.addAndGet(ONE_RISE + 1);
     watchdog.wake();
+  }
+
+  /** Takes back {@link #onBusy}, because somebody else was faster. */
+  void onNotBusy() {
+    busy.decrementAndGet();
   }
 }

@@ -21,11 +21,16 @@ public final class Wait {
 
   /** Lets the waiter go on. Any thread may call this, any number of times. */
   public void open() {
-    if (state.getAndSet(State.OPEN) == State.WAITING) {
-      if (worker != null) {
-        worker.scheduler.onDetachedRuns();
-      }
+    if (state.compareAndExchange(State.NEW, State.OPEN) != State.WAITING) {
+      return;
+    }
+    if (worker != null) {
+      worker.scheduler.onBusy();
+    }
+    if (state.compareAndSet(State.WAITING, State.OPEN)) {
       LockSupport.unpark(thread);
+    } else if (worker != null) {
+      worker.scheduler.onNotBusy();
     }
   }
 

@@ -133,12 +133,11 @@ public final class Worker {
 
   /** Wakes this worker, and says whether it was asleep. */
   boolean wake() {
-    if (!asleep || !ASLEEP.compareAndSet(this, true, false)) {
-      return false;
+    boolean woken = asleep && endSleep();
+    if (woken) {
+      LockSupport.unpark(thread);
     }
-    scheduler.onAwake();
-    LockSupport.unpark(thread);
-    return true;
+    return woken;
   }
 
   /** Queues a task from this worker's own thread. */
@@ -159,7 +158,12 @@ public final class Worker {
   }
 
   private boolean detachAt(long seen, int suspects) {
-    if (seen == DETACHED || seen % 2 == 0 || !STEP.compareAndSet(this, seen, DETACHED)) {
+    if (seen == DETACHED || seen % 2 == 0) {
+      return false;
+    }
+    scheduler.onBusy();
+    if (!STEP.compareAndSet(this, seen, DETACHED)) {
+      scheduler.onNotBusy();
       return false;
     }
     scheduler.replace(this, suspects);
@@ -179,7 +183,7 @@ public final class Worker {
         sleep();
       } else if (untried > 0 || next.isSlow()) {
         untried = Math.max(0, untried - 1);
-        scheduler.onDetachedRuns();
+        scheduler.onBusy();
         new Worker(this, next).start();
       } else {
         task = next;
@@ -232,14 +236,24 @@ public final class Worker {
     }
   }
 
+  private boolean endSleep() {
+    scheduler.onBusy();
+    if (!ASLEEP.compareAndSet(this, true, false)) {
+      scheduler.onNotBusy();
+      return false;
+    }
+    scheduler.onAwake();
+    return true;
+  }
+
   private void sleep() {
     task = null;
     queue.shrink();
     scheduler.onAsleep();
     asleep = true;
     // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-    if (!scheduler.arrivals.isEmpty() && ASLEEP.compareAndSet(this, true, false)) {
-      scheduler.onAwake();
+    if (!scheduler.arrivals.isEmpty()) {
+      endSleep();
     }
     while (asleep && !scheduler.isClosed()) {
       LockSupport.park(this);

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 class IsolationTest {
@@ -38,7 +39,8 @@ class IsolationTest {
     engine.close();
   }
 
-  @Test
+  /** Repeated, because it depends on which idle carriers the pool has left from earlier. */
+  @RepeatedTest(10)
   void othersRunAmongManyMoreSpinnersThanCores() throws Exception {
     int spinners = 4 * Runtime.getRuntime().availableProcessors() + 8;
     var spinning = new CountDownLatch(spinners);
