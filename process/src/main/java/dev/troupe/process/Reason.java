@@ -39,14 +39,29 @@ public sealed interface Reason {
     MAILBOX_OVERFLOW,
     NAME_LOST,
     TIMEOUT,
-    CALLING_SELF
+    CALLING_SELF;
+
+    @Override
+    public boolean isOrderly() {
+      return this == NORMAL || this == SHUTDOWN;
+    }
   }
 
   /** An orderly end with an explanation. Supervisors treat it like {@link #SHUTDOWN}. */
-  record Shutdown(String detail) implements Reason {}
+  record Shutdown(String detail) implements Reason {
+    @Override
+    public boolean isOrderly() {
+      return true;
+    }
+  }
 
   /** A failure that the application names. */
-  record Failed(String detail) implements Reason {}
+  record Failed(String detail) implements Reason {
+    @Override
+    public boolean isOrderly() {
+      return false;
+    }
+  }
 
   /** A handler threw. The stack trace is in the log of the process's node. */
   record Crashed(String exception, String message) implements Reason {
@@ -59,10 +74,15 @@ public sealed interface Reason {
           thrown.getClass().getName(),
           message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
     }
+
+    @Override
+    public boolean isOrderly() {
+      return false;
+    }
   }
 
   /** Whether this is a normal end or a shutdown, after which a transient child stays down. */
-  default boolean isOrderly() {
-    return this == NORMAL || this == SHUTDOWN || this instanceof Shutdown;
-  }
+  // Not a default method: that would make Standard initialize this interface first, and the
+  // constants above would be null whenever Standard happened to be used first.
+  boolean isOrderly();
 }

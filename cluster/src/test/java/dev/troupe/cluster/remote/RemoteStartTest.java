@@ -10,6 +10,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.process.supervision.Strategy;
@@ -124,7 +125,8 @@ class RemoteStartTest extends TwoNodes {
             self -> a.cluster.start(self, "b", ACTOR, plan("live"), SpawnOptions.LINKED, TIMEOUT));
     SupervisorSpec spec =
         SupervisorSpec.of("far", Strategy.ONE_FOR_ONE, child)
-            .withLimit(new RestartLimit(10, TIMEOUT));
+            .withLimit(new RestartLimit(10, TIMEOUT))
+            .withBackoff(Backoff.between(Duration.ofMillis(100), Duration.ofMillis(500)));
     Supervisor supervisor = network.await(ann.submit(self -> Supervisor.startLinked(self, spec)));
     announced().send("die");
     network.advance(Duration.ofSeconds(1));
