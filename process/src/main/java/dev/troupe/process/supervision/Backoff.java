@@ -1,5 +1,7 @@
 package dev.troupe.process.supervision;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -35,7 +37,10 @@ public record Backoff(Duration first, Duration max, double jitter) {
 
   /** The wait after {@code failures} failures in a row, counting from 1. */
   public Duration delay(int failures, RandomGenerator random) {
-    double nanos = Math.min(Math.scalb((double) first.toNanos(), failures - 1), max.toNanos());
+    double nanos =
+        Math.min(
+            Math.scalb((double) NANOSECONDS.convert(first), failures - 1),
+            NANOSECONDS.convert(max));
     return Duration.ofNanos((long) (nanos * (1 - jitter * random.nextDouble())));
   }
 }

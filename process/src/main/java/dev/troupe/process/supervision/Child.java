@@ -37,6 +37,7 @@ final class Child {
     awaited = null;
     try {
       pid = spec.starter().start(supervisor);
+      supervisor.link(pid); // In case the starter forgot, which would leave the child unwatched.
       failures.childStarted(supervisor.processes().nanoTime());
       return new ChildResult.Started(pid);
     } catch (CallFailedException refusal) {

@@ -81,7 +81,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
       // behind.
       confirmStart(self, child, child.pid);
       onDeath(self, child, exit.reason());
-    } else if (Escalation.isFromAbove(self, exit)) {
+    } else if (Escalation.isFromParent(self, exit)) {
       shutDown(self, exit.reason());
     }
   }
@@ -133,7 +133,10 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
     children.setPid(child, pid);
     self.onComplete(
         launch.started(),
-        _ -> confirmStart(self, child, pid),
+        _ -> {
+          self.link(pid); // In case the launcher forgot, which would leave the child unwatched.
+          confirmStart(self, child, pid);
+        },
         failure -> {
           if (!shuttingDown && pid.equals(child.pid)) {
             onDeath(self, child, reasonOf(failure));

@@ -25,12 +25,9 @@ final class Escalation {
     return new Reason.Shutdown(why);
   }
 
-  /** Whether an exit signal that is not from a child ends the supervisor. */
-  static boolean isFromAbove(Context<?> supervisor, Exit exit) {
-    return supervisor
-        .parent()
-        .map(exit.pid()::equals)
-        .orElse(exit.reason().equals(Reason.SHUTDOWN));
+  /** Only the parent's signal ends a supervisor: a stranger's may be the echo of a former child. */
+  static boolean isFromParent(Context<?> supervisor, Exit exit) {
+    return supervisor.parent().filter(exit.pid()::equals).isPresent();
   }
 
   /** Runs {@code onFailure} if the root ends for any reason but a plain shutdown. */

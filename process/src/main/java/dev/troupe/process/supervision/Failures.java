@@ -17,7 +17,8 @@ final class Failures {
 
   /** Counts a failure, and returns how long the child stays down. */
   Duration childFailed(long now, Backoff backoff) {
-    boolean hadRecovered = running && now - runningSince >= backoff.max().toNanos();
+    boolean hadRecovered =
+        running && Duration.ofNanos(now - runningSince).compareTo(backoff.max()) >= 0;
     inARow = hadRecovered ? 1 : inARow + 1;
     total++;
     running = false;

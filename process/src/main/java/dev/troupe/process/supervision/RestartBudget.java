@@ -1,6 +1,7 @@
 package dev.troupe.process.supervision;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /** The restarts of a sliding period, counted against a limit. For supervisors of your own. */
 public final class RestartBudget {
@@ -14,7 +15,7 @@ public final class RestartBudget {
 
   /** Counts a restart at {@code now}, in nanoseconds. Returns false if it is one too many. */
   public boolean spend(long now) {
-    long period = limit.period().toNanos();
+    long period = TimeUnit.NANOSECONDS.convert(limit.period());
     while (!recent.isEmpty() && now - recent.getFirst() > period) {
       recent.removeFirst();
     }

@@ -1,6 +1,7 @@
 package dev.troupe.process.supervision;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * At most {@code restarts} restarts within any {@code period}. Every attempt counts, at the moment
@@ -21,6 +22,6 @@ public record RestartLimit(int restarts, Duration period) {
 
   @Override
   public String toString() {
-    return "%d restarts in %d ms".formatted(restarts, period.toMillis());
+    return "%d restarts in %d ms".formatted(restarts, TimeUnit.MILLISECONDS.convert(period));
   }
 }

@@ -80,7 +80,7 @@ final class SupervisorProcess implements Behavior<Request> {
     Optional<Child> child = children.stream().filter(c -> exit.pid().equals(c.pid)).findFirst();
     if (child.isPresent()) {
       onChildDeath(self, child.get(), exit.reason());
-    } else if (Escalation.isFromAbove(self, exit)) {
+    } else if (Escalation.isFromParent(self, exit)) {
       self.stop(exit.reason());
     }
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
@@ -233,5 +234,25 @@ class DynamicSupervisorTest extends SupervisorFixture {
     assertThat(early).isBetween(40, 160);
     testbed.advance(ofMillis(250));
     assertThat(workers.log().split(" ")).hasSize(200 - early);
+  }
+
+  @Test
+  void aChildWhoseLauncherForgotTheLinkIsSupervisedAllTheSame() {
+    start(
+        DynamicSupervisorSpec.<String, Reason>launching(
+            "many", (self, key) -> self.launch(workers.behavior(key), SpawnOptions.DEFAULT)),
+        "a");
+    workers.crash("a");
+    testbed.advance(SECOND);
+    assertThat(workers.log()).isEqualTo("+a");
+  }
+
+  @Test
+  void aRootIgnoresTheExitSignalsOfOthers() {
+    DynamicSupervisor.startRoot(testbed.processes(), spec, _ -> {});
+    owner.run(self -> self.exit(supervisor.pid().orElseThrow(), Reason.SHUTDOWN));
+    assertThat(count()).isZero();
+    testbed.settle();
+    assertThat(supervisor.pid()).isPresent();
   }
 }

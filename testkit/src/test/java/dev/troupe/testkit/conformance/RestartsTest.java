@@ -20,6 +20,7 @@ import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.testkit.Testbed;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -241,5 +242,28 @@ class RestartsTest extends SupervisorFixture {
     }
     assertThat(testbed.await(failure).toString()).contains("'top'", "'tree'", "'a'", "boom");
     assertThat(workers.log()).isEqualTo("+a +a +a +a");
+  }
+
+  @Test
+  void aChildWhoseStarterForgotTheLinkIsSupervisedAllTheSame() {
+    start(
+        SupervisorSpec.of(
+            "tree", ONE_FOR_ONE, ChildSpec.of("a", _ -> testbed.start(workers.behavior("a")))));
+    workers.crash("a");
+    assertThat(workers.log()).isEqualTo("+a");
+  }
+
+  @Test
+  void aLimitMayBeForAllTime() {
+    Duration forever = ChronoUnit.FOREVER.getDuration();
+    Supervisor supervisor =
+        start(
+            tree(ONE_FOR_ONE, "a")
+                .withLimit(new RestartLimit(1, forever))
+                .withBackoff(Backoff.between(SECOND, forever)));
+    workers.crash("a");
+    testbed.advance(Duration.ofDays(1_000));
+    workers.crash("a");
+    expectGaveUp(supervisor.pid());
   }
 }
