@@ -2,6 +2,10 @@
 module dev.troupe.state {
   requires transitive dev.troupe.cluster;
   requires org.slf4j;
+  requires roaringbitmap;
+  requires rocksdbjni;
 
   exports dev.troupe.state;
+  exports dev.troupe.state.service to
+      dev.troupe.node;
 }

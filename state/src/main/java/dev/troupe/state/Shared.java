@@ -20,7 +20,7 @@ public interface Shared<V, C> {
   CompletableFuture<V> read();
 
   /**
-   * Subscribes a process, until it dies or the subscription is closed.
+   * Subscribes a process of this node, until it dies or the subscription is closed.
    *
    * @param toMessage makes the process's message; it runs outside the process and must not block
    */

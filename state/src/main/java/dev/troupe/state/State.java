@@ -13,8 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Concurrent writes merge, and reads are eventually consistent. Elements and values may be
  * whatever a message may be. A handle is only a key and a type, so it costs nothing to make one.
  *
- * <p>Stages added to a returned future must not block, since they may run on the thread that
- * replicates. A process passes the future to {@link dev.troupe.process.Context#onComplete}. A read
+ * <p>A process passes a returned future to {@link dev.troupe.process.Context#onComplete}. A read
  * fails with {@link StateUnavailableException} or {@link WrongTypeException}.
  */
 public interface State {

@@ -4,8 +4,12 @@ package dev.troupe.state;
 public final class WrongTypeException extends RuntimeException {
   /** With the two types, such as {@code set<String>} and {@code counter}. */
   public WrongTypeException(String key, String wanted, String held) {
-    super(
-        "'%s' holds a %s, not a %s. Use another key, or delete this one first"
-            .formatted(key, held, wanted));
+    super(describe(key, wanted, held));
+  }
+
+  /** The message, which a refused write has as its detail. */
+  public static String describe(String key, String wanted, String held) {
+    return "'%s' holds a %s, not a %s. Use another key, or delete this one first"
+        .formatted(key, held, wanted);
   }
 }

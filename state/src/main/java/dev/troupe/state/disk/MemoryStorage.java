@@ -1,0 +1,117 @@
+package dev.troupe.state.disk;
+
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A disk for simulations and tests, which can be made to fail. Not thread-safe. */
+public class MemoryStorage implements Storage, Table {
+  /** How the disk behaves. */
+  public enum Condition {
+    /** As it should. */
+    SOUND,
+    /** Commits fail and leave nothing. */
+    FULL,
+    /** Commits are written but cannot be synced, so they fail, and a crash may drop them. */
+    NOT_SYNCING,
+    /** Everything fails until the contents are set aside. */
+    DAMAGED
+  }
+
+  private final NavigableMap<byte[], byte[]> synced = new TreeMap<>(Arrays::compareUnsigned);
+  private final SortedMap<byte[], byte @Nullable []> unsynced =
+      new TreeMap<>(Arrays::compareUnsigned);
+  private Condition condition = Condition.SOUND;
+
+  /** From now on the disk behaves so. Damage stays until it is set aside. */
+  public void become(Condition next) {
+    condition = condition == Condition.DAMAGED ? condition : next;
+  }
+
+  /** How it behaves now. */
+  public Condition condition() {
+    return condition;
+  }
+
+  /** The power fails. */
+  public void dropUnsynced() {
+    unsynced.clear();
+  }
+
+  /** Takes over what is synced in {@code other}. */
+  public void copyFrom(MemoryStorage other) {
+    synced.putAll(other.synced);
+  }
+
+  /** The size of all keys and values. */
+  public long bytes() {
+    return synced.entrySet().stream().mapToLong(e -> e.getKey().length + e.getValue().length).sum();
+  }
+
+  @Override
+  public Table open() {
+    if (!unsynced.isEmpty()) {
+      // As RocksDB does with what it finds in its log.
+      failIf(condition != Condition.SOUND);
+      sync();
+    }
+    failIf(condition == Condition.DAMAGED);
+    return this;
+  }
+
+  @Override
+  public void setAside() {
+    synced.clear();
+    unsynced.clear();
+    condition = Condition.SOUND;
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    failIf(condition == Condition.DAMAGED);
+    return synced.get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    failIf(condition == Condition.DAMAGED);
+    for (var entry : synced.tailMap(from, true).entrySet()) {
+      if (Arrays.compareUnsigned(entry.getKey(), to) >= 0
+          || !visitor.test(entry.getKey(), entry.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void commit(SortedMap<byte[], byte @Nullable []> changes) {
+    failIf(condition == Condition.DAMAGED || condition == Condition.FULL);
+    unsynced.putAll(changes);
+    failIf(condition == Condition.NOT_SYNCING);
+    sync();
+  }
+
+  private void sync() {
+    for (var change : unsynced.entrySet()) {
+      byte[] value = change.getValue();
+      if (value == null) {
+        synced.remove(change.getKey());
+      } else {
+        synced.put(change.getKey(), value);
+      }
+    }
+    unsynced.clear();
+  }
+
+  private void failIf(boolean failing) {
+    if (failing) {
+      throw new StorageException("the disk is " + condition, condition == Condition.DAMAGED, null);
+    }
+  }
+}

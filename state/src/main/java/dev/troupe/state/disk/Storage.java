@@ -1,0 +1,13 @@
+package dev.troupe.state.disk;
+
+/** Where one node keeps its rows. The methods block, and throw {@link StorageException}. */
+public interface Storage {
+  /** Opens what is there, or an empty table. Whatever was opened before is closed first. */
+  Table open();
+
+  /** Moves damaged contents out of the way, so that the next {@link #open} starts empty. */
+  void setAside();
+
+  /** Closes for good, once any call in progress has returned. */
+  void close();
+}

@@ -1,0 +1,22 @@
+package dev.troupe.state.disk;
+
+import java.util.SortedMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** A map sorted by unsigned bytes. The methods block, and throw {@link StorageException}. */
+public interface Table {
+  /** The value under {@code key}, if any. */
+  byte @Nullable [] get(byte[] key);
+
+  /** Visits entries from {@code from} up to but not including {@code to}, until told "false". */
+  void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
+
+  /**
+   * Applies all changes or none, and returns once they are synced. After a failure the table must
+   * be opened again.
+   *
+   * @param changes a null value deletes its key
+   */
+  void commit(SortedMap<byte[], byte @Nullable []> changes);
+}

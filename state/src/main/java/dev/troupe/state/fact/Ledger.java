@@ -1,0 +1,186 @@
+package dev.troupe.state.fact;
+
+import dev.troupe.process.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The causal context of one shard at one replica: the dots that it has seen, and those among them
+ * that are removed. The rest are live, and each of those has a row.
+ */
+public final class Ledger {
+  private static final long REMOVED_SALT = 0x5851f42d4c957f2dL;
+  private static final int CHANGES_BETWEEN_COMPACTIONS = 256;
+
+  /** One writer's part. Nearly always {@code seen} is a single run. */
+  private static final class Account {
+    final RoaringBitmap seen = new RoaringBitmap();
+    final RoaringBitmap removed = new RoaringBitmap();
+    int changes;
+
+    void changed() {
+      if (++changes % CHANGES_BETWEEN_COMPACTIONS == 0) {
+        seen.runOptimize();
+        removed.runOptimize();
+      }
+    }
+
+    RoaringBitmap live() {
+      return RoaringBitmap.andNot(seen, removed);
+    }
+  }
+
+  private final NavigableMap<Long, Account> accounts = new TreeMap<>();
+  private long hash;
+  private long liveCount;
+
+  /** Equal for ledgers that hold the same facts, and 0 for an empty one. */
+  public long hash() {
+    return hash;
+  }
+
+  /** How many rows the shard has. */
+  public long liveCount() {
+    return liveCount;
+  }
+
+  /** Notes a row. Returns false if its dot is old news, whether live or removed. */
+  public boolean see(long writer, int counter) {
+    Account account = account(writer);
+    if (!account.seen.checkedAdd(counter)) {
+      return false;
+    }
+    hash += Runs.hash(Runs.mix(writer), counter, counter + 1);
+    liveCount++;
+    account.changed();
+    return true;
+  }
+
+  /** Notes that a live dot is removed. */
+  public void remove(long writer, int counter) {
+    Account account = account(writer);
+    account.removed.add(counter);
+    hash += Runs.hash(Runs.mix(writer ^ REMOVED_SALT), counter, counter + 1);
+    liveCount--;
+    account.changed();
+  }
+
+  /**
+   * Notes removals.
+   *
+   * @param changedWriters is told of each writer for whom any of this is news
+   * @return the dots that were live until now
+   */
+  public Dots remove(Dots dots, Consumer<Long> changedWriters) {
+    var wereLive = new Dots();
+    dots.byWriter.forEach(
+        (writer, counters) -> {
+          Account account = account(writer);
+          RoaringBitmap news = RoaringBitmap.andNot(counters, account.removed);
+          if (!news.isEmpty()) {
+            wereLive.put(writer, remove(writer, account, news));
+            changedWriters.accept(writer);
+          }
+        });
+    return wereLive;
+  }
+
+  private RoaringBitmap remove(long writer, Account account, RoaringBitmap news) {
+    RoaringBitmap wereLive = RoaringBitmap.and(news, account.seen);
+    hash += Runs.hash(Runs.mix(writer), RoaringBitmap.andNot(news, wereLive), 0, Runs.END);
+    hash += Runs.hash(Runs.mix(writer ^ REMOVED_SALT), news, 0, Runs.END);
+    liveCount -= wereLive.getLongCardinality();
+    account.seen.or(news);
+    account.removed.or(news);
+    account.changed();
+    return wereLive;
+  }
+
+  /** Those of {@code dots} that are known to be removed. */
+  public Dots removedAmong(Dots dots) {
+    var removed = new Dots();
+    dots.byWriter.forEach(
+        (writer, counters) -> {
+          Account account = accounts.get(writer);
+          if (account != null) {
+            removed.put(writer, RoaringBitmap.and(counters, account.removed));
+          }
+        });
+    return removed;
+  }
+
+  /** The writers of whom anything was seen. */
+  public List<Long> writers() {
+    return List.copyOf(accounts.keySet());
+  }
+
+  /** All that was seen of one writer. */
+  public Dots seen(long writer) {
+    var seen = new Dots();
+    seen.put(writer, account(writer).seen.clone());
+    return seen;
+  }
+
+  /** The first live dots of one writer. */
+  public Dots live(long writer, int limit) {
+    var live = new Dots();
+    live.put(writer, account(writer).live().limit(limit));
+    return live;
+  }
+
+  /** Every live dot. */
+  public Dots live() {
+    var live = new Dots();
+    accounts.forEach((writer, account) -> live.put(writer, account.live()));
+    return live;
+  }
+
+  /** The ledger of a replica that has the rows {@code live} and knows of nothing else. */
+  public static Ledger of(Dots live) {
+    var ledger = new Ledger();
+    live.byWriter.forEach(
+        (writer, counters) -> {
+          RoaringBitmap seen = ledger.account(writer).seen;
+          seen.or(counters);
+          seen.runOptimize();
+          ledger.hash += Runs.hash(Runs.mix(writer), seen, 0, Runs.END);
+          ledger.liveCount += seen.getLongCardinality();
+        });
+    return ledger;
+  }
+
+  /** What another replica needs to work out which facts this one lacks. */
+  public Bytes outline() {
+    var out = new ByteArrayOutputStream();
+    accounts.forEach(
+        (writer, account) -> Outline.write(out, writer, account.seen, account.removed));
+    return Bytes.copyOf(out.toByteArray());
+  }
+
+  /** The live dots that the replica with that outline has not seen. */
+  public Dots rowsMissingFrom(Outline other) {
+    var missing = new Dots();
+    accounts.forEach(
+        (writer, account) -> {
+          RoaringBitmap unseen = RoaringBitmap.andNot(account.seen, other.seen(writer));
+          missing.put(writer, RoaringBitmap.andNot(unseen, account.removed));
+        });
+    return missing;
+  }
+
+  /** The removals that the replica with that outline lacks, and a few of their neighbours. */
+  public Dots removalsMissingFrom(Outline other) {
+    var missing = new Dots();
+    accounts.forEach(
+        (writer, account) -> missing.put(writer, other.whereDifferent(writer, account.removed)));
+    return missing;
+  }
+
+  private Account account(long writer) {
+    return accounts.computeIfAbsent(writer, _ -> new Account());
+  }
+}

@@ -1,0 +1,88 @@
+package dev.troupe.state.fact;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.process.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A place is the name of a key's type, a NUL, and then one segment for each map key or set element
+ * on the way down. A segment starts with its length, so whatever lies within a value has that
+ * value's place as a prefix, and nothing else has. The empty place stands for the whole key.
+ */
+public final class Places {
+  private Places() {}
+
+  /** The place of the whole value of a type. */
+  public static Bytes root(String type) {
+    return Bytes.copyOf((type + '\0').getBytes(UTF_8));
+  }
+
+  /** The type that a place other than the empty one belongs to. */
+  public static String type(Bytes place) {
+    return new String(place.toArray(), 0, rootLength(place) - 1, UTF_8);
+  }
+
+  /** How much of a place other than the empty one is its {@link #root}. */
+  public static int rootLength(Bytes place) {
+    int length = 1;
+    while (place.get(length - 1) != 0) {
+      length++;
+    }
+    return length;
+  }
+
+  /** One step down. */
+  public static Bytes child(Bytes parent, byte[] segment) {
+    var out = new ByteArrayOutputStream(parent.length() + segment.length + 2);
+    out.writeBytes(parent.toArray());
+    Varints.write(out, segment.length);
+    out.writeBytes(segment);
+    return Bytes.copyOf(out.toByteArray());
+  }
+
+  /** The segment of {@code place} that follows a parent of the given length. */
+  public static byte[] segment(Bytes place, int parentLength) {
+    ByteBuffer in = place.asBuffer().position(parentLength);
+    byte[] segment = new byte[Varints.read(in)];
+    in.get(segment);
+    return segment;
+  }
+
+  /** The child, of a parent of the given length, within which {@code place} lies. */
+  public static Bytes childToward(Bytes place, int parentLength) {
+    ByteBuffer in = place.asBuffer().position(parentLength);
+    int end = Varints.read(in) + in.position();
+    return end == place.length() ? place : Bytes.copyOf(place.toArray(), 0, end);
+  }
+
+  /** Whether {@code place} is {@code scope} or lies within it. */
+  public static boolean isWithin(Bytes place, Bytes scope) {
+    return place.length() >= scope.length()
+        && place.asBuffer().limit(scope.length()).equals(scope.asBuffer());
+  }
+
+  /** The least position after everything within a place other than the empty one. */
+  public static Bytes after(Bytes place) {
+    return Bytes.copyOf(after(place.toArray()));
+  }
+
+  /** The least bytes that sort after all that start with {@code prefix}. */
+  public static byte[] after(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xff) {
+      length--;
+    }
+    byte[] after = Arrays.copyOf(prefix, length);
+    after[length - 1]++;
+    return after;
+  }
+
+  /** A place followed by eight bytes. */
+  public static Bytes withNumber(Bytes place, long number) {
+    var out = ByteBuffer.allocate(place.length() + Long.BYTES);
+    return Bytes.copyOf(out.put(place.asBuffer()).putLong(number).array());
+  }
+}

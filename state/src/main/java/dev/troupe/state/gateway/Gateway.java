@@ -1,0 +1,280 @@
+package dev.troupe.state.gateway;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
+import dev.troupe.state.Page;
+import dev.troupe.state.State;
+import dev.troupe.state.StateMetrics;
+import dev.troupe.state.StateUnavailableException;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.protocol.StateProtocol;
+import dev.troupe.state.read.Follower;
+import dev.troupe.state.read.Scan;
+import dev.troupe.state.store.Slice;
+import dev.troupe.state.write.Ending;
+import dev.troupe.state.write.Mutation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands requests to the protocol's thread, and bounds them. Thread-safe.
+ *
+ * <p>Invariant: every future that it gives out completes, also if the node stops.
+ */
+public final class Gateway {
+  private static final int MAX_WRITE_WEIGHT = 250_000;
+  private static final int MAX_READS = 250_000;
+  private static final int MAX_FOLLOWERS = 1_000_000;
+  private static final String STOPPED = "this node has stopped";
+
+  private final Host<StateMessage> host;
+  private final ProcessPort processes;
+  private final StateProtocol protocol;
+  private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
+  private final AtomicLong writeWeight = new AtomicLong();
+  private final AtomicInteger writes = new AtomicInteger();
+  private final AtomicInteger reads = new AtomicInteger();
+  private final AtomicInteger followers = new AtomicInteger();
+  private final LongAdder acknowledged = new LongAdder();
+  private final LongAdder refused = new LongAdder();
+  private final LongAdder unknown = new LongAdder();
+  private final Consumer<Pid<?>> onDeath = this::onDeath;
+  private volatile boolean closed;
+
+  /** Makes the protocol too; see {@link StateProtocol}. */
+  public Gateway(Host<StateMessage> host, Storage storage, int copies, ProcessPort processes) {
+    this.host = host;
+    this.processes = processes;
+    protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
+  }
+
+  /** What it is the way into. */
+  public StateProtocol protocol() {
+    return protocol;
+  }
+
+  /** The node's processes. */
+  public ProcessPort processes() {
+    return processes;
+  }
+
+  /** Starts a write, unless too many are in flight. */
+  public Write write(Mutation mutation) {
+    if (mutation.bytes() > State.MAX_WRITE_BYTES) {
+      return tooLarge(mutation, "a write", mutation.bytes(), State.MAX_WRITE_BYTES);
+    }
+    var write = new PendingWrite(this);
+    int weight = mutation.weight();
+    if (writeWeight.addAndGet(weight) > MAX_WRITE_WEIGHT) {
+      writeWeight.addAndGet(-weight);
+      String detail = "this node has too many writes in flight. Wait for some to end";
+      end(write, Ending.declined(mutation, WriteOutcome.Why.OVERLOADED, detail));
+    } else if (closed) {
+      end(write, Ending.declined(mutation, WriteOutcome.Why.UNAVAILABLE, STOPPED));
+    } else {
+      submit(mutation, weight, write);
+    }
+    return write;
+  }
+
+  private void submit(Mutation mutation, int weight, PendingWrite write) {
+    writes.incrementAndGet();
+    Runnable abort = () -> end(write, new Ending(new WriteOutcome.Unknown(STOPPED), null));
+    Consumer<Ending> done =
+        ending -> {
+          writeWeight.addAndGet(-weight);
+          writes.decrementAndGet();
+          finish(abort, () -> end(write, ending));
+        };
+    enter(abort, () -> protocol.admission().submit(mutation, done));
+  }
+
+  /** A write that is refused for its size, now and at every retry. */
+  public Write tooLarge(Mutation mutation, String what, int bytes, int limit) {
+    String detail =
+        "%s to '%s' takes %d bytes, and the limit is %d. Split it up"
+            .formatted(what, mutation.key(), bytes, limit);
+    var write = new PendingWrite(this);
+    end(write, new Ending(new WriteOutcome.Refused(WriteOutcome.Why.TOO_LARGE, detail), null));
+    return write;
+  }
+
+  private void end(PendingWrite write, Ending ending) {
+    switch (ending.outcome()) {
+      case WriteOutcome.Acknowledged _ -> acknowledged.increment();
+      case WriteOutcome.Refused _ -> refused.increment();
+      case WriteOutcome.Unknown _ -> unknown.increment();
+    }
+    write.end(ending);
+  }
+
+  /** Reads rows, and makes a value of them off the protocol's thread. */
+  public <T> CompletableFuture<T> read(
+      Scan scan, @Nullable String replica, Function<Slice, T> toValue) {
+    return request(
+        result ->
+            scan.read(
+                protocol.reader(),
+                replica,
+                answer -> {
+                  List<Row> shown = protocol.shown(answer.slice().rows());
+                  result.accept(
+                      () -> toValue.apply(checked(scan, replica, answer).withRows(shown)));
+                }));
+  }
+
+  private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {
+    if (!answer.caughtUp()) {
+      throw new StateUnavailableException(
+          "'%s' cannot be read now: %s is in reach and has caught up. Try again"
+              .formatted(scan.key(), replica == null ? "no home" : "no home called " + replica));
+    }
+    if (!answer.slice().otherType().isEmpty()) {
+      throw new WrongTypeException(
+          scan.key(), Places.type(scan.scope()), answer.slice().otherType());
+    }
+    return answer.slice();
+  }
+
+  /** Lists a page of keys. */
+  public CompletableFuture<Page<String>> list(
+      String prefix, String after, int limit, @Nullable String replica) {
+    Supplier<StateUnavailableException> incomplete =
+        () ->
+            new StateUnavailableException(
+                "Keys cannot be listed now: some shard has no home in reach. Try again");
+    return request(
+        result ->
+            protocol
+                .lister()
+                .list(
+                    prefix,
+                    after,
+                    limit,
+                    replica,
+                    page -> result.accept(() -> page.orElseThrow(incomplete))));
+  }
+
+  private <T> CompletableFuture<T> request(Consumer<Consumer<Supplier<T>>> start) {
+    if (reads.incrementAndGet() > MAX_READS) {
+      reads.decrementAndGet();
+      return CompletableFuture.failedFuture(
+          new StateUnavailableException("Too many reads are in flight. Wait for some to end"));
+    }
+    var future = new CompletableFuture<T>();
+    Runnable abort =
+        () -> future.completeExceptionally(new StateUnavailableException("Not read: " + STOPPED));
+    Consumer<Supplier<T>> result =
+        value -> {
+          reads.decrementAndGet();
+          finish(abort, () -> future.completeAsync(value, Runnable::run));
+        };
+    enter(abort, () -> start.accept(result));
+    return future;
+  }
+
+  /**
+   * Has a follower told about a place, until the result is run.
+   *
+   * @param stopped runs if the node stops first
+   */
+  public Runnable follow(
+      String key, Bytes scope, @Nullable String replica, Follower follower, Runnable stopped) {
+    if (followers.incrementAndGet() > MAX_FOLLOWERS) {
+      followers.decrementAndGet();
+      throw new IllegalStateException(
+          "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
+    }
+    enter(stopped, () -> protocol.mirrors().follow(key, scope, replica, follower));
+    return () -> {
+      if (onClose.remove(stopped)) {
+        followers.decrementAndGet();
+        host.execute(() -> protocol.mirrors().unfollow(key, scope, replica, follower));
+      }
+    };
+  }
+
+  /** Runs a task off the protocol's thread after a delay, or at once if the node stops. */
+  public void after(Duration delay, Runnable task) {
+    Runnable unique = task::run;
+    enter(unique, () -> host.schedule(delay, () -> finish(unique, task)));
+  }
+
+  /** The protocol's clock. */
+  public long nanoTime() {
+    return host.nanoTime();
+  }
+
+  /** Whether the node has stopped. */
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** This node's figures. */
+  public StateMetrics metrics() {
+    StateProtocol.Condition condition = protocol.condition();
+    return new StateMetrics(
+        acknowledged.sum(),
+        refused.sum(),
+        unknown.sum(),
+        writes.get(),
+        condition.writtenBytes(),
+        protocol.traffic().sentBytes(),
+        protocol.traffic().repairedBytes(),
+        condition.rows(),
+        condition.shardsCatchingUp(),
+        condition.shardsShortOfCopies(),
+        condition.shardsToHandOver(),
+        condition.subscribedValues(),
+        condition.diskHealthy());
+  }
+
+  /** Fails whatever is still in flight. The protocol must have been stopped. */
+  public void close() {
+    closed = true;
+    onClose.forEach(this::abort);
+  }
+
+  private void enter(Runnable abort, Runnable step) {
+    onClose.add(abort);
+    if (closed) {
+      abort(abort);
+    } else {
+      host.execute(step);
+    }
+  }
+
+  private void abort(Runnable abort) {
+    if (onClose.remove(abort)) {
+      abort.run();
+    }
+  }
+
+  private void finish(Runnable abort, Runnable completion) {
+    if (onClose.remove(abort)) {
+      processes.execute(completion);
+    }
+  }
+
+  private void onDeath(Pid<?> process) {
+    host.execute(() -> protocol.onDeath(process));
+  }
+}

@@ -1,0 +1,30 @@
+package dev.troupe.state.gateway;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What shared state needs of a node's processes. Thread-safe. */
+public interface ProcessPort {
+  /** This node. */
+  NodeId node();
+
+  /** The pid with this address. */
+  Pid<?> pid(NodeId node, long number);
+
+  /** Tells {@code then}, which must be brief, of a death. Running the result takes that back. */
+  Runnable watch(Pid<?> process, Consumer<Pid<?>> then);
+
+  /** Starts a process that hands each of its messages to {@code handler}, and stops on a throw. */
+  <M> Pid<M> spawn(Consumer<M> handler);
+
+  /** Ends a process that {@link #spawn} started. */
+  void stop(Pid<?> process);
+
+  /** Sends one message to many. */
+  <M> void sendAll(List<Pid<M>> receivers, M message);
+
+  /** Runs the application's code, or other long work, off the protocol's thread. */
+  void execute(Runnable task);
+}

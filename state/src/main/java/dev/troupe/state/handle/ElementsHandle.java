@@ -1,0 +1,45 @@
+package dev.troupe.state.handle;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.read.Transition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** A value that reads as a set: each child that has any row is an element. */
+abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
+  ElementsHandle(Site site) {
+    super(site);
+  }
+
+  abstract E element(Row row);
+
+  @Override
+  final Set<E> value(List<Row> rows) {
+    return rows.stream().map(this::element).collect(Collectors.toUnmodifiableSet());
+  }
+
+  @Override
+  final SharedSet.Change<E> snapshot(List<Row> rows) {
+    return new SharedSet.Change<>(true, value(rows), Set.of());
+  }
+
+  @Override
+  final Optional<SharedSet.Change<E>> change(Transition transition) {
+    var added = new ArrayList<Row>();
+    var removed = new ArrayList<Row>();
+    for (Bytes child : site.changedChildren(transition)) {
+      List<Row> before = transition.before(child);
+      List<Row> after = transition.after(child);
+      added.addAll(before.isEmpty() ? after : List.of());
+      removed.addAll(after.isEmpty() ? before : List.of());
+    }
+    return added.isEmpty() && removed.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SharedSet.Change<>(false, value(added), value(removed)));
+  }
+}

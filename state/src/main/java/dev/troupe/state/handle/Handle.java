@@ -1,0 +1,66 @@
+package dev.troupe.state.handle;
+
+import dev.troupe.process.Pid;
+import dev.troupe.state.Kind;
+import dev.troupe.state.Shared;
+import dev.troupe.state.Subscription;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.read.Scan;
+import dev.troupe.state.read.Transition;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Reading and subscribing, which are the same for all types once they can interpret rows. */
+abstract class Handle<V, C> implements Shared<V, C> {
+  final Site site;
+
+  Handle(Site site) {
+    this.site = site;
+  }
+
+  /** The handle of any kind of value. */
+  static Handle<?, ?> of(Kind<?, ?> kind, Site site) {
+    return switch (kind) {
+      case Kind.OfSet<?> set -> new SetHandle<>(site, set.element());
+      case Kind.OfMap<?, ?, ?> map -> new MapHandle<>(site, map.keys(), map.values());
+      case Kind.OfCounter _ -> new CounterHandle(site);
+      case Kind.OfRegister<?> register -> new RegisterHandle<>(site, register.value());
+      case Kind.OfFlag _ -> new FlagHandle(site);
+    };
+  }
+
+  /** The value that the rows within this handle's place stand for. */
+  abstract V value(List<Row> rows);
+
+  /** What a subscriber is told first. */
+  abstract C snapshot(List<Row> rows);
+
+  /** What a subscriber is told of a transition, if it makes a difference. */
+  abstract Optional<C> change(Transition transition);
+
+  @Override
+  public final CompletableFuture<V> read() {
+    return site.gateway()
+        .read(Scan.all(site.key(), site.place()), site.replica(), slice -> value(slice.rows()));
+  }
+
+  @Override
+  public final <M> Subscription subscribe(
+      Pid<M> subscriber, Function<? super C, ? extends M> toMessage) {
+    return Subscriber.ofProcess(this, site.requireLocal(subscriber), toMessage);
+  }
+
+  @Override
+  public final Subscription subscribe(Consumer<? super C> listener) {
+    return Subscriber.ofListener(this, listener);
+  }
+
+  @Override
+  public final String toString() {
+    return Places.type(site.place()) + " '" + site.key() + "'";
+  }
+}

@@ -1,0 +1,101 @@
+package dev.troupe.state.handle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.Kind;
+import dev.troupe.state.Page;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.Write;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.read.Transition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A map has no rows of its own: an entry is whatever its value keeps below the entry's key. */
+final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
+    implements SharedMap<K, H, V> {
+  private final Class<K> keyType;
+  private final Kind<H, V> values;
+
+  MapHandle(Site site, Class<K> keyType, Kind<H, V> values) {
+    super(site);
+    this.keyType = keyType;
+    this.values = values;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A kind's handle is its H.
+  public H at(K key) {
+    return (H) Handle.of(values, site.child(keyType.cast(key)));
+  }
+
+  @Override
+  public Write remove(K key) {
+    boolean isLeaf = !(values instanceof Kind.OfSet<?> || values instanceof Kind.OfMap<?, ?, ?>);
+    return site.child(keyType.cast(key)).remove(isLeaf);
+  }
+
+  @Override
+  public Write clear() {
+    return site.remove(false);
+  }
+
+  @Override
+  public CompletableFuture<Page<K>> keys(int limit) {
+    return site.page(keyType, null, limit);
+  }
+
+  @Override
+  public CompletableFuture<Page<K>> keys(K after, int limit) {
+    return site.page(keyType, requireNonNull(after), limit);
+  }
+
+  @Override
+  Map<K, V> value(List<Row> rows) {
+    var entries = new HashMap<K, V>();
+    rows.stream()
+        .collect(
+            Collectors.groupingBy(row -> Places.childToward(row.place(), site.place().length())))
+        .forEach((child, own) -> entries.put(site.segment(child, keyType), valueAt(child, own)));
+    return Map.copyOf(entries);
+  }
+
+  @Override
+  Change<K, V> snapshot(List<Row> rows) {
+    return new Change<>(true, value(rows), Set.of());
+  }
+
+  @Override
+  Optional<Change<K, V>> change(Transition transition) {
+    var updated = new HashMap<K, V>();
+    var removed = new HashSet<K>();
+    for (Bytes child : site.changedChildren(transition)) {
+      List<Row> before = transition.before(child);
+      List<Row> after = transition.after(child);
+      if (after.isEmpty()) {
+        removed.add(site.segment(child, keyType));
+        continue;
+      }
+      V value = valueAt(child, after);
+      if (before.isEmpty() || !value.equals(valueAt(child, before))) {
+        updated.put(site.segment(child, keyType), value);
+      }
+    }
+    return updated.isEmpty() && removed.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Change<>(false, Map.copyOf(updated), Set.copyOf(removed)));
+  }
+
+  @SuppressWarnings("unchecked") // A kind's handle reads as its V.
+  private V valueAt(Bytes child, List<Row> rows) {
+    return (V) Handle.of(values, site.at(child)).value(rows);
+  }
+}

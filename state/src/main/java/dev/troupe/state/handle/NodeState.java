@@ -1,0 +1,126 @@
+package dev.troupe.state.handle;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.Kind;
+import dev.troupe.state.Page;
+import dev.troupe.state.Presence;
+import dev.troupe.state.ProcessGroup;
+import dev.troupe.state.State;
+import dev.troupe.state.StateMetrics;
+import dev.troupe.state.Write;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.write.Mutation;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One node's {@link State}. */
+public final class NodeState implements State {
+  private final Gateway gateway;
+  private final Codec codec;
+  private final @Nullable String replica;
+  private final Map<Site, Roster<?>> rosters;
+
+  /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
+  public NodeState(Gateway gateway, Codec codec) {
+    this(gateway, codec, null, new ConcurrentHashMap<>());
+  }
+
+  private NodeState(
+      Gateway gateway, Codec codec, @Nullable String replica, Map<Site, Roster<?>> rosters) {
+    this.gateway = gateway;
+    this.codec = codec;
+    this.replica = replica;
+    this.rosters = rosters;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // A kind's handle is its H.
+  public <H> H at(String key, Kind<H, ?> kind) {
+    return (H) Handle.of(kind, site(key, type(kind)));
+  }
+
+  @Override
+  public <T> Presence<T> presence(String key, Class<T> metadata) {
+    return new PresenceHandle<>(site(key, "presence<" + stored(metadata) + ">"), metadata);
+  }
+
+  @Override
+  public <M> ProcessGroup<M> group(String key, Class<M> messages) {
+    return new GroupHandle<>(site(key, "group<" + stored(messages) + ">"), rosters);
+  }
+
+  @Override
+  public Write delete(String key) {
+    return gateway.write(new Mutation.Remove(checked(key), Bytes.EMPTY, false));
+  }
+
+  @Override
+  public CompletableFuture<Page<String>> keys(String prefix, String after, int limit) {
+    Site.requirePositive(limit);
+    return gateway.list(
+        prefix.isEmpty() ? prefix : checked(prefix),
+        after.isEmpty() ? after : checked(after),
+        limit,
+        replica);
+  }
+
+  @Override
+  public List<String> homes(String key) {
+    View view = gateway.protocol().view();
+    return view.groups().isEmpty() ? List.of() : List.copyOf(view.group(view.shardOf(key)).homes());
+  }
+
+  @Override
+  public State replica(String name) {
+    return new NodeState(gateway, codec, name, rosters);
+  }
+
+  @Override
+  public StateMetrics metrics() {
+    return gateway.metrics();
+  }
+
+  private Site site(String key, String type) {
+    return new Site(gateway, codec, replica, checked(key), Places.root(type));
+  }
+
+  private String type(Kind<?, ?> kind) {
+    return switch (kind) {
+      case Kind.OfSet<?> set -> "set<" + stored(set.element()) + ">";
+      case Kind.OfMap<?, ?, ?> map -> "map<" + stored(map.keys()) + "," + type(map.values()) + ">";
+      case Kind.OfCounter _ -> "counter";
+      case Kind.OfRegister<?> register -> "register<" + stored(register.value()) + ">";
+      case Kind.OfFlag _ -> "flag";
+    };
+  }
+
+  private String stored(Class<?> type) {
+    if (type.isPrimitive()) {
+      throw new IllegalArgumentException(
+          "Use the class that boxes " + type + ", such as Long.class");
+    }
+    codec.register(type);
+    return type.getSimpleName();
+  }
+
+  private static String checked(String key) {
+    byte[] text = key.getBytes(UTF_8);
+    if (text.length == 0 || text.length > MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "A key takes 1 to %d bytes, not %d".formatted(MAX_KEY_BYTES, text.length));
+    }
+    // Half a surrogate pair is stored as '?', so two such keys would become one.
+    if (key.indexOf('\0') >= 0 || !key.equals(new String(text, UTF_8))) {
+      throw new IllegalArgumentException("A key must be well-formed text without a NUL");
+    }
+    return key;
+  }
+}

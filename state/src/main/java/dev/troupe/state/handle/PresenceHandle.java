@@ -1,0 +1,67 @@
+package dev.troupe.state.handle;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
+import dev.troupe.state.Presence;
+import dev.troupe.state.Write;
+import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.read.Transition;
+import dev.troupe.state.write.Mutation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Each process has one ephemeral row, which holds its metadata. */
+final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
+    implements Presence<T> {
+  private final Class<T> type;
+
+  PresenceHandle(Site site, Class<T> type) {
+    super(site);
+    this.type = type;
+  }
+
+  @Override
+  public Write track(Pid<?> local, T metadata) {
+    Bytes encoded = site.encode(type.cast(metadata));
+    return site.write(
+        new Mutation.Track(site.key(), site.place(), site.requireLocal(local), encoded));
+  }
+
+  @Override
+  public Write untrack(Pid<?> local) {
+    return site.write(new Mutation.Untrack(site.key(), site.place(), site.requireLocal(local)));
+  }
+
+  @Override
+  Map<Pid<?>, T> value(List<Row> rows) {
+    var entries = new HashMap<Pid<?>, T>();
+    rows.forEach(
+        row -> entries.put(site.owner(row), site.codec().decode(Attendee.metadata(row), type)));
+    return Map.copyOf(entries);
+  }
+
+  @Override
+  Change<T> snapshot(List<Row> rows) {
+    return new Change<>(true, value(rows), Map.of());
+  }
+
+  @Override
+  Optional<Change<T>> change(Transition transition) {
+    var joined = new HashMap<Pid<?>, T>();
+    var left = new HashMap<Pid<?>, T>();
+    for (Bytes child : site.changedChildren(transition)) {
+      Map<Pid<?>, T> before = value(transition.before(child));
+      Map<Pid<?>, T> after = value(transition.after(child));
+      if (!before.equals(after)) {
+        left.putAll(before);
+        joined.putAll(after);
+      }
+    }
+    return joined.isEmpty() && left.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Change<>(false, Map.copyOf(joined), Map.copyOf(left)));
+  }
+}

@@ -1,0 +1,24 @@
+package dev.troupe.state.handle;
+
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.read.Transition;
+import java.util.List;
+import java.util.Optional;
+
+/** A small value, whose subscribers are told all of it whenever it changes. */
+abstract class WholeHandle<V> extends Handle<V, V> {
+  WholeHandle(Site site) {
+    super(site);
+  }
+
+  @Override
+  final V snapshot(List<Row> rows) {
+    return value(rows);
+  }
+
+  @Override
+  final Optional<V> change(Transition transition) {
+    V now = value(transition.after(site.place()));
+    return now.equals(value(transition.before(site.place()))) ? Optional.empty() : Optional.of(now);
+  }
+}

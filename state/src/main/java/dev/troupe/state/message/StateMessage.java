@@ -1,0 +1,77 @@
+package dev.troupe.state.message;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.store.Supply;
+import java.util.List;
+
+/** A message of the state protocol. Each request is answered, unless the stream ends first. */
+public sealed interface StateMessage {
+  /** Asks for writes to be synced. */
+  record Put(long batch, List<Entry> entries) implements StateMessage {
+    /** If {@code checked}, the delta is declined when its key holds another type. */
+    public record Entry(Delta delta, boolean checked) {}
+  }
+
+  /** All entries of a {@link Put} are on disk, except for the clashes. */
+  record Stored(long batch, List<Clash> clashes) implements StateMessage {
+    /** The entry at {@code index} was declined, since its key holds a {@code type}. */
+    public record Clash(int index, String type) {}
+  }
+
+  /** The disk failed, or is too far behind. The entries may or may not be on it. */
+  record NotStored(long batch) implements StateMessage {}
+
+  /** Asks for rows. */
+  record Ask(List<Query> queries) implements StateMessage {}
+
+  /** Answers some queries. */
+  record Answers(List<Answer> answers) implements StateMessage {}
+
+  /** Asks for the first keys, of those in some shards. */
+  record ListKeys(long id, List<Integer> shards, String prefix, String after, int limit)
+      implements StateMessage {}
+
+  /** The first keys of those shards that this node can answer for. */
+  record Keys(long id, List<Integer> shards, List<String> keys) implements StateMessage {}
+
+  /** Starts and stops feeds of changes. It is answered by their updates. */
+  record Follow(List<Request> requests) implements StateMessage {
+    /** Starts or stops the feed of one place. */
+    public record Request(long feed, boolean start, String key, Bytes scope) {}
+  }
+
+  /** News on some feeds. With no updates it is a sign of life. */
+  record Updates(List<Update> updates) implements StateMessage {}
+
+  /** The shards in which the sender may have facts that the receiver lacks. Needs no answer. */
+  record Offers(List<Holding> holdings) implements StateMessage {}
+
+  /** Asks what the receiver holds of shards that the sender is catching up on. */
+  record Census(List<Integer> shards) implements StateMessage {}
+
+  /**
+   * Answers a {@link Census}.
+   *
+   * @param view the sender's, or 0 if it has none or cannot use its disk
+   */
+  record Holdings(long view, List<Holding> holdings) implements StateMessage {}
+
+  /** Asks for the facts that the sender lacks. */
+  record Pull(List<Want> wants) implements StateMessage {
+    /** A shard, with the sender's outline of it. */
+    public record Want(int shard, Bytes outline) {}
+  }
+
+  /**
+   * Answers the first few wants of a {@link Pull}.
+   *
+   * @param view as in {@link Holdings}
+   * @param caughtUp the shards, of these, for which the sender answers reads
+   */
+  record Supplies(long view, List<Supply> supplies, List<Integer> caughtUp)
+      implements StateMessage {}
+
+  /** The sender, a home in that view, has synced all that the receiver held with those hashes. */
+  record Covered(long view, List<Holding> holdings) implements StateMessage {}
+}

@@ -1,0 +1,2 @@
+/** What the nodes say to each other about shared state. */
+package dev.troupe.state.message;

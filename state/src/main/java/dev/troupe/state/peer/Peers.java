@@ -1,0 +1,158 @@
+package dev.troupe.state.peer;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Row;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The view, who is in reach, and who is slow. This node is always in reach of itself. */
+public final class Peers {
+  /** How long a node may keep a request waiting before another is asked as well. */
+  public static final Duration PATIENCE = Duration.ofMillis(150);
+
+  private final Member self;
+  private final Map<String, Member> inReach = new TreeMap<>();
+  private final Set<NodeId> late = new HashSet<>();
+  private List<Member> membersInReach = List.of();
+  private volatile View view = new View(0, Map.of(), Set.of(), List.of());
+
+  /** Before any view or stream. */
+  public Peers(Member self) {
+    this.self = self;
+    inReach.put(self.name(), self);
+  }
+
+  /** A stream has opened. */
+  public void onUp(Member peer) {
+    inReach.put(peer.name(), peer);
+    recount();
+  }
+
+  /** A stream has ended. */
+  public void onDown(NodeId peer) {
+    if (isInReach(peer)) {
+      inReach.remove(peer.name());
+    }
+    late.remove(peer);
+    recount();
+  }
+
+  /** A newer view. */
+  public void onView(View newer) {
+    view = newer;
+    recount();
+  }
+
+  /** The newest view; at first, one with number 0 and no shards. Thread-safe. */
+  public View view() {
+    return view;
+  }
+
+  /** Whether there is a view yet. */
+  public boolean hasJoined() {
+    return view.number() > 0;
+  }
+
+  /** This node. */
+  public NodeId self() {
+    return self.id();
+  }
+
+  /** The start of the node {@code name} to which there is a stream, if any. */
+  public @Nullable Member inReach(String name) {
+    return inReach.get(name);
+  }
+
+  /** Whether there is a stream to this very start of a node. */
+  public boolean isInReach(NodeId node) {
+    Member member = inReach.get(node.name());
+    return member != null && member.id().equals(node);
+  }
+
+  /** Whether readers here see a row: the entry of a process needs its node to be in reach. */
+  public boolean shows(Row row) {
+    return !Row.isEphemeral(row.writer()) || isInReach(Attendee.of(row).node());
+  }
+
+  /** The members of the view that are in reach, in order of name. */
+  public List<Member> membersInReach() {
+    return membersInReach;
+  }
+
+  private void recount() {
+    membersInReach =
+        inReach.values().stream().filter(node -> view.members().containsKey(node.name())).toList();
+  }
+
+  /** Whether the node {@code name} is a home of a shard. */
+  public boolean isHome(String name, int shard) {
+    return hasJoined() && view.group(shard).homes().contains(name);
+  }
+
+  /** Whether this node is a home of a shard. */
+  public boolean isHome(int shard) {
+    return isHome(self.name(), shard);
+  }
+
+  /** The homes of a shard that are in reach. */
+  public List<Member> homesInReach(int shard) {
+    var homes = new ArrayList<Member>(Group.HOMES);
+    for (String name : view.group(shard).homes()) {
+      Member home = inReach.get(name);
+      if (home != null) {
+        homes.add(home);
+      }
+    }
+    return homes;
+  }
+
+  /** The same, with the best to read from first: not late, then this node, then this zone. */
+  public List<Member> homesByPreference(int shard) {
+    List<Member> homes = homesInReach(shard);
+    Collections.rotate(homes, Math.floorMod(self.name().hashCode(), Group.HOMES));
+    homes.sort(Comparator.comparingInt(this::distance));
+    return homes;
+  }
+
+  /** Where to read a key, best first: its homes in reach, or only {@code replica} if given. */
+  public List<NodeId> sources(String key, @Nullable String replica) {
+    if (!hasJoined()) {
+      return List.of();
+    }
+    return homesByPreference(view.shardOf(key)).stream()
+        .filter(home -> replica == null || home.name().equals(replica))
+        .map(Member::id)
+        .toList();
+  }
+
+  private int distance(Member home) {
+    int near = home.name().equals(self.name()) ? 0 : home.zone().equals(self.zone()) ? 1 : 2;
+    return isLate(home.id()) ? near + 3 : near;
+  }
+
+  /** Whether a node has kept a request waiting, or failed one, and has not answered since. */
+  public boolean isLate(NodeId node) {
+    return !late.isEmpty() && late.contains(node);
+  }
+
+  /** See {@link #isLate}. */
+  public void setLate(NodeId node, boolean isLate) {
+    if (!isLate) {
+      late.remove(node);
+    } else if (isInReach(node)) {
+      late.add(node);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package dev.troupe.state.protocol;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.Answers;
+import dev.troupe.state.message.StateMessage.Ask;
+import dev.troupe.state.message.StateMessage.Census;
+import dev.troupe.state.message.StateMessage.Covered;
+import dev.troupe.state.message.StateMessage.Follow;
+import dev.troupe.state.message.StateMessage.Holdings;
+import dev.troupe.state.message.StateMessage.Keys;
+import dev.troupe.state.message.StateMessage.ListKeys;
+import dev.troupe.state.message.StateMessage.NotStored;
+import dev.troupe.state.message.StateMessage.Offers;
+import dev.troupe.state.message.StateMessage.Pull;
+import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.Stored;
+import dev.troupe.state.message.StateMessage.Supplies;
+import dev.troupe.state.message.StateMessage.Updates;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.read.Lister;
+import dev.troupe.state.read.Mirrors;
+import dev.troupe.state.read.Reader;
+import dev.troupe.state.repair.CatchUp;
+import dev.troupe.state.repair.Donor;
+import dev.troupe.state.repair.Offerer;
+import dev.troupe.state.repair.Puller;
+import dev.troupe.state.repair.Traffic;
+import dev.troupe.state.replica.Feeds;
+import dev.troupe.state.replica.Replica;
+import dev.troupe.state.replica.StoreQueue;
+import dev.troupe.state.replica.Sweeper;
+import dev.troupe.state.store.KeyChange;
+import dev.troupe.state.write.Admission;
+import dev.troupe.state.write.Attendance;
+import dev.troupe.state.write.Mutator;
+import dev.troupe.state.write.Writer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One node's part in shared state. It only routes events to the state machines, each of which opens
+ * with its own invariant. Together they give this one: an acknowledged fact stays on three nodes,
+ * and reaches every home that can be reached.
+ */
+public final class StateProtocol implements Protocol<StateMessage> {
+  /** The name under which it is installed. */
+  public static final String NAME = "state";
+
+  private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(100);
+
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final Replica replica;
+  private final Feeds feeds;
+  private final Sweeper sweeper;
+  private final Traffic traffic;
+  private final CatchUp catchUp;
+  private final Offerer offerer;
+  private final Puller puller;
+  private final Donor donor;
+  private final Reader reader;
+  private final Lister lister;
+  private final Mirrors mirrors;
+  private final Writer writer;
+  private final Attendance attendance;
+  private final Mutator mutator;
+  private final Admission admission;
+  private final Alarm review;
+  private volatile long settledView;
+  private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true);
+
+  /** See {@link StateMetrics}. */
+  public record Condition(
+      long writtenBytes,
+      long rows,
+      int shardsCatchingUp,
+      int shardsShortOfCopies,
+      int shardsToHandOver,
+      int subscribedValues,
+      boolean diskHealthy) {}
+
+  /**
+   * Makes the protocol.
+   *
+   * @param copies how many disks a write must be on before it is acknowledged
+   * @param watch must lead to {@link #onDeath} for the process that it is given
+   */
+  public StateProtocol(
+      Host<StateMessage> host, Storage storage, int copies, Consumer<Pid<?>> watch) {
+    peers = new Peers(host.self());
+    queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
+    traffic = new Traffic(host);
+    catchUp = new CatchUp(host, peers, traffic);
+    replica = new Replica(host, peers, queue, catchUp::isCaughtUp);
+    feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
+    sweeper = new Sweeper(host, peers, queue);
+    offerer = new Offerer(host, peers, queue, traffic, copies);
+    puller = new Puller(host, peers, queue, traffic, catchUp);
+    donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
+    reader = new Reader(host, peers);
+    lister = new Lister(host, peers);
+    mirrors = new Mirrors(host, peers);
+    writer = new Writer(host, peers, copies);
+    attendance = new Attendance(host, peers, writer, watch);
+    mutator = new Mutator(host, peers, reader, writer, attendance, copies);
+    admission = new Admission(host, mutator);
+    review = new Alarm(host, BETWEEN_REVIEWS, this::review);
+  }
+
+  private final class StoreListener implements StoreQueue.Listener {
+    @Override
+    public void onOpened() {
+      catchUp.onStore(true);
+    }
+
+    @Override
+    public void onLost() {
+      catchUp.onStore(false);
+      feeds.endUnserved();
+    }
+
+    @Override
+    public void onCommitted(List<KeyChange> changes) {
+      feeds.onCommitted(changes);
+    }
+  }
+
+  /** Where writes go in. Use it only in a step. */
+  public Admission admission() {
+    return admission;
+  }
+
+  /** Where reads go in. Use it only in a step. */
+  public Reader reader() {
+    return reader;
+  }
+
+  /** Where listings go in. Use it only in a step. */
+  public Lister lister() {
+    return lister;
+  }
+
+  /** Where subscriptions go in. Use it only in a step. */
+  public Mirrors mirrors() {
+    return mirrors;
+  }
+
+  /** Those of some rows of one type that readers here see. Use it only in a step. */
+  public List<Row> shown(List<Row> rows) {
+    boolean mayHide = !rows.isEmpty() && Row.isEphemeral(rows.getFirst().writer());
+    return mayHide ? rows.stream().filter(peers::shows).toList() : rows;
+  }
+
+  /** A watched process has died. */
+  public void onDeath(Pid<?> process) {
+    attendance.onDeath(process);
+  }
+
+  /** The newest view. Thread-safe. */
+  public View view() {
+    return peers.view();
+  }
+
+  /** What repair has cost. Thread-safe. */
+  public Traffic traffic() {
+    return traffic;
+  }
+
+  /** As of a moment ago. Thread-safe. */
+  public Condition condition() {
+    return condition;
+  }
+
+  /**
+   * The newest view in which this node had nothing left to wait for: it had fetched all that it
+   * could reach of its shards and, if it was leaving and had no seats left, handed over all that it
+   * held. A node whose disk has failed can do neither, and so holds nobody up. Thread-safe.
+   */
+  public long settledView() {
+    return settledView;
+  }
+
+  @Override
+  public void onStart() {
+    queue.open();
+    offerer.round();
+    sweeper.start();
+    review.set();
+  }
+
+  @Override
+  public void onMessage(NodeId from, StateMessage message) {
+    switch (message) {
+      case Put put -> replica.onPut(from, put);
+      case Stored stored -> writer.onStored(from, stored);
+      case NotStored failure -> writer.onNotStored(from, failure);
+      case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
+      case Answers(var answers) -> answers.forEach(answer -> reader.onAnswer(from, answer));
+      case ListKeys request -> replica.onListKeys(from, request);
+      case Keys keys -> lister.onKeys(keys);
+      case Follow(var requests) -> requests.forEach(request -> feeds.onRequest(from, request));
+      case Updates updates -> mirrors.onUpdates(from, updates);
+      case Offers offers -> puller.onOffers(from, offers);
+      case Census census -> {
+        offerer.distrust(from);
+        donor.onCensus(from, census);
+      }
+      case Holdings holdings -> puller.onHoldings(from, holdings);
+      case Pull pull -> donor.onPull(from, pull);
+      case Supplies supplies -> puller.onSupplies(from, supplies);
+      case Covered covered -> offerer.onCovered(from, covered);
+    }
+  }
+
+  @Override
+  public void onPeerUp(Member peer) {
+    peers.onUp(peer);
+    mirrors.onPeerUp();
+    offerer.round();
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    peers.onDown(peer);
+    feeds.onPeerDown(peer);
+    catchUp.onPeerDown(peer);
+    offerer.distrust(peer);
+    puller.onPeerDown(peer);
+    reader.onPeerDown(peer);
+    mirrors.onPeerDown(peer);
+    writer.onPeerDown(peer);
+  }
+
+  @Override
+  public void onView(View view) {
+    peers.onView(view);
+    catchUp.onView();
+    feeds.endUnserved();
+    offerer.onView();
+  }
+
+  private void review() {
+    View view = peers.view();
+    if (view.number() > settledView && (queue.isFailing() || isSettled(view))) {
+      settledView = view.number();
+    }
+    int behind = 0;
+    int shortOfCopies = 0;
+    for (int shard = 0; shard < view.groups().size(); shard++) {
+      if (peers.isHome(shard)) {
+        boolean isBehind = !catchUp.isCaughtUp(shard);
+        behind += isBehind ? 1 : 0;
+        shortOfCopies += isBehind || peers.homesInReach(shard).size() < Group.HOMES ? 1 : 0;
+      }
+    }
+    condition =
+        new Condition(
+            mutator.writtenBytes(),
+            offerer.rows(),
+            behind,
+            shortOfCopies,
+            offerer.shardsToHandOver(),
+            mirrors.size(),
+            !queue.isFailing());
+    review.set();
+  }
+
+  private boolean isSettled(View view) {
+    String name = peers.self().name();
+    boolean aboutToGo =
+        view.leaving().contains(name)
+            && view.groups().stream().noneMatch(group -> group.seats().contains(name));
+    return !catchUp.isBusy() && (!aboutToGo || offerer.hasHandedOver());
+  }
+}

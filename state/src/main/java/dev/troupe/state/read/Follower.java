@@ -1,0 +1,16 @@
+package dev.troupe.state.read;
+
+import dev.troupe.state.fact.Row;
+import java.util.List;
+
+/** Is told about the rows within a place, as steps of the protocol. It must not block or throw. */
+public interface Follower {
+  /** All the rows, once they have been fetched. */
+  void onSnapshot(List<Row> rows);
+
+  /** A change after the snapshot. The transition is valid only during the call. */
+  void onChange(Transition transition);
+
+  /** The key holds another type. Nothing follows. */
+  void onWrongType(String held);
+}

@@ -1,0 +1,83 @@
+package dev.troupe.state.read;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.Query;
+import dev.troupe.state.store.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A walk over the rows within a place, in slices that start small and grow.
+ *
+ * @param from the position to start at, or empty for the first
+ * @param limit it stops at so many rows
+ */
+public record Scan(String key, Bytes scope, Bytes from, int limit) {
+  private static final int FIRST_SLICE = 64;
+  private static final int LATER_SLICES = 2048;
+
+  /** All rows within a place. */
+  public static Scan all(String key, Bytes scope) {
+    return new Scan(key, scope, Bytes.EMPTY, Integer.MAX_VALUE);
+  }
+
+  /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
+  public void read(Reader reader, @Nullable String replica, Consumer<Answer> done) {
+    new Walk(this, reader, replica, false, Bytes.EMPTY, done).fetch(from, FIRST_SLICE);
+  }
+
+  /**
+   * Finds the dots that the homes and this node have there, each perhaps several times.
+   *
+   * @param probe at most one encoded dot, to learn whether any of them knows it to be removed
+   */
+  public void observe(Reader reader, Bytes probe, Consumer<Answer> done) {
+    new Walk(this, reader, null, true, probe, done).fetch(from, FIRST_SLICE);
+  }
+
+  private static final class Walk {
+    private final Scan scan;
+    private final Reader reader;
+    private final @Nullable String replica;
+    private final boolean observing;
+    private final Bytes probe;
+    private final Consumer<Answer> done;
+    private final List<Row> rows = new ArrayList<>();
+
+    Walk(
+        Scan scan,
+        Reader reader,
+        @Nullable String replica,
+        boolean observing,
+        Bytes probe,
+        Consumer<Answer> done) {
+      this.scan = scan;
+      this.reader = reader;
+      this.replica = replica;
+      this.observing = observing;
+      this.probe = probe;
+      this.done = done;
+    }
+
+    void fetch(Bytes from, int slice) {
+      int limit = Math.min(slice, scan.limit - rows.size());
+      var query = new Query(0, scan.key, scan.scope, from, limit, observing, probe);
+      reader.fetch(query, replica, this::fetched);
+    }
+
+    private void fetched(Answer answer) {
+      Slice slice = answer.slice();
+      rows.addAll(slice.rows());
+      if (answer.caughtUp() && slice.hasMore() && rows.size() < scan.limit) {
+        fetch(slice.next(), LATER_SLICES);
+      } else {
+        var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
+        done.accept(new Answer(0, answer.caughtUp(), all, answer.removed()));
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.troupe.state.repair;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Holding;
+import dev.troupe.state.message.StateMessage.Census;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Peers;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Decides when this node may answer reads of a shard, since an old disk looks like a current one.
+ *
+ * <p>It first absorbs what every member in reach holds of the shard. Of those out of reach it can
+ * do without one, as an acknowledged write is on two nodes besides this one; or without any number,
+ * if it has absorbed a home that had caught up. Only an answer given in the view that made this
+ * node a home, or a later one, counts: after that view nobody lets go of a fact before this node
+ * has it.
+ */
+public final class CatchUp {
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(50);
+
+  /** Streams take a moment to open after a start. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
+  private static final class Progress {
+    final long sinceView;
+    final Set<NodeId> absorbed = new HashSet<>();
+    boolean absorbedCaughtUpHome;
+
+    Progress(long sinceView) {
+      this.sinceView = sinceView;
+    }
+  }
+
+  private final Host<?> host;
+  private final Peers peers;
+  private final Traffic traffic;
+  private final Alarm nextRound;
+  private final BitSet caughtUp = new BitSet();
+  private final Map<Integer, Progress> pending = new TreeMap<>();
+  private final Set<NodeId> asked = new HashSet<>();
+  private final Set<NodeId> withoutDisk = new HashSet<>();
+  private boolean open;
+  private long graceEnds;
+
+  /** Caught up on nothing. */
+  public CatchUp(Host<?> host, Peers peers, Traffic traffic) {
+    this.host = host;
+    this.peers = peers;
+    this.traffic = traffic;
+    nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
+  }
+
+  /** Whether reads of a shard may be answered. */
+  public boolean isCaughtUp(int shard) {
+    return caughtUp.get(shard);
+  }
+
+  /** Whether anything is left to absorb from the members that can be asked. */
+  public boolean isBusy() {
+    return !open || pending.values().stream().anyMatch(progress -> !hasAllInReach(progress));
+  }
+
+  /** The store has been opened, or has failed. Either way, what was known no longer holds. */
+  public void onStore(boolean isOpen) {
+    open = isOpen;
+    caughtUp.clear();
+    pending.clear();
+    onView();
+  }
+
+  /** Starts on the shards that have come to this node, and lets go of those that have left. */
+  public void onView() {
+    if (caughtUp.isEmpty() && pending.isEmpty()) {
+      graceEnds = host.nanoTime() + GRACE.toNanos();
+    }
+    for (int shard = 0; open && shard < peers.view().groups().size(); shard++) {
+      if (!peers.isHome(shard)) {
+        caughtUp.clear(shard);
+        pending.remove(shard);
+      } else if (!caughtUp.get(shard)) {
+        pending.putIfAbsent(shard, new Progress(peers.view().number()));
+      }
+    }
+    round();
+  }
+
+  /** Its question, if any, is lost. */
+  public void onPeerDown(NodeId peer) {
+    asked.remove(peer);
+    withoutDisk.remove(peer);
+  }
+
+  /** A member's answer to the census has been dealt with, so it may be asked again. */
+  void onCensusDone(NodeId peer) {
+    asked.remove(peer);
+  }
+
+  /** A member has answered in a view, which is 0 if it could not use its disk. */
+  void onAnswer(NodeId peer, long view) {
+    if (view == 0) {
+      withoutDisk.add(peer);
+    } else {
+      withoutDisk.remove(peer);
+    }
+  }
+
+  /** This node has synced all that a member held of a shard in a view. */
+  void onAbsorbed(NodeId peer, long view, Holding holding) {
+    Progress progress = pending.get(holding.shard());
+    if (progress != null && view >= progress.sinceView) {
+      progress.absorbed.add(peer);
+      progress.absorbedCaughtUpHome |= holding.caughtUp();
+      if (isEnough(progress)) {
+        pending.remove(holding.shard());
+        caughtUp.set(holding.shard());
+      }
+    }
+  }
+
+  private void round() {
+    for (int shard : List.copyOf(pending.keySet())) {
+      if (isEnough(requireNonNull(pending.get(shard)))) {
+        pending.remove(shard);
+        caughtUp.set(shard);
+      }
+    }
+    if (!pending.isEmpty()) {
+      others().filter(peers::isInReach).filter(peer -> !asked.contains(peer)).forEach(this::ask);
+      nextRound.set();
+    }
+  }
+
+  private void ask(NodeId peer) {
+    List<Integer> shards =
+        pending.entrySet().stream()
+            .filter(shard -> !shard.getValue().absorbed.contains(peer))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!shards.isEmpty()) {
+      asked.add(peer);
+      traffic.send(peer, new Census(shards));
+    }
+  }
+
+  private boolean isEnough(Progress progress) {
+    return hasAllInReach(progress)
+        && (progress.absorbedCaughtUpHome || missing(progress).count() <= 1);
+  }
+
+  private boolean hasAllInReach(Progress progress) {
+    boolean inGrace = host.nanoTime() - graceEnds < 0;
+    return missing(progress)
+        .noneMatch(peer -> inGrace || (peers.isInReach(peer) && !withoutDisk.contains(peer)));
+  }
+
+  private Stream<NodeId> missing(Progress progress) {
+    return others().filter(peer -> !progress.absorbed.contains(peer));
+  }
+
+  private Stream<NodeId> others() {
+    return peers.view().members().values().stream()
+        .map(Member::id)
+        .filter(id -> !id.name().equals(peers.self().name()));
+  }
+}

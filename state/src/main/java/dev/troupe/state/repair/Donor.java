@@ -1,0 +1,72 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Outline;
+import dev.troupe.state.message.Holding;
+import dev.troupe.state.message.StateMessage.Census;
+import dev.troupe.state.message.StateMessage.Holdings;
+import dev.troupe.state.message.StateMessage.Pull;
+import dev.troupe.state.message.StateMessage.Supplies;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.StoreQueue;
+import dev.troupe.state.store.Store;
+import dev.troupe.state.store.Supply;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** Answers the homes that ask what this node holds, and for the facts that they lack. */
+public final class Donor {
+  private static final int WEIGHT_PER_ANSWER = 512;
+
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final Traffic traffic;
+  private final IntPredicate caughtUp;
+
+  /** {@code caughtUp} tells the shards for which this node answers reads. */
+  public Donor(Peers peers, StoreQueue queue, Traffic traffic, IntPredicate caughtUp) {
+    this.peers = peers;
+    this.queue = queue;
+    this.traffic = traffic;
+    this.caughtUp = caughtUp;
+  }
+
+  /** Tells the hash of each shard asked for. */
+  public void onCensus(NodeId from, Census census) {
+    long view = peers.view().number();
+    var served = new HashSet<>(census.shards().stream().filter(caughtUp::test).toList());
+    queue.run(
+        1,
+        store ->
+            census.shards().stream()
+                .map(
+                    shard -> new Holding(shard, store.ledger(shard).hash(), served.contains(shard)))
+                .toList(),
+        holdings -> traffic.send(from, new Holdings(view, holdings)),
+        () -> traffic.send(from, new Holdings(0, List.of())));
+  }
+
+  /** Sends as many of the missing facts as fit one answer. */
+  public void onPull(NodeId from, Pull pull) {
+    long view = peers.view().number();
+    List<Integer> served =
+        pull.wants().stream().map(Pull.Want::shard).filter(caughtUp::test).toList();
+    queue.run(
+        WEIGHT_PER_ANSWER,
+        store -> supply(store, pull.wants()),
+        supplies -> traffic.send(from, new Supplies(view, supplies, served)),
+        () -> traffic.send(from, new Supplies(0, List.of(), List.of())));
+  }
+
+  private static List<Supply> supply(Store store, List<Pull.Want> wants) {
+    var supplies = new ArrayList<Supply>();
+    for (int i = 0, room = WEIGHT_PER_ANSWER; i < wants.size() && room > 0; i++) {
+      Pull.Want want = wants.get(i);
+      supplies.add(store.supply(want.shard(), Outline.decode(want.outline()), room));
+      room -= supplies.getLast().facts().weight();
+    }
+    return List.copyOf(supplies);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Holding;
+import dev.troupe.state.message.StateMessage.Covered;
+import dev.troupe.state.message.StateMessage.Offers;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.StoreQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Offers all that this node holds to its homes, until they have it.
+ *
+ * <p>Invariant: a node forgets a shard only when it is not a home, and all three homes have
+ * confirmed, in the very view that it has itself, that they have synced exactly what it holds. Two
+ * nodes with different views could otherwise each let go because the other had a copy.
+ */
+public final class Offerer {
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(750);
+  private static final int ROWS_FORGOTTEN_PER_JOB = 512;
+
+  private record Stock(Map<Integer, Long> hashes, long rows) {}
+
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final Traffic traffic;
+  private final int copies;
+  private final Alarm nextRound;
+  private final Map<NodeId, Map<Integer, Long>> covered = new HashMap<>();
+  private boolean takingStock;
+  private boolean forgetting;
+  private Stock stock = new Stock(Map.of(), 0);
+  private long stockView;
+
+  /** No shard is forgotten while it has fewer homes than {@code copies}. */
+  public Offerer(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, int copies) {
+    this.peers = peers;
+    this.queue = queue;
+    this.traffic = traffic;
+    this.copies = copies;
+    nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
+  }
+
+  /** How many rows the store had at the last round. */
+  public long rows() {
+    return stock.rows;
+  }
+
+  /** How many shards that live elsewhere it had facts of at the last round. */
+  public int shardsToHandOver() {
+    return (int) stock.hashes.keySet().stream().filter(shard -> !peers.isHome(shard)).count();
+  }
+
+  /** Whether it has found, in this view, that it holds nothing but its own shards. */
+  public boolean hasHandedOver() {
+    return stockView == peers.view().number() && shardsToHandOver() == 0;
+  }
+
+  /** Makes offers now, and from now on. */
+  public void round() {
+    nextRound.set();
+    if (!takingStock && peers.hasJoined()) {
+      takingStock = true;
+      long view = peers.view().number();
+      queue.run(
+          1,
+          store -> new Stock(store.hashes(), store.rowCount()),
+          taken -> {
+            takingStock = false;
+            stock = taken;
+            stockView = view;
+            offer();
+            forgetNext();
+          },
+          () -> takingStock = false);
+    }
+  }
+
+  /** Confirmations hold for one view. */
+  public void onView() {
+    covered.clear();
+    round();
+  }
+
+  /** Its confirmations no longer hold: its stream has ended, or it is catching up anew. */
+  public void distrust(NodeId peer) {
+    covered.remove(peer);
+  }
+
+  /** A home has what this node held. */
+  public void onCovered(NodeId from, Covered confirmation) {
+    if (confirmation.view() == peers.view().number()) {
+      Map<Integer, Long> ofPeer = covered.computeIfAbsent(from, _ -> new HashMap<>());
+      confirmation.holdings().forEach(holding -> ofPeer.put(holding.shard(), holding.hash()));
+      forgetNext();
+    }
+  }
+
+  private void offer() {
+    var offers = new LinkedHashMap<NodeId, List<Holding>>();
+    stock.hashes.forEach(
+        (shard, hash) -> {
+          for (Member home : peers.homesInReach(shard)) {
+            if (!home.id().equals(peers.self()) && !isCovered(home, shard, hash)) {
+              offers
+                  .computeIfAbsent(home.id(), _ -> new ArrayList<>())
+                  .add(new Holding(shard, hash, false));
+            }
+          }
+        });
+    offers.forEach((home, holdings) -> traffic.send(home, new Offers(List.copyOf(holdings))));
+  }
+
+  private boolean isCovered(Member home, int shard, long hash) {
+    return Objects.equals(covered.getOrDefault(home.id(), Map.of()).get(shard), hash);
+  }
+
+  private boolean mayForget(int shard, long hash) {
+    if (peers.isHome(shard)) {
+      return false;
+    }
+    List<Member> homes = peers.homesInReach(shard);
+    return homes.size() >= Math.max(copies, peers.view().group(shard).homes().size())
+        && homes.stream().allMatch(home -> isCovered(home, shard, hash));
+  }
+
+  private void forgetNext() {
+    if (!forgetting) {
+      stock.hashes.entrySet().stream()
+          .filter(held -> mayForget(held.getKey(), held.getValue()))
+          .findFirst()
+          .ifPresent(held -> forget(held.getKey(), held.getValue(), peers.view().number()));
+    }
+  }
+
+  /** One job at a time, and each only if no fact has arrived since the last. */
+  private void forget(int shard, long hash, long view) {
+    forgetting = true;
+    queue.run(
+        ROWS_FORGOTTEN_PER_JOB,
+        store -> {
+          if (store.ledger(shard).hash() != hash) {
+            return new Remainder(store.ledger(shard).hash(), false);
+          }
+          store.forget(shard, ROWS_FORGOTTEN_PER_JOB);
+          return new Remainder(store.ledger(shard).hash(), true);
+        },
+        rest -> forgot(shard, rest, view),
+        () -> forgetting = false);
+  }
+
+  private record Remainder(long hash, boolean isCovered) {}
+
+  private void forgot(int shard, Remainder rest, long view) {
+    forgetting = false;
+    if (rest.hash == 0) {
+      stock.hashes.remove(shard);
+      covered.values().forEach(ofPeer -> ofPeer.remove(shard));
+    } else {
+      stock.hashes.put(shard, rest.hash);
+      if (rest.isCovered && view == peers.view().number()) {
+        forget(shard, rest.hash, view);
+        return;
+      }
+    }
+    forgetNext();
+  }
+}

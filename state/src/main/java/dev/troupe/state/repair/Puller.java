@@ -1,0 +1,226 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Holding;
+import dev.troupe.state.message.StateMessage.Covered;
+import dev.troupe.state.message.StateMessage.Holdings;
+import dev.troupe.state.message.StateMessage.Offers;
+import dev.troupe.state.message.StateMessage.Pull;
+import dev.troupe.state.message.StateMessage.Supplies;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.StoreQueue;
+import dev.troupe.state.store.Store;
+import dev.troupe.state.store.Supply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Fetches what this node lacks of the shards that it is home to.
+ *
+ * <p>A shard is pulled from one node at a time, so a fact that several nodes offer crosses once.
+ * Only a few pulls are under way, each for a bounded answer, which paces repair.
+ */
+public final class Puller {
+  private static final int MAX_PULLS = 3;
+  private static final int SHARDS_PER_PULL = 32;
+  private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
+
+  /** After this long a pull no longer keeps its shards from being pulled elsewhere. */
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private static final class Source {
+    final NodeId peer;
+    final Set<Integer> wanted = new LinkedHashSet<>();
+    List<Integer> pulling = List.of();
+    long pulls;
+
+    Source(NodeId peer) {
+      this.peer = peer;
+    }
+  }
+
+  private final Host<?> host;
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final Traffic traffic;
+  private final CatchUp catchUp;
+  private final Map<NodeId, Source> sources = new LinkedHashMap<>();
+  private final List<Source> active = new ArrayList<>();
+
+  /** It tells {@code catchUp} what it has absorbed. */
+  public Puller(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, CatchUp catchUp) {
+    this.host = host;
+    this.peers = peers;
+    this.queue = queue;
+    this.traffic = traffic;
+    this.catchUp = catchUp;
+  }
+
+  /** Confirms the offers that this node has already, and pulls the others. */
+  public void onOffers(NodeId from, Offers offers) {
+    compare(from, 0, offers.holdings());
+  }
+
+  /** The same, for the answer to a census. */
+  public void onHoldings(NodeId from, Holdings answer) {
+    catchUp.onAnswer(from, answer.view());
+    compare(from, answer.view(), answer.holdings());
+  }
+
+  /** Stores the answer to a pull. */
+  public void onSupplies(NodeId from, Supplies answer) {
+    Source source = sources.get(from);
+    if (source == null || source.pulling.isEmpty()) {
+      return;
+    }
+    catchUp.onAnswer(from, answer.view());
+    if (answer.view() == 0) {
+      giveUp(source);
+      return;
+    }
+    long view = peers.view().number();
+    queue.change(
+        answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
+        store -> answer.supplies().stream().mapToInt(supply -> store.merge(supply.facts())).sum(),
+        news -> {
+          traffic.countRepaired(news);
+          merged(source, view, answer);
+        },
+        () -> giveUp(source));
+  }
+
+  /** What was wanted from it is offered again when it is back. */
+  public void onPeerDown(NodeId peer) {
+    active.remove(sources.remove(peer));
+    startPulls();
+  }
+
+  private void compare(NodeId from, long theirView, List<Holding> holdings) {
+    long view = peers.view().number();
+    List<Holding> ours = holdings.stream().filter(held -> peers.isHome(held.shard())).toList();
+    queue.run(
+        1,
+        store ->
+            ours.stream()
+                .collect(
+                    Collectors.partitioningBy(
+                        held ->
+                            held.hash() == 0 || held.hash() == store.ledger(held.shard()).hash())),
+        isKnown -> {
+          absorbed(from, theirView, view, isKnown.getOrDefault(true, List.of()));
+          want(from, isKnown.getOrDefault(false, List.of()));
+        },
+        () -> catchUp.onCensusDone(from));
+  }
+
+  private void want(NodeId from, List<Holding> holdings) {
+    if (!holdings.isEmpty() && peers.isInReach(from)) {
+      Source source = sources.computeIfAbsent(from, Source::new);
+      holdings.forEach(holding -> source.wanted.add(holding.shard()));
+      startPulls();
+    } else if (!sources.containsKey(from)) {
+      catchUp.onCensusDone(from);
+    }
+  }
+
+  private void startPulls() {
+    for (Source source : List.copyOf(sources.values())) {
+      if (source.pulling.isEmpty()) {
+        source.wanted.removeIf(shard -> !peers.isHome(shard));
+        if (source.wanted.isEmpty()) {
+          sources.remove(source.peer);
+          catchUp.onCensusDone(source.peer);
+        } else if (active.size() < MAX_PULLS) {
+          pull(source);
+        }
+      }
+    }
+  }
+
+  private void pull(Source source) {
+    var busy = new HashSet<Integer>();
+    active.forEach(other -> busy.addAll(other.pulling));
+    List<Integer> shards =
+        source.wanted.stream().filter(s -> !busy.contains(s)).limit(SHARDS_PER_PULL).toList();
+    if (shards.isEmpty()) {
+      return;
+    }
+    source.pulling = shards;
+    active.add(source);
+    // To the back, so that every node gets its turn.
+    sources.remove(source.peer);
+    sources.put(source.peer, source);
+    queue.run(
+        shards.size(), store -> outline(store, shards), p -> send(source, p), () -> giveUp(source));
+  }
+
+  private static Pull outline(Store store, List<Integer> shards) {
+    var wants = new ArrayList<Pull.Want>();
+    for (int i = 0, bytes = 0; i < shards.size() && bytes < OUTLINE_BYTES_PER_PULL; i++) {
+      wants.add(new Pull.Want(shards.get(i), store.ledger(shards.get(i)).outline()));
+      bytes += wants.getLast().outline().length();
+    }
+    return new Pull(List.copyOf(wants));
+  }
+
+  private void send(Source source, Pull pull) {
+    if (sources.get(source.peer) != source) {
+      return;
+    }
+    traffic.send(source.peer, pull);
+    long number = source.pulls;
+    host.schedule(
+        PATIENCE,
+        () -> {
+          if (source.pulls == number && active.remove(source)) {
+            startPulls();
+          }
+        });
+  }
+
+  private void merged(Source source, long view, Supplies answer) {
+    var complete = new ArrayList<Holding>();
+    for (Supply supply : answer.supplies()) {
+      int shard = supply.facts().shard();
+      source.wanted.remove(shard);
+      if (!supply.complete()) {
+        source.wanted.add(shard);
+      } else if (peers.isHome(shard)) {
+        complete.add(new Holding(shard, supply.hash(), answer.caughtUp().contains(shard)));
+      }
+    }
+    absorbed(source.peer, answer.view(), view, complete);
+    endPull(source);
+  }
+
+  private void giveUp(Source source) {
+    source.wanted.clear();
+    endPull(source);
+  }
+
+  private void endPull(Source source) {
+    source.pulling = List.of();
+    source.pulls++;
+    active.remove(source);
+    startPulls();
+  }
+
+  /**
+   * The holdings were on this node's disk, and it was their home, while its view was {@code view}.
+   */
+  private void absorbed(NodeId from, long theirView, long view, List<Holding> holdings) {
+    holdings.forEach(holding -> catchUp.onAbsorbed(from, theirView, holding));
+    List<Holding> covered = holdings.stream().filter(holding -> holding.hash() != 0).toList();
+    if (!covered.isEmpty() && view == peers.view().number()) {
+      traffic.send(from, new Covered(view, covered));
+    }
+  }
+}

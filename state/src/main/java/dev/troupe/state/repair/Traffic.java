@@ -1,0 +1,60 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.Census;
+import dev.troupe.state.message.StateMessage.Covered;
+import dev.troupe.state.message.StateMessage.Holdings;
+import dev.troupe.state.message.StateMessage.Offers;
+import dev.troupe.state.message.StateMessage.Pull;
+import dev.troupe.state.message.StateMessage.Supplies;
+
+/** Sends repair's messages, behind live traffic, and counts their bytes. */
+public final class Traffic {
+  private static final int HOLDING_BYTES = 16;
+
+  private final Host<StateMessage> host;
+  private volatile long sentBytes;
+  private volatile long repairedBytes;
+
+  /** With nothing counted yet. */
+  public Traffic(Host<StateMessage> host) {
+    this.host = host;
+  }
+
+  /** All that was sent. Thread-safe. */
+  public long sentBytes() {
+    return sentBytes;
+  }
+
+  /** The rows that arrived and were news. Thread-safe. */
+  public long repairedBytes() {
+    return repairedBytes;
+  }
+
+  void send(NodeId to, StateMessage message) {
+    if (host.send(to, Lane.BULK, message)) {
+      sentBytes = sentBytes + bytes(message);
+    }
+  }
+
+  void countRepaired(int bytes) {
+    repairedBytes = repairedBytes + bytes;
+  }
+
+  private static int bytes(StateMessage message) {
+    return switch (message) {
+      case Offers(var holdings) -> holdings.size() * HOLDING_BYTES;
+      case Holdings(var _, var holdings) -> holdings.size() * HOLDING_BYTES;
+      case Covered(var _, var holdings) -> holdings.size() * HOLDING_BYTES;
+      case Census(var shards) -> shards.size() * Integer.BYTES;
+      case Pull(var wants) ->
+          wants.stream().mapToInt(want -> Integer.BYTES + want.outline().length()).sum();
+      case Supplies(var _, var supplies, var _) ->
+          supplies.stream().mapToInt(supply -> HOLDING_BYTES + supply.facts().bytes()).sum();
+      default -> throw new IllegalArgumentException("Repair does not send " + message);
+    };
+  }
+}

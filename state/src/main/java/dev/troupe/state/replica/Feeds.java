@@ -1,0 +1,212 @@
+package dev.troupe.state.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Query;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.Follow;
+import dev.troupe.state.message.StateMessage.Updates;
+import dev.troupe.state.message.Update;
+import dev.troupe.state.message.Update.Phase;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.store.KeyChange;
+import dev.troupe.state.store.Slice;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends followers the rows within a place, slice by slice, and every change to them.
+ *
+ * <p>Invariant: slices and changes leave in the order in which the store's turns produced them, so
+ * a follower that applies them in order ends up with the replica's rows.
+ */
+public final class Feeds {
+  private static final Duration BETWEEN_SIGNS_OF_LIFE = Duration.ofMillis(250);
+  private static final Duration WHILE_CONGESTED = Duration.ofMillis(10);
+  private static final int CONGESTED_BYTES = 256 << 10;
+  private static final int FIRST_SLICE = 64;
+  private static final int LATER_SLICES = 1024;
+
+  private static final class Feed {
+    final NodeId follower;
+    final Follow.Request request;
+
+    /** Null until the first slice is read: earlier changes are part of that. */
+    @Nullable Phase phase;
+
+    Feed(NodeId follower, Follow.Request request) {
+      this.follower = follower;
+      this.request = request;
+    }
+  }
+
+  private final Host<StateMessage> host;
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final IntPredicate caughtUp;
+  private final Outbox<Update> updates;
+  private final Alarm signOfLife;
+  private final Map<NodeId, Map<Long, Feed>> byFollower = new LinkedHashMap<>();
+  private final Map<String, List<Feed>> byKey = new HashMap<>();
+
+  /** {@code caughtUp} tells the shards for which reads may be answered. */
+  public Feeds(Host<StateMessage> host, Peers peers, StoreQueue queue, IntPredicate caughtUp) {
+    this.host = host;
+    this.peers = peers;
+    this.queue = queue;
+    this.caughtUp = caughtUp;
+    updates = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Updates(items)));
+    signOfLife = new Alarm(host, BETWEEN_SIGNS_OF_LIFE, this::showLife);
+  }
+
+  /** Starts or stops a feed. */
+  public void onRequest(NodeId from, Follow.Request request) {
+    if (!request.start()) {
+      Feed feed = byFollower.getOrDefault(from, Map.of()).get(request.feed());
+      if (feed != null) {
+        drop(feed);
+      }
+    } else if (canServe(request.key())) {
+      var feed = new Feed(from, request);
+      byFollower.computeIfAbsent(from, _ -> new LinkedHashMap<>()).put(request.feed(), feed);
+      byKey.computeIfAbsent(request.key(), _ -> new ArrayList<>(1)).add(feed);
+      signOfLife.set();
+      load(feed, Bytes.EMPTY, FIRST_SLICE);
+    } else {
+      updates.add(from, Update.ended(request.feed(), ""), 1);
+    }
+  }
+
+  /** Passes on what a turn has changed, ahead of the acknowledgements of those writes. */
+  public void onCommitted(List<KeyChange> changes) {
+    for (KeyChange change : changes) {
+      for (Feed feed : List.copyOf(byKey.getOrDefault(change.key(), List.of()))) {
+        List<Row> added = within(change.added(), feed.request.scope());
+        List<Row> removed = within(change.removed(), feed.request.scope());
+        if (feed.phase != null && !(added.isEmpty() && removed.isEmpty())) {
+          send(feed, feed.phase, added, removed);
+        }
+      }
+    }
+    if (!changes.isEmpty()) {
+      updates.flush();
+    }
+  }
+
+  /** Ends the feeds of shards that this node no longer answers for. */
+  public void endUnserved() {
+    byFollower.values().stream()
+        .flatMap(feeds -> feeds.values().stream())
+        .filter(feed -> !canServe(feed.request.key()))
+        .toList()
+        .forEach(feed -> end(feed, ""));
+  }
+
+  /** A follower's feeds end with its stream. */
+  public void onPeerDown(NodeId peer) {
+    List.copyOf(byFollower.getOrDefault(peer, Map.of()).values()).forEach(this::drop);
+    updates.discard(peer);
+  }
+
+  private boolean canServe(String key) {
+    return peers.hasJoined() && caughtUp.test(peers.view().shardOf(key));
+  }
+
+  private void load(Feed feed, Bytes from, int limit) {
+    if (feed.phase == Phase.ENDED) {
+      return;
+    }
+    if (from.length() > 0 && host.backlog(feed.follower, Lane.LIVE) > CONGESTED_BYTES) {
+      host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
+      return;
+    }
+    Follow.Request request = feed.request;
+    queue.run(
+        Query.weight(limit),
+        store -> {
+          store.watch(request.key(), true);
+          return store.rows().within(request.key(), request.scope(), from, limit, true);
+        },
+        slice -> loaded(feed, slice),
+        () -> end(feed, ""));
+  }
+
+  private void loaded(Feed feed, Slice slice) {
+    if (!slice.otherType().isEmpty()) {
+      end(feed, slice.otherType());
+    } else if (feed.phase != Phase.ENDED) {
+      feed.phase = slice.hasMore() ? Phase.LOADING : Phase.CURRENT;
+      send(feed, feed.phase, slice.rows(), List.of());
+      if (slice.hasMore()) {
+        load(feed, slice.next(), LATER_SLICES);
+      }
+    }
+  }
+
+  private void send(Feed feed, Phase phase, List<Row> added, List<Row> removed) {
+    if (host.backlog(feed.follower, Lane.LIVE) > Replica.MAX_BACKLOG) {
+      end(feed, "");
+    } else {
+      updates.add(
+          feed.follower,
+          new Update(feed.request.feed(), phase, added, removed, ""),
+          Delta.weight(1, Row.bytes(added) + Row.bytes(removed)));
+    }
+  }
+
+  private void end(Feed feed, String otherType) {
+    if (feed.phase != Phase.ENDED) {
+      drop(feed);
+      updates.add(feed.follower, Update.ended(feed.request.feed(), otherType), 1);
+    }
+  }
+
+  private void drop(Feed feed) {
+    feed.phase = Phase.ENDED;
+    Map<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
+    ofFollower.remove(feed.request.feed());
+    if (ofFollower.isEmpty()) {
+      byFollower.remove(feed.follower);
+    }
+    String key = feed.request.key();
+    List<Feed> ofKey = requireNonNull(byKey.get(key));
+    ofKey.remove(feed);
+    if (ofKey.isEmpty()) {
+      byKey.remove(key);
+      queue.run(1, store -> store.watch(key, false), _ -> {}, () -> {});
+    }
+  }
+
+  /** It waits its turn at the store, so that followers leave a replica whose disk is stuck. */
+  private void showLife() {
+    if (!byFollower.isEmpty()) {
+      queue.run(
+          1,
+          _ -> new Updates(List.of()),
+          none -> {
+            byFollower.keySet().forEach(follower -> host.send(follower, Lane.LIVE, none));
+            signOfLife.set();
+          },
+          signOfLife::set);
+    }
+  }
+
+  private static List<Row> within(List<Row> rows, Bytes scope) {
+    return rows.stream().filter(row -> Places.isWithin(row.place(), scope)).toList();
+  }
+}

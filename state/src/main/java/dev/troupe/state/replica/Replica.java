@@ -1,0 +1,136 @@
+package dev.troupe.state.replica;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.Query;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.Answers;
+import dev.troupe.state.message.StateMessage.Keys;
+import dev.troupe.state.message.StateMessage.ListKeys;
+import dev.troupe.state.message.StateMessage.NotStored;
+import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.Stored;
+import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.store.Slice;
+import dev.troupe.state.store.Store;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Stores the writes that it is sent, whether or not this node is their home, and answers reads of
+ * the shards that it has caught up on.
+ */
+public final class Replica {
+  /** Past this many unacknowledged bytes to a node, its reads are declined and its feeds ended. */
+  static final long MAX_BACKLOG = 8 << 20;
+
+  private final Host<StateMessage> host;
+  private final Peers peers;
+  private final StoreQueue queue;
+  private final IntPredicate caughtUp;
+  private final Outbox<Answer> answers;
+
+  /** {@code caughtUp} tells the shards for which reads may be answered. */
+  public Replica(Host<StateMessage> host, Peers peers, StoreQueue queue, IntPredicate caughtUp) {
+    this.host = host;
+    this.peers = peers;
+    this.queue = queue;
+    this.caughtUp = caughtUp;
+    answers = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Answers(items)));
+  }
+
+  /** Syncs writes, and only then says so. */
+  public void onPut(NodeId from, Put put) {
+    queue.change(
+        put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
+        store -> merge(store, put.entries()),
+        clashes -> host.send(from, Lane.LIVE, new Stored(put.batch(), clashes)),
+        () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
+  }
+
+  private static List<Stored.Clash> merge(Store store, List<Put.Entry> entries) {
+    var clashes = new ArrayList<Stored.Clash>();
+    for (int index = 0; index < entries.size(); index++) {
+      Delta delta = entries.get(index).delta();
+      Optional<String> otherType =
+          entries.get(index).checked()
+              ? store.typeInsteadOf(delta.rows().getFirst())
+              : Optional.empty();
+      if (otherType.isPresent()) {
+        clashes.add(new Stored.Clash(index, otherType.get()));
+      } else {
+        store.merge(delta);
+      }
+    }
+    return List.copyOf(clashes);
+  }
+
+  /** Answers one query. */
+  public void onQuery(NodeId from, Query query) {
+    Runnable decline = () -> answers.add(from, Answer.declined(query.id()), 1);
+    if (!peers.hasJoined()) {
+      decline.run();
+      return;
+    }
+    int shard = peers.view().shardOf(query.key());
+    boolean isRead = caughtUp.test(shard);
+    if (!isRead && !query.observing()) {
+      decline.run();
+      return;
+    }
+    queue.run(
+        Query.weight(query.limit()),
+        store -> answer(store, shard, query, isRead),
+        answer -> {
+          if (host.backlog(from, Lane.LIVE) > MAX_BACKLOG) {
+            decline.run();
+          } else {
+            answers.add(from, answer, Delta.weight(1, Row.bytes(answer.slice().rows())));
+          }
+        },
+        decline);
+  }
+
+  private static Answer answer(Store store, int shard, Query query, boolean isRead) {
+    Slice slice =
+        store
+            .rows()
+            .within(query.key(), query.scope(), query.from(), query.limit(), !query.observing());
+    Bytes removed =
+        query.probe().length() == 0
+            ? Bytes.EMPTY
+            : store.ledger(shard).removedAmong(Dots.decode(query.probe())).encode();
+    return new Answer(query.id(), isRead, slice, removed);
+  }
+
+  /** Lists the keys of those shards asked for that it has caught up on. */
+  public void onListKeys(NodeId from, ListKeys request) {
+    List<Integer> shards = request.shards().stream().filter(caughtUp::test).toList();
+    Runnable decline =
+        () -> host.send(from, Lane.LIVE, new Keys(request.id(), List.of(), List.of()));
+    if (shards.isEmpty()) {
+      decline.run();
+      return;
+    }
+    View view = peers.view();
+    var wanted = new HashSet<>(shards);
+    Predicate<String> isWanted = key -> wanted.contains(view.shardOf(key));
+    queue.run(
+        Query.weight(request.limit()),
+        store -> store.rows().keys(request.prefix(), request.after(), request.limit(), isWanted),
+        keys -> host.send(from, Lane.LIVE, new Keys(request.id(), shards, keys)),
+        decline);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.troupe.state.replica;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.store.KeyChange;
+import dev.troupe.state.store.Store;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The only way to the store. Jobs run in turns, off the protocol's thread: all the changes in a
+ * turn, then one sync, then the other jobs in order.
+ *
+ * <p>Invariant: a job's result is handed over only after the sync, and a job sees every change that
+ * was queued before it. If the disk fails, all jobs fail until the store has been opened anew.
+ */
+public final class StoreQueue {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreQueue.class);
+  private static final int TURN_WEIGHT = 1024;
+  private static final int MAX_WEIGHT = 100_000;
+  private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
+
+  /** Is told what becomes of the store. */
+  public interface Listener {
+    /** The store is open. Whatever it holds may be old. */
+    void onOpened();
+
+    /** The store has failed. */
+    void onLost();
+
+    /** A turn has synced changes under watched keys. This precedes the results of its jobs. */
+    void onCommitted(List<KeyChange> changes);
+  }
+
+  private record Job<T>(
+      boolean changes, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    Runnable run(Store store) {
+      T result = work.apply(store);
+      return () -> done.accept(result);
+    }
+  }
+
+  private record Turn(List<KeyChange> changes, List<Runnable> results) {}
+
+  private final Host<?> host;
+  private final Storage storage;
+  private final boolean hasOtherCopies;
+  private final Listener listener;
+  private final Deque<Job<?>> waiting = new ArrayDeque<>();
+  private int waitingWeight;
+  private @Nullable Store idle;
+  private boolean failing;
+  private boolean damaged;
+
+  /** Unless there are other copies to fill it from, a damaged store is left to the operator. */
+  public StoreQueue(Host<?> host, Storage storage, boolean hasOtherCopies, Listener listener) {
+    this.host = host;
+    this.storage = storage;
+    this.hasOtherCopies = hasOtherCopies;
+    this.listener = listener;
+  }
+
+  /** Opens the store. Jobs wait for that. */
+  public void open() {
+    boolean setAside = damaged && hasOtherCopies;
+    damaged = false;
+    host.offload(
+        () -> {
+          if (setAside) {
+            storage.setAside();
+            LOG.error("The damaged store was set aside; its data is fetched from other nodes");
+          }
+          return new Store(storage.open());
+        },
+        this::opened,
+        this::fail);
+  }
+
+  /** Whether the store has failed and is not open again yet. */
+  public boolean isFailing() {
+    return failing;
+  }
+
+  /** Queues work that merges facts. */
+  public <T> void change(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    add(new Job<>(true, weight, work, done, failed));
+  }
+
+  /** Queues work that leaves nothing uncommitted. */
+  public <T> void run(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    add(new Job<>(false, weight, work, done, failed));
+  }
+
+  private void add(Job<?> job) {
+    if (failing || waitingWeight > MAX_WEIGHT) {
+      host.execute(job.failed);
+      return;
+    }
+    waiting.add(job);
+    waitingWeight += job.weight;
+    if (idle != null) {
+      // What has already arrived may as well share the sync.
+      Store store = idle;
+      idle = null;
+      host.execute(() -> startTurn(store));
+    }
+  }
+
+  private void opened(Store store) {
+    if (failing) {
+      LOG.info("The store of shared state is open again");
+    }
+    failing = false;
+    listener.onOpened();
+    startTurn(store);
+  }
+
+  private void startTurn(Store store) {
+    if (waiting.isEmpty()) {
+      idle = store;
+      return;
+    }
+    var jobs = new ArrayList<Job<?>>();
+    int weight = 0;
+    while (weight < TURN_WEIGHT && !waiting.isEmpty()) {
+      jobs.add(waiting.remove());
+      weight += jobs.getLast().weight;
+    }
+    waitingWeight -= weight;
+    host.offload(
+        () -> runTurn(store, jobs),
+        turn -> {
+          // The next turn cannot end before this step does, so results stay in order.
+          startTurn(store);
+          listener.onCommitted(turn.changes);
+          turn.results.forEach(Runnable::run);
+        },
+        failure -> {
+          jobs.reversed().forEach(waiting::addFirst);
+          fail(failure);
+        });
+  }
+
+  private static Turn runTurn(Store store, List<Job<?>> jobs) {
+    var results = new ArrayList<Runnable>(jobs.size());
+    jobs.stream().filter(Job::changes).forEach(job -> results.add(job.run(store)));
+    List<KeyChange> changes = store.commit();
+    jobs.stream().filter(job -> !job.changes).forEach(job -> results.add(job.run(store)));
+    return new Turn(changes, results);
+  }
+
+  private void fail(Exception failure) {
+    if (!(failure instanceof StorageException disk)) {
+      throw new IllegalStateException("The store of shared state broke", failure);
+    }
+    if (!failing) {
+      LOG.error(
+          "This node stores no shared state until its disk works again: {}", disk.getMessage());
+    }
+    failing = true;
+    damaged = disk.isDamaged();
+    listener.onLost();
+    var jobs = List.copyOf(waiting);
+    waiting.clear();
+    waitingWeight = 0;
+    jobs.forEach(job -> job.failed.run());
+    host.schedule(BEFORE_REOPENING, this::open);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.troupe.state.service;
+
+import dev.troupe.cluster.codec.PidMapping;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Watch;
+import dev.troupe.state.gateway.ProcessPort;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The processes of a real node. */
+public record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
+  /** One of these is kept for every process that is present, so it is as small as can be. */
+  private static final class Death extends Watch {
+    private final Consumer<Pid<?>> then;
+
+    Death(Consumer<Pid<?>> then) {
+      this.then = then;
+    }
+
+    @Override
+    public void fire(Pid<?> pid, Reason reason) {
+      then.accept(pid);
+    }
+  }
+
+  @Override
+  public NodeId node() {
+    return engine.id();
+  }
+
+  @Override
+  public Pid<?> pid(NodeId node, long number) {
+    return pids.resolve(node, number);
+  }
+
+  @Override
+  public Runnable watch(Pid<?> process, Consumer<Pid<?>> then) {
+    AnyPid<?> target = AnyPid.of(process);
+    var death = new Death(then);
+    target.watch(death);
+    return () -> target.unwatch(death);
+  }
+
+  @Override
+  public <M> Pid<M> spawn(Consumer<M> handler) {
+    return engine.spawn((_, message) -> handler.accept(message));
+  }
+
+  @Override
+  public void stop(Pid<?> process) {
+    engine.stopAfterBacklog(process, Reason.NORMAL);
+  }
+
+  @Override
+  public <M> void sendAll(List<Pid<M>> receivers, M message) {
+    engine.sendAll(receivers, message);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    engine.execute(task);
+  }
+}

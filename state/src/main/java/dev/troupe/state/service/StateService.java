@@ -1,0 +1,70 @@
+package dev.troupe.state.service;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.PidMapping;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.State;
+import dev.troupe.state.disk.RocksStorage;
+import dev.troupe.state.disk.Storage;
+import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.gateway.ProcessPort;
+import dev.troupe.state.handle.NodeState;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.protocol.StateProtocol;
+import java.nio.file.Path;
+import java.util.ArrayList;
+
+/** Shared state on one node, from the installing of its protocol to the closing of its disk. */
+public final class StateService implements AutoCloseable {
+  private final Storage storage;
+  private final Gateway gateway;
+  private final State state;
+
+  /**
+   * Installs the protocol over any storage and any processes.
+   *
+   * @param copies how many disks a write must be on before it is acknowledged: {@link Group#HOMES},
+   *     or 1 to give up surviving the loss of a disk
+   */
+  public StateService(
+      Hosts hosts, Storage storage, int copies, Codec codec, ProcessPort processes) {
+    this.storage = storage;
+    var made = new ArrayList<Gateway>(1);
+    hosts.install(
+        StateProtocol.NAME,
+        StateMessage.class,
+        host -> {
+          made.add(new Gateway(host, storage, copies, processes));
+          return made.getFirst().protocol();
+        });
+    gateway = made.getFirst();
+    state = new NodeState(gateway, codec);
+  }
+
+  /**
+   * Installs the protocol on a real node. Its store in {@code folder} opens when the hosts start.
+   */
+  public static StateService open(
+      Hosts hosts, Path folder, int copies, Codec codec, Engine engine, PidMapping pids) {
+    return new StateService(
+        hosts, new RocksStorage(folder), copies, codec, new EnginePort(engine, pids));
+  }
+
+  /** What the application uses. */
+  public State state() {
+    return state;
+  }
+
+  /** See {@link StateProtocol#settledView}. */
+  public long settledView() {
+    return gateway.protocol().settledView();
+  }
+
+  /** Fails what is still in flight and closes the disk. Stop the hosts first. */
+  @Override
+  public void close() {
+    gateway.close();
+    storage.close();
+  }
+}

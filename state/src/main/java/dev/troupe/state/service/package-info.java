@@ -1,0 +1,2 @@
+/** Starts shared state on a node. */
+package dev.troupe.state.service;

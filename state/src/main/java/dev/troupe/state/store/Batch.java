@@ -1,0 +1,57 @@
+package dev.troupe.state.store;
+
+import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.disk.Table;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to the table that are not yet committed, and reads that see them. */
+final class Batch {
+  private final Table table;
+  private final SortedMap<byte[], byte @Nullable []> changes =
+      new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<String, Contents> contents = new HashMap<>();
+
+  Batch(Table table) {
+    this.table = table;
+  }
+
+  byte @Nullable [] get(byte[] entry) {
+    return changes.containsKey(entry) ? changes.get(entry) : table.get(entry);
+  }
+
+  /** An entry that the ledger says must be there. */
+  byte[] require(byte[] entry) {
+    byte[] value = get(entry);
+    if (value == null) {
+      throw new StorageException("a live dot has no row", true, null);
+    }
+    return value;
+  }
+
+  void put(byte[] entry, byte[] value) {
+    changes.put(entry, value);
+  }
+
+  void delete(byte[] entry) {
+    changes.put(entry, null);
+  }
+
+  /** Changes to the result are committed with the rest. */
+  Contents contents(String key) {
+    return contents.computeIfAbsent(key, _ -> Contents.decode(table.get(Layout.key(key))));
+  }
+
+  void commit() {
+    contents.forEach((key, changed) -> changes.put(Layout.key(key), changed.encode()));
+    contents.clear();
+    if (!changes.isEmpty()) {
+      table.commit(changes);
+      changes.clear();
+    }
+  }
+}

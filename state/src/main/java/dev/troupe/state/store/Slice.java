@@ -1,0 +1,31 @@
+package dev.troupe.state.store;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Row;
+import java.util.List;
+
+/**
+ * Some of the rows within a place, in order.
+ *
+ * @param next the position from which to go on, or empty if there are no more
+ * @param otherType what the key holds if it does not hold the place's type, or else empty
+ */
+public record Slice(List<Row> rows, Bytes next, String otherType) {
+  /** Nothing at all. */
+  public static final Slice EMPTY = new Slice(List.of(), Bytes.EMPTY, "");
+
+  /** Makes the rows immutable. */
+  public Slice {
+    rows = List.copyOf(rows);
+  }
+
+  /** Whether there are rows after these. */
+  public boolean hasMore() {
+    return next.length() > 0;
+  }
+
+  /** The same stretch, with only some of its rows. */
+  public Slice withRows(List<Row> some) {
+    return new Slice(some, next, otherType);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Delta;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One delta on its way to three disks, and the nodes that it was sent to. */
+final class Delivery {
+  enum Status {
+    AWAITED,
+    /** It may still answer, but another node is being asked. */
+    SLOW,
+    STORED,
+    FAILED,
+    CLASHED
+  }
+
+  static final class Copy {
+    final Delivery delivery;
+    final Member node;
+    Status status = Status.AWAITED;
+    long sentAt;
+
+    /** False for the copy that the writer keeps only so that it can observe its own write. */
+    boolean counts = true;
+
+    Copy(Delivery delivery, Member node) {
+      this.delivery = delivery;
+      this.node = node;
+    }
+
+    boolean isHopeful() {
+      return counts && (status == Status.AWAITED || status == Status.STORED);
+    }
+  }
+
+  final Delta delta;
+  final long started;
+  final Consumer<WriteOutcome> done;
+  final List<Copy> copies = new ArrayList<>(Group.HOMES);
+  boolean checked;
+  boolean ended;
+
+  /** Why it is refused, if every node declines it. */
+  String clash = "";
+
+  Delivery(Delta delta, boolean checked, long started, Consumer<WriteOutcome> done) {
+    this.delta = delta;
+    this.checked = checked;
+    this.started = started;
+    this.done = done;
+  }
+
+  /** There is at most one for each name, so copies are always on distinct nodes. */
+  @Nullable Copy copyAt(String name) {
+    for (Copy copy : copies) {
+      if (copy.node.name().equals(name)) {
+        return copy;
+      }
+    }
+    return null;
+  }
+
+  int count(Status status) {
+    int count = 0;
+    for (Copy copy : copies) {
+      count += copy.counts && copy.status == status ? 1 : 0;
+    }
+    return count;
+  }
+
+  int hopeful() {
+    return count(Status.AWAITED) + count(Status.STORED);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.troupe.state.write;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.fact.Places;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a mutation ended.
+ *
+ * @param retry unless it was acknowledged: what to submit so that it takes effect at most once
+ */
+public record Ending(WriteOutcome outcome, @Nullable Mutation retry) {
+  static final Ending ACKNOWLEDGED = new Ending(new WriteOutcome.Acknowledged(), null);
+
+  /** A mutation was not begun. If it was a retry, part of it may have taken effect before. */
+  public static Ending declined(Mutation mutation, WriteOutcome.Why why, String detail) {
+    boolean begun =
+        mutation instanceof Mutation.Resend
+            || (mutation instanceof Mutation.Remove remove && remove.from().length() > 0);
+    return new Ending(
+        begun ? new WriteOutcome.Unknown(detail) : new WriteOutcome.Refused(why, detail), mutation);
+  }
+
+  static WriteOutcome.Refused wrongType(String key, Bytes place, String held) {
+    return new WriteOutcome.Refused(
+        WriteOutcome.Why.WRONG_TYPE, WrongTypeException.describe(key, Places.type(place), held));
+  }
+}

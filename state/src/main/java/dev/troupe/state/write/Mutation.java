@@ -1,0 +1,85 @@
+package dev.troupe.state.write;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
+import dev.troupe.state.fact.Delta;
+import java.util.List;
+import java.util.Optional;
+
+/** What an application asks to be written, before it has dots. */
+public sealed interface Mutation {
+  /** The key that it changes. */
+  String key();
+
+  /** Its share of the bounds on writes in flight. */
+  default int weight() {
+    return Delta.weight(1, bytes());
+  }
+
+  /** About how large its delta will be. */
+  default int bytes() {
+    return key().length();
+  }
+
+  /** Adds a row at each of some places of one type. */
+  record Add(String key, List<Bytes> places) implements Mutation {
+    @Override
+    public int bytes() {
+      return (int)
+          Math.min(
+              Integer.MAX_VALUE,
+              places.stream().mapToLong(place -> key.length() + place.length()).sum());
+    }
+
+    @Override
+    public int weight() {
+      return Delta.weight(places.size(), bytes());
+    }
+  }
+
+  /** Adds a row, and removes those observed at its place. */
+  record Replace(String key, Bytes place, Bytes value) implements Mutation {
+    @Override
+    public int bytes() {
+      return key.length() + place.length() + value.length();
+    }
+  }
+
+  /**
+   * Removes the rows observed within a place, from a position on.
+   *
+   * @param isLeaf whether there can be no places below it
+   */
+  record Remove(String key, Bytes scope, boolean isLeaf, Bytes from) implements Mutation {
+    /** Removes all the rows observed within a place. */
+    public Remove(String key, Bytes scope, boolean isLeaf) {
+      this(key, scope, isLeaf, Bytes.EMPTY);
+    }
+  }
+
+  /** Adds to this node's share of a counter. */
+  record Increment(String key, Bytes place, long amount) implements Mutation {}
+
+  /** Gives a process of this node an entry under the root of a type, or a new one. */
+  record Track(String key, Bytes root, Pid<?> process, Bytes metadata) implements Mutation {
+    @Override
+    public int bytes() {
+      return key.length() + root.length() + metadata.length();
+    }
+  }
+
+  /** Removes the entry of a process of this node. */
+  record Untrack(String key, Bytes root, Pid<?> process) implements Mutation {}
+
+  /**
+   * Sends the delta of a write with an unknown outcome again.
+   *
+   * @param rest what remains to be done after that
+   */
+  record Resend(String key, Delta delta, Optional<Remove> rest) implements Mutation {
+    @Override
+    public int weight() {
+      return delta.weight();
+    }
+  }
+}

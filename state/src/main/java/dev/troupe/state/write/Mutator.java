@@ -1,0 +1,200 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.read.Reader;
+import dev.troupe.state.read.Scan;
+import dev.troupe.state.write.Mutation.*;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Turns a mutation into a delta: observes what it replaces, gives its rows dots, and writes it.
+ *
+ * <p>Invariant: a mutation is refused only while nothing of it has been stored anywhere. Once it
+ * has a delta, the only retry is that same delta.
+ */
+public final class Mutator {
+  /** A larger removal is made in several deltas, so that no replica stalls on it. */
+  private static final int ROWS_PER_REMOVAL = 4096;
+
+  private final Peers peers;
+  private final Reader reader;
+  private final Writer writer;
+  private final Attendance attendance;
+  private final int copies;
+  private final Mint mint;
+  private final Tallies tallies;
+  private long writtenBytes;
+
+  /** With fewer than {@code copies} members in reach, mutations are refused. */
+  public Mutator(
+      Host<?> host, Peers peers, Reader reader, Writer writer, Attendance attendance, int copies) {
+    this.peers = peers;
+    this.reader = reader;
+    this.writer = writer;
+    this.attendance = attendance;
+    this.copies = copies;
+    mint = new Mint(host.random(), false);
+    tallies = new Tallies(mint);
+  }
+
+  /** The size of all deltas so far, each counted once. */
+  public long writtenBytes() {
+    return writtenBytes;
+  }
+
+  void apply(Mutation mutation, Consumer<Ending> done) {
+    if (peers.membersInReach().size() < copies) {
+      done.accept(Ending.declined(mutation, WriteOutcome.Why.UNAVAILABLE, shortage()));
+      return;
+    }
+    int shard = peers.view().shardOf(mutation.key());
+    switch (mutation) {
+      case Add add -> write(add, add(shard, add), !add.places().isEmpty(), done);
+      case Replace replace -> replace(shard, replace, done);
+      case Remove remove -> remove(shard, remove, done);
+      case Increment increment -> increment(shard, increment, done);
+      case Track track -> attend(track, attendance.track(shard, track), done);
+      case Untrack untrack -> attend(untrack, attendance.untrack(shard, untrack), done);
+      case Resend resend -> send(resend, done);
+    }
+  }
+
+  private String shortage() {
+    return peers.hasJoined()
+        ? "it needs %d nodes, and this one reaches only %d, itself included"
+            .formatted(copies, peers.membersInReach().size())
+        : "this node has not joined a cluster yet";
+  }
+
+  private Delta add(int shard, Add add) {
+    List<Row> rows =
+        add.places().stream()
+            .map(place -> mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY))
+            .toList();
+    return new Delta(shard, rows, Bytes.EMPTY);
+  }
+
+  private void replace(int shard, Replace replace, Consumer<Ending> done) {
+    observe(
+        replace,
+        Scan.all(replace.key(), replace.place()),
+        Bytes.EMPTY,
+        done,
+        seen -> {
+          Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
+          write(replace, new Delta(shard, List.of(row), dotsOf(seen)), false, done);
+        });
+  }
+
+  private void remove(int shard, Remove remove, Consumer<Ending> done) {
+    observe(
+        remove,
+        new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL),
+        Bytes.EMPTY,
+        done,
+        seen -> {
+          if (!seen.caughtUp()) {
+            String detail = "no home of '" + remove.key() + "' could say what there is to remove";
+            done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, detail));
+            return;
+          }
+          var delta = new Delta(shard, List.of(), dotsOf(seen));
+          var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), seen.slice().next());
+          writtenBytes += delta.bytes();
+          Optional<Remove> more = Optional.of(rest).filter(_ -> seen.slice().hasMore());
+          send(new Resend(remove.key(), delta, more), done);
+        });
+  }
+
+  private void increment(int shard, Increment increment, Consumer<Ending> done) {
+    observe(
+        increment,
+        new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1),
+        tallies.latestDot(increment),
+        done,
+        seen -> {
+          Delta delta = tallies.add(shard, increment, seen.removed());
+          write(
+              increment,
+              delta,
+              false,
+              ending -> {
+                if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
+                  tallies.onAcknowledged(increment, delta);
+                }
+                done.accept(ending);
+              });
+        });
+  }
+
+  private void attend(Mutation mutation, Delta delta, Consumer<Ending> done) {
+    write(
+        mutation,
+        delta,
+        !delta.rows().isEmpty(),
+        ending -> {
+          if (!(ending.outcome() instanceof WriteOutcome.Acknowledged)) {
+            attendance.onFailed(delta);
+          }
+          done.accept(ending);
+        });
+  }
+
+  private void observe(
+      Mutation mutation, Scan scan, Bytes probe, Consumer<Ending> done, Consumer<Answer> then) {
+    scan.observe(
+        reader,
+        probe,
+        seen -> {
+          String held = seen.slice().otherType();
+          if (held.isEmpty() || scan.from().length() > 0) {
+            then.accept(seen);
+          } else {
+            done.accept(new Ending(Ending.wrongType(scan.key(), scan.scope(), held), mutation));
+          }
+        });
+  }
+
+  private void write(Mutation mutation, Delta delta, boolean checked, Consumer<Ending> done) {
+    writtenBytes += delta.bytes();
+    writer.write(
+        delta,
+        checked,
+        outcome ->
+            done.accept(
+                switch (outcome) {
+                  case WriteOutcome.Acknowledged _ -> Ending.ACKNOWLEDGED;
+                  case WriteOutcome.Refused _ -> new Ending(outcome, mutation);
+                  case WriteOutcome.Unknown _ ->
+                      new Ending(outcome, new Resend(mutation.key(), delta, Optional.empty()));
+                }));
+  }
+
+  private void send(Resend resend, Consumer<Ending> done) {
+    writer.write(
+        resend.delta(),
+        false,
+        outcome -> {
+          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
+            done.accept(new Ending(outcome, resend));
+          } else if (resend.rest().isPresent()) {
+            apply(resend.rest().get(), done);
+          } else {
+            done.accept(Ending.ACKNOWLEDGED);
+          }
+        });
+  }
+
+  private static Bytes dotsOf(Answer seen) {
+    return Dots.of(seen.slice().rows()).encode();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.troupe.state.write;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * This node's shares of counters. A share is a run of rows at one place, each holding the total so
+ * far and removing those before it, so any delta may be repeated and the newest one is enough.
+ *
+ * <p>A share that is forgotten here simply stays as it is, and the next increment starts another.
+ */
+final class Tallies {
+  private static final int REMEMBERED = 100_000;
+
+  private record Counter(String key, Bytes place) {}
+
+  private static final class Share {
+    final long first;
+    long latest;
+    long total;
+
+    /** Rows of the run that are not yet known to be removed on three disks. */
+    final Dots standing = new Dots();
+
+    Share(long first) {
+      this.first = first;
+    }
+  }
+
+  private final Mint mint;
+  private final LinkedHashMap<Counter, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
+
+  Tallies(Mint mint) {
+    this.mint = mint;
+  }
+
+  /** The dot of the newest total, encoded; or nothing. */
+  Bytes latestDot(Mutation.Increment increment) {
+    Share share = shares.get(counter(increment));
+    return share == null ? Bytes.EMPTY : mint.dot(share.latest).encode();
+  }
+
+  /**
+   * The delta that adds to a share.
+   *
+   * @param removedDot a former {@link #latestDot} that turned out to be removed, or nothing. If it
+   *     is still the latest then somebody has reset the counter, and the share starts from zero
+   */
+  Delta add(int shard, Mutation.Increment increment, Bytes removedDot) {
+    long serial = mint.next(shard);
+    Share share = shares.get(counter(increment));
+    if (share == null
+        || mint.writer(share.first) != mint.writer(serial)
+        || removedDot.equals(latestDot(increment))) {
+      share = new Share(serial);
+      shares.put(counter(increment), share);
+      if (shares.size() > REMEMBERED) {
+        shares.pollFirstEntry();
+      }
+    }
+    Bytes replaced = share.standing.encode();
+    share.standing.addAll(mint.dot(serial));
+    share.latest = serial;
+    share.total += increment.amount();
+    Bytes place = Places.withNumber(increment.place(), share.first);
+    Row row = mint.row(increment.key(), place, serial, Places.withNumber(Bytes.EMPTY, share.total));
+    return new Delta(shard, List.of(row), replaced);
+  }
+
+  void onAcknowledged(Mutation.Increment increment, Delta delta) {
+    Share share = shares.get(counter(increment));
+    if (share != null) {
+      share.standing.removeAll(Dots.decode(delta.removed()));
+    }
+  }
+
+  private static Counter counter(Mutation.Increment increment) {
+    return new Counter(increment.key(), increment.place());
+  }
+}

@@ -1,0 +1,256 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.NotStored;
+import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.Stored;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.write.Delivery.Copy;
+import dev.troupe.state.write.Delivery.Status;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Brings deltas to disks.
+ *
+ * <p>Invariant: a delta is acknowledged only when three distinct nodes have said that they synced
+ * it. It goes to the homes of its shard, and for each that is slow or away to another node as well.
+ * It is refused only if every node that it went to declined it as being of the wrong type; if just
+ * some do, it is sent to them again unchecked, since repair would bring it there anyway.
+ */
+public final class Writer {
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** How long a node that is silent like all the others, or busy but answering, is waited for. */
+  private static final Duration LONG_PATIENCE = Duration.ofSeconds(1);
+
+  /** A slow home with more than this on its way is left to repair. */
+  private static final int MAX_BACKLOG = 1 << 20;
+
+  private static final class Link {
+    final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
+    long quietSince;
+
+    void forgetBefore(long time) {
+      var oldestFirst = batches.values().iterator();
+      while (oldestFirst.hasNext() && oldestFirst.next().getLast().sentAt - time < 0) {
+        oldestFirst.remove();
+      }
+    }
+  }
+
+  private final Host<StateMessage> host;
+  private final Peers peers;
+  private final int copies;
+  private final Outbox<Copy> outbox;
+  private final Alarm check;
+  private final Set<Delivery> deliveries = new LinkedHashSet<>();
+  private final Map<NodeId, Link> links = new HashMap<>();
+  private long lastBatch;
+
+  /** A delta is acknowledged when it is on {@code copies} disks. */
+  public Writer(Host<StateMessage> host, Peers peers, int copies) {
+    this.host = host;
+    this.peers = peers;
+    this.copies = copies;
+    outbox = new Outbox<>(host, this::sendBatch);
+    check = new Alarm(host, BETWEEN_CHECKS, this::check);
+  }
+
+  /** Starts a delivery, which ends in a later step. Callers bound their number. */
+  void write(Delta delta, boolean checked, Consumer<WriteOutcome> done) {
+    var delivery = new Delivery(delta, checked, host.nanoTime(), done);
+    deliveries.add(delivery);
+    spread(delivery);
+    check.set();
+  }
+
+  /** A node has synced a batch. */
+  public void onStored(NodeId from, Stored stored) {
+    peers.setLate(from, false);
+    List<Copy> batch = answered(from, stored.batch());
+    if (!batch.isEmpty()) {
+      batch.forEach(copy -> copy.status = Status.STORED);
+      for (Stored.Clash clash : stored.clashes()) {
+        Copy copy = batch.get(clash.index());
+        copy.status = Status.CLASHED;
+        copy.delivery.clash = clash.type();
+      }
+      batch.forEach(copy -> advance(copy.delivery));
+    }
+  }
+
+  /** A node could not sync a batch. */
+  public void onNotStored(NodeId from, NotStored failure) {
+    peers.setLate(from, true);
+    for (Copy copy : answered(from, failure.batch())) {
+      copy.status = Status.FAILED;
+      advance(copy.delivery);
+    }
+  }
+
+  /** What it has not confirmed goes elsewhere, or to it again if it comes back in time. */
+  public void onPeerDown(NodeId peer) {
+    outbox.discard(peer);
+    links.remove(peer);
+    for (Delivery delivery : List.copyOf(deliveries)) {
+      Copy copy = delivery.copyAt(peer.name());
+      if (copy != null && copy.status != Status.STORED) {
+        delivery.copies.remove(copy);
+        delivery.checked = false;
+        advance(delivery);
+      }
+    }
+  }
+
+  private List<Copy> answered(NodeId from, long batch) {
+    Link link = links.get(from);
+    List<Copy> answered = link == null ? null : link.batches.remove(batch);
+    if (link == null || answered == null) {
+      return List.of();
+    }
+    link.quietSince = host.nanoTime();
+    return answered;
+  }
+
+  private void advance(Delivery delivery) {
+    if (delivery.ended) {
+      return;
+    }
+    if (delivery.count(Status.STORED) >= copies) {
+      end(delivery, Ending.ACKNOWLEDGED.outcome());
+    } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
+      if (delivery.copies.stream().allMatch(copy -> copy.status == Status.CLASHED)) {
+        Row row = delivery.delta.rows().getFirst();
+        end(delivery, Ending.wrongType(row.key(), row.place(), delivery.clash));
+      }
+    } else {
+      overruleClashes(delivery);
+      if (delivery.hopeful() < copies) {
+        spread(delivery);
+      }
+    }
+  }
+
+  private static boolean mayAllClash(Delivery delivery) {
+    return delivery.copies.stream()
+        .allMatch(copy -> copy.status == Status.CLASHED || copy.status == Status.AWAITED);
+  }
+
+  private void overruleClashes(Delivery delivery) {
+    for (Copy copy : delivery.copies) {
+      if (copy.status == Status.CLASHED) {
+        delivery.checked = false;
+        send(copy);
+      }
+    }
+  }
+
+  private void spread(Delivery delivery) {
+    int shard = delivery.delta.shard();
+    for (Member home : peers.homesInReach(shard)) {
+      boolean clogged = peers.isLate(home.id()) && host.backlog(home.id(), Lane.LIVE) > MAX_BACKLOG;
+      if (delivery.copyAt(home.name()) == null && !clogged) {
+        addCopy(delivery, home);
+      }
+    }
+    if (delivery.hopeful() >= copies) {
+      return;
+    }
+    for (Optional<Member> next = Fallbacks.next(peers, delivery);
+        next.isPresent() && delivery.hopeful() < copies;
+        next = Fallbacks.next(peers, delivery)) {
+      Copy own = delivery.copyAt(next.get().name());
+      (own == null ? addCopy(delivery, next.get()) : own).counts = true;
+    }
+    if (delivery.copyAt(host.self().name()) == null) {
+      addCopy(delivery, host.self()).counts = false;
+    }
+  }
+
+  private Copy addCopy(Delivery delivery, Member node) {
+    var copy = new Copy(delivery, node);
+    delivery.copies.add(copy);
+    send(copy);
+    return copy;
+  }
+
+  private void send(Copy copy) {
+    copy.status = peers.isLate(copy.node.id()) ? Status.SLOW : Status.AWAITED;
+    copy.sentAt = host.nanoTime();
+    outbox.add(copy.node.id(), copy, copy.delivery.delta.weight());
+  }
+
+  private void sendBatch(NodeId to, List<Copy> batch) {
+    Link link = links.computeIfAbsent(to, _ -> new Link());
+    if (link.batches.isEmpty()) {
+      link.quietSince = host.nanoTime();
+    }
+    link.batches.put(++lastBatch, batch);
+    List<Put.Entry> entries =
+        batch.stream().map(c -> new Put.Entry(c.delivery.delta, c.delivery.checked)).toList();
+    host.send(to, Lane.LIVE, new Put(lastBatch, entries));
+  }
+
+  private void check() {
+    long now = host.nanoTime();
+    for (Delivery delivery : List.copyOf(deliveries)) {
+      if (now - delivery.started > TIMEOUT.toNanos()) {
+        String detail = "only %d of %d nodes confirmed it within %d s";
+        int stored = delivery.count(Status.STORED);
+        end(
+            delivery,
+            new WriteOutcome.Unknown(detail.formatted(stored, copies, TIMEOUT.toSeconds())));
+      } else {
+        delivery.copies.forEach(copy -> checkPace(copy, now));
+        advance(delivery);
+      }
+    }
+    // A disk that never answers must not make its batches pile up here.
+    links.values().forEach(link -> link.forgetBefore(now - 2 * TIMEOUT.toNanos()));
+    if (!deliveries.isEmpty()) {
+      check.set();
+    }
+  }
+
+  /**
+   * Silence counts against a node only if another has answered: else this node may be the slow one.
+   */
+  private void checkPace(Copy copy, long now) {
+    Link link = links.get(copy.node.id());
+    if (copy.status != Status.AWAITED || link == null) {
+      return;
+    }
+    boolean silent = now - link.quietSince > Peers.PATIENCE.toNanos();
+    if ((silent && copy.delivery.count(Status.STORED) > 0)
+        || now - copy.sentAt > LONG_PATIENCE.toNanos()) {
+      copy.status = Status.SLOW;
+      if (silent) {
+        peers.setLate(copy.node.id(), true);
+      }
+    }
+  }
+
+  private void end(Delivery delivery, WriteOutcome outcome) {
+    delivery.ended = true;
+    deliveries.remove(delivery);
+    delivery.done.accept(outcome);
+  }
+}
