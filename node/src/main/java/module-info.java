@@ -4,7 +4,10 @@ module dev.troupe.node {
   requires transitive dev.troupe.cluster;
   requires transitive dev.troupe.state;
   requires transitive dev.troupe.names;
+  requires info.picocli;
   requires org.slf4j;
 
   exports dev.troupe.node;
+
+  opens dev.troupe.node.command to info.picocli;
 }

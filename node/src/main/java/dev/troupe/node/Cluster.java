@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.view.View;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The cluster, as one node sees it. */
 public interface Cluster {
@@ -11,6 +12,8 @@ public interface Cluster {
   /**
    * Declares that a node is gone for good, so that the cluster stops waiting for it. If it is in
    * fact still running on the other side of a cut, the promises no longer hold.
+   *
+   * @return completes once it is out of the view; fails if it is no member, or is in reach
    */
-  void declareDown(String name);
+  CompletableFuture<Void> declareDown(String name);
 }

@@ -1,13 +1,40 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.security.CertificateAuthority;
+import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.node.settings.Setting;
+import dev.troupe.node.settings.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 
-/** What {@code bin/troupe init} makes. */
+/**
+ * What {@code bin/troupe init} makes: a certificate authority, and a folder for each node with its
+ * settings and certificate, to be copied to its machine. Nothing that exists is overwritten.
+ */
 public final class ClusterFolder {
-  /** One node to be. */
-  public record Plan(String name, Address address, String zone, Path dataFolder) {}
+  private static final String SHARED = "cluster.properties";
+
+  /**
+   * One node to be.
+   *
+   * @param dataFolder if relative, it lies in the node's own folder and is copied with that
+   */
+  public record Plan(String name, Address address, String zone, Path dataFolder) {
+    /** Checks what a node would refuse at its start. */
+    public Plan {
+      Settings.word(name);
+      Settings.word(zone);
+      Settings.reachable(address.toString());
+    }
+  }
 
   private final Path folder;
 
@@ -15,23 +42,104 @@ public final class ClusterFolder {
     this.folder = folder;
   }
 
-  /** Makes a new cluster, which forms once all these nodes have started. */
+  /**
+   * Makes a new cluster, which forms once all these nodes have started. Their data folders get a
+   * mark that allows this once; it is removed when they are in the cluster.
+   *
+   * @throws UncheckedIOException if a cluster was made here before, or a file cannot be written
+   */
   public static ClusterFolder init(Path folder, List<Plan> founders) {
-    return new ClusterFolder(folder);
+    requireDistinct(founders);
+    var cluster = new ClusterFolder(folder);
+    try {
+      for (Plan founder : founders) {
+        cluster.requireUnused(founder);
+      }
+      cluster.writeShared(founders);
+      for (Plan founder : founders) {
+        cluster.add(founder);
+        try (var data = DataFolder.open(cluster.dataFolder(founder))) {
+          data.markFounders(founders.size());
+        }
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot make a cluster: " + failure.getMessage(), failure);
+    }
+    return cluster;
   }
 
   /** The folder of an earlier {@link #init}. */
   public static ClusterFolder open(Path folder) {
+    if (!Files.exists(folder.resolve(SHARED))) {
+      throw new IllegalArgumentException(folder + " holds no cluster; run 'bin/troupe init' first");
+    }
     return new ClusterFolder(folder);
   }
 
   /** Prepares a node that joins later, and returns its {@link #configuration}. */
   public Path add(Plan node) {
-    return configuration(node.name());
+    Path own = folder.resolve(node.name);
+    try {
+      requireUnused(node);
+      Security.MutualTls tls = CertificateAuthority.open(folder).issue(node.name, own);
+      Path authority = Files.copy(tls.authority(), own.resolve(tls.authority().getFileName()));
+      return Files.writeString(
+          configuration(node.name),
+          line(Setting.NAME, node.name)
+              + line(Setting.ZONE, node.zone)
+              + line(Setting.ADDRESS, node.address)
+              + Files.readString(folder.resolve(SHARED))
+              + line(Setting.DATA, node.dataFolder)
+              + line(Setting.TLS_CERTIFICATE, tls.certificate().getFileName())
+              + line(Setting.TLS_KEY, tls.key().getFileName())
+              + line(Setting.TLS_AUTHORITY, authority.getFileName()));
+    } catch (IOException failure) {
+      throw new UncheckedIOException("Cannot add " + node.name + ": " + failure.getMessage(), failure);
+    }
   }
 
-  /** The file to start a node from. */
+  /** The file to start a node {@linkplain Node#fromFile from}. */
   public Path configuration(String name) {
     return folder.resolve(name).resolve("troupe.properties");
+  }
+
+  private void writeShared(List<Plan> founders) throws IOException {
+    String name = "troupe-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+    String seeds =
+        founders.stream().map(plan -> plan.address.toString()).collect(Collectors.joining(", "));
+    CertificateAuthority.create(folder, name);
+    Files.writeString(
+        folder.resolve(SHARED), line(Setting.CLUSTER, name) + line(Setting.SEEDS, seeds));
+  }
+
+  private void requireUnused(Plan node) throws IOException {
+    if (Files.exists(configuration(node.name))) {
+      throw new IOException(configuration(node.name) + " already exists");
+    }
+    if (DataFolder.isClaimed(dataFolder(node))) {
+      throw new IOException(dataFolder(node) + " already holds a node's data");
+    }
+  }
+
+  private Path dataFolder(Plan node) {
+    return folder.resolve(node.name).resolve(node.dataFolder);
+  }
+
+  private static void requireDistinct(List<Plan> founders) {
+    if (founders.isEmpty()) {
+      throw new IllegalArgumentException("A cluster needs at least one node");
+    }
+    var seen = new HashSet<Object>();
+    for (Plan founder : founders) {
+      for (Object mark : List.of(founder.name, founder.address)) {
+        if (!seen.add(mark)) {
+          throw new IllegalArgumentException("Two nodes cannot both be " + mark);
+        }
+      }
+    }
+  }
+
+  private static String line(Setting setting, Object value) {
+    return setting.key() + " = " + value.toString().replace("\\", "\\\\") + "\n";
   }
 }

@@ -23,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * }
  *
  * <p>A node <b>fails</b> when a root supervisor gives up, one of its protocols throws, or the
- * cluster has removed it. It then logs why and stops; see {@link NodeBuilder#onFailure}.
+ * cluster has removed it. It then logs why and stops; see {@link NodeBuilder#onFailure}. A node
+ * keeps the JVM alive until it is closed. On SIGTERM it drains and closes.
  */
 public interface Node extends Processes, Names, AutoCloseable {
   /** Starts a node on its own, which opens no port and keeps nothing when it stops. */

@@ -17,7 +17,7 @@ public final class NodeBuilder {
 
   private final SettingsSheet sheet = new SettingsSheet();
   private final List<Class<?>> messages = new ArrayList<>();
-  private Consumer<NodeFailedException> onFailure = _ -> System.exit(FAILED_STATUS);
+  private Consumer<NodeFailedException> onFailure = NodeBuilder::exit;
 
   NodeBuilder() {}
 
@@ -117,8 +117,13 @@ public final class NodeBuilder {
    * @throws NodeFailedException if the port, the data folder or a certificate cannot be used
    */
   public Node start() {
-    Settings settings = Settings.from(sheet);
-    throw new NodeFailedException(settings.name() + " has no process runtime to start", null);
+    return RunningNode.start(Settings.from(sheet), messages, onFailure);
+  }
+
+  /** Prints as well, since an application may have no logger. */
+  private static void exit(NodeFailedException failure) {
+    System.err.println(failure.getMessage());
+    System.exit(FAILED_STATUS);
   }
 
   private NodeBuilder set(Setting setting, Object value) {

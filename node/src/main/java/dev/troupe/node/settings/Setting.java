@@ -16,6 +16,8 @@ public enum Setting {
   TLS_AUTHORITY("tls.authority"),
   FOUNDERS("founders"),
   SHARDS("shards"),
+  WORKERS("workers"),
+  MAILBOX_BUDGET_MB("mailbox-budget-mb"),
   INSECURE_PLAINTEXT("insecure-plaintext"),
   UNSAFE_SINGLE_COPY("unsafe-single-copy");
 

@@ -1,0 +1,120 @@
+package dev.troupe.node;
+
+import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.membership.MembershipMessage;
+import dev.troupe.cluster.membership.MembershipSettings;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.settings.Settings;
+import dev.troupe.process.runtime.Engine;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gets a node into its cluster, by joining or founding it, and lets others wait for that. */
+final class Admission {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  final Membership membership;
+  private final String name;
+  private final Hosts hosts;
+  private final DataFolder folder;
+  private final Lifetime lifetime;
+  private final CompletableFuture<Void> admitted = new CompletableFuture<>();
+  private volatile @Nullable View view;
+
+  Admission(
+      Settings settings, Hosts hosts, DataFolder folder, LongSupplier settledView, Lifetime lifetime)
+      throws IOException {
+    this.hosts = hosts;
+    this.folder = folder;
+    this.lifetime = lifetime;
+    name = settings.name();
+    var disk = new FileDisk(folder.resolve("membership"));
+    membership =
+        hosts.install(
+            Membership.NAME,
+            MembershipMessage.class,
+            host ->
+                new Membership(
+                    host,
+                    disk,
+                    membershipSettings(settings),
+                    this::onView,
+                    settledView,
+                    why -> lifetime.fail(why, null)));
+    Optional<Integer> marked = folder.founders();
+    settings
+        .network()
+        .map(network -> network.founders().or(() -> marked))
+        .orElse(Optional.of(1))
+        .ifPresent(membership::init);
+  }
+
+  Optional<View> view() {
+    return Optional.ofNullable(view);
+  }
+
+  boolean isReady() {
+    return view().filter(_ -> !lifetime.isEnding()).isPresent();
+  }
+
+  void await(Duration timeout) {
+    Engine.aboutToBlock();
+    try {
+      CompletableFuture.anyOf(lifetime.whenStopped(), admitted)
+          .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      throw new IllegalStateException(
+          "Node %s is not ready after %d ms: %s"
+              .formatted(
+                  name,
+                  timeout.toMillis(),
+                  membership.status().waitingFor().orElse("the cluster has not admitted it yet")));
+    } catch (ExecutionException failure) {
+      throw new IllegalStateException("Node " + name + " has stopped", failure.getCause());
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted while waiting for node " + name, interruption);
+    }
+    if (!isReady()) {
+      throw new IllegalStateException("Node " + name + " has stopped");
+    }
+  }
+
+  private void onView(View newer) {
+    hosts.publish(newer);
+    if (view == null) {
+      forgetFounders();
+    }
+    view = newer;
+    admitted.complete(null);
+  }
+
+  private void forgetFounders() {
+    try {
+      folder.forgetFounders();
+    } catch (IOException failure) {
+      LOG.warn("Node {} could not remove its founding mark", name, failure);
+    }
+  }
+
+  private static MembershipSettings membershipSettings(Settings settings) {
+    MembershipSettings plain =
+        settings
+            .network()
+            .map(network -> MembershipSettings.of(network.seeds()))
+            .orElse(MembershipSettings.of(List.of()).withGathering(Duration.ZERO));
+    return settings.shards().map(plain::withShards).orElse(plain);
+  }
+}

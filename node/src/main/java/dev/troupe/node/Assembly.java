@@ -1,0 +1,79 @@
+package dev.troupe.node;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.host.ThreadHosts;
+import dev.troupe.cluster.security.Security;
+import dev.troupe.cluster.stream.StreamSettings;
+import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.transport.Transport;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.node.settings.Settings;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.EngineSettings;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of one node, put together. The {@link Lifetime} owns each from its making. */
+final class Assembly {
+  final Engine engine;
+  final Admission admission;
+  final Roots roots;
+  private final @Nullable Transport transport;
+
+  Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
+    DataFolder folder = lifetime.own(openFolder(settings));
+    engine = lifetime.own(Engine.start(engineSettings(settings)));
+    Settings.Network network = settings.network().orElse(null);
+    transport = network == null ? null : lifetime.own(listen(network, settings.zone()));
+    Streams streams =
+        transport != null
+            ? transport.streams()
+            : new NoStreams(new Member(engine.id(), NoStreams.NOWHERE, settings.zone()));
+    Codec codec = new Codec();
+    codec.register(messages.toArray(Class<?>[]::new));
+    folder.claim(ownerOf(settings));
+
+    var hosts =
+        lifetime.own(
+            new ThreadHosts(streams, codec, cause -> lifetime.fail("a protocol threw", cause)));
+    admission = new Admission(settings, hosts, folder, () -> Long.MAX_VALUE, lifetime);
+
+    // Owned again, to close first: processes end while their signals can still leave the node.
+    lifetime.own(engine);
+    roots = lifetime.own(new Roots(engine, lifetime));
+
+    if (transport != null) {
+      transport.start();
+    }
+    hosts.start();
+  }
+
+  private static DataFolder openFolder(Settings settings) throws IOException {
+    var path = settings.dataFolder();
+    return path.isPresent() ? DataFolder.open(path.get()) : DataFolder.temporary();
+  }
+
+  private static String ownerOf(Settings settings) {
+    return "node '%s' %s"
+        .formatted(
+            settings.name(),
+            settings.network().map(it -> "of cluster '" + it.cluster() + "'").orElse("on its own"));
+  }
+
+  private static EngineSettings engineSettings(Settings settings) {
+    EngineSettings plain = EngineSettings.named(settings.name());
+    EngineSettings sized = settings.workers().map(plain::withWorkers).orElse(plain);
+    return settings.mailboxBudgetBytes().map(sized::withMailboxBudget).orElse(sized);
+  }
+
+  private Transport listen(Settings.Network network, String zone) throws IOException {
+    var self = new Member(engine.id(), network.address(), zone);
+    Security security =
+        network
+            .tls()
+            .<Security>map(tls -> new Security.MutualTls(tls.authority(), tls.certificate(), tls.key()))
+            .orElseGet(Security.Plaintext::new);
+    return new Transport(StreamSettings.of(network.cluster(), self), network.bind(), security);
+  }
+}

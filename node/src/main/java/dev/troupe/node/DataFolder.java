@@ -1,0 +1,119 @@
+package dev.troupe.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.protocol.Disk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's folder, which is locked while the node runs and serves no node of another name. */
+final class DataFolder implements AutoCloseable {
+  private static final String OWNER = "owner";
+  private static final String FOUNDERS = "founders";
+
+  /** Asking the system would not do: closing a second channel drops this process's lock. */
+  private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final boolean temporary;
+  private final Disk disk;
+  private final FileChannel lock;
+
+  private DataFolder(Path folder, boolean temporary) throws IOException {
+    this.temporary = temporary;
+    disk = new FileDisk(folder);
+    path = folder.toRealPath();
+    if (!HELD_HERE.add(path)) {
+      throw inUse();
+    }
+    try {
+      lock = lock();
+    } catch (IOException failure) {
+      HELD_HERE.remove(path);
+      throw failure;
+    }
+  }
+
+  static DataFolder open(Path folder) throws IOException {
+    return new DataFolder(folder, false);
+  }
+
+  /** One that is deleted when it is closed. */
+  static DataFolder temporary() throws IOException {
+    return new DataFolder(Files.createTempDirectory("troupe-"), true);
+  }
+
+  static boolean isClaimed(Path folder) { return Files.exists(folder.resolve(OWNER)); }
+
+  /** Refuses a folder that another owner has claimed. */
+  void claim(String owner) throws IOException {
+    Optional<String> earlier = disk.read(OWNER).map(bytes -> new String(bytes, UTF_8));
+    if (earlier.isEmpty()) {
+      disk.write(OWNER, owner.getBytes(UTF_8));
+    } else if (!earlier.get().equals(owner)) {
+      throw new IOException(
+          "the data folder %s belongs to %s, not to %s; correct the settings, or use an empty folder"
+              .formatted(path, earlier.get(), owner));
+    }
+  }
+
+  /**
+   * Allows the node to found a cluster of so many nodes. The mark lives on the disk, so a node
+   * that loses its disk also loses the right to found a second cluster.
+   */
+  void markFounders(int count) throws IOException {
+    disk.write(FOUNDERS, Integer.toString(count).getBytes(UTF_8));
+  }
+
+  Optional<Integer> founders() throws IOException {
+    return disk.read(FOUNDERS).map(bytes -> Integer.parseInt(new String(bytes, UTF_8)));
+  }
+
+  void forgetFounders() throws IOException {
+    Files.deleteIfExists(path.resolve(FOUNDERS));
+  }
+
+  Path resolve(String part) {
+    return path.resolve(part);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+    HELD_HERE.remove(path);
+    if (temporary) {
+      try (var files = Files.walk(path)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private FileChannel lock() throws IOException {
+    var channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw inUse();
+      }
+      return channel;
+    } catch (IOException failure) {
+      channel.close();
+      throw failure;
+    }
+  }
+
+  private IOException inUse() {
+    return new IOException(
+        "the data folder " + path + " is locked by another node; stop it, or use another folder");
+  }
+}

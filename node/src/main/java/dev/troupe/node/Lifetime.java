@@ -1,0 +1,116 @@
+package dev.troupe.node;
+
+import dev.troupe.process.runtime.Engine;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a node once, whoever asks and why. It does so on a thread of its own, since the one that
+ * asks may belong to a part that must stop. That thread also keeps the JVM alive until then.
+ */
+final class Lifetime {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final String name;
+  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private final CompletableFuture<Optional<NodeFailedException>> asked = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  Lifetime(String name) {
+    this.name = name;
+  }
+
+  /** Parts close in the reverse order of these calls. */
+  <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Undoes a start that went wrong. */
+  void closeParts() {
+    for (AutoCloseable part; (part = parts.poll()) != null; ) {
+      try {
+        part.close();
+      } catch (Exception | Error failure) {
+        LOG.warn("A part of node {} did not close cleanly", name, failure);
+      }
+    }
+  }
+
+  /**
+   * @param beforeExit runs if the JVM is about to exit, as on SIGTERM, while the node is running
+   */
+  void begin(Runnable beforeExit, Consumer<NodeFailedException> onFailure) {
+    var hook = new Thread(() -> stopAfter(beforeExit), "troupe-exit-" + name);
+    Runtime.getRuntime().addShutdownHook(hook);
+    Thread.ofPlatform()
+        .name("troupe-node-" + name)
+        .daemon(false)
+        .start(() -> stopWhenAsked(hook, onFailure));
+  }
+
+  void fail(String why, @Nullable Throwable cause) {
+    asked.complete(Optional.of(new NodeFailedException("Node " + name + " failed: " + why, cause)));
+  }
+
+  void stop() {
+    asked.complete(Optional.empty());
+    await(stopped.exceptionally(_ -> null), PATIENCE, "Stopping node " + name);
+  }
+
+  boolean isEnding() {
+    return asked.isDone();
+  }
+
+  CompletableFuture<Void> whenStopped() {
+    return stopped.copy();
+  }
+
+  /** Waits for a step of stopping. If it fails or takes too long, the next must follow anyway. */
+  static void await(CompletableFuture<?> step, Duration timeout, String what) {
+    Engine.aboutToBlock();
+    try {
+      step.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException _) {
+      LOG.warn("{} took more than {} s; going on without it", what, timeout.toSeconds());
+    } catch (ExecutionException failure) {
+      LOG.warn("{} failed: {}", what, String.valueOf(failure.getCause()));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void stopAfter(Runnable preparation) {
+    try {
+      if (!isEnding()) {
+        preparation.run();
+      }
+    } finally {
+      stop();
+    }
+  }
+
+  private void stopWhenAsked(Thread hook, Consumer<NodeFailedException> onFailure) {
+    Optional<NodeFailedException> failure = asked.join();
+    failure.ifPresent(cause -> LOG.error("{}. It is stopping.", cause.getMessage(), cause.getCause()));
+    closeParts();
+    try {
+      Runtime.getRuntime().removeShutdownHook(hook);
+    } catch (IllegalStateException _) {
+      // The JVM is exiting, and the hook is what asked.
+    }
+    failure.ifPresentOrElse(stopped::completeExceptionally, () -> stopped.complete(null));
+    failure.ifPresent(onFailure);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.troupe.node;
+
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Name;
+import dev.troupe.names.Names;
+import dev.troupe.node.settings.Settings;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Launch;
+import dev.troupe.process.LocalGroup;
+import dev.troupe.process.LocalName;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.DynamicSupervisor;
+import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.process.supervision.Supervisor;
+import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.state.State;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Hands each call to the part that it is for. */
+final class RunningNode implements Node {
+  private static final Duration DRAIN_BEFORE_EXIT = Duration.ofSeconds(20);
+
+  private final Assembly parts;
+  private final Lifetime lifetime;
+
+  private RunningNode(Assembly parts, Lifetime lifetime) {
+    this.parts = parts;
+    this.lifetime = lifetime;
+  }
+
+  static Node start(
+      Settings settings, List<Class<?>> messages, Consumer<NodeFailedException> onFailure) {
+    var lifetime = new Lifetime(settings.name());
+    try {
+      var node = new RunningNode(new Assembly(settings, messages, lifetime), lifetime);
+      lifetime.begin(() -> Lifetime.await(node.drain(), DRAIN_BEFORE_EXIT, "Draining"), onFailure);
+      return node;
+    } catch (IOException failure) {
+      lifetime.closeParts();
+      // The message of a subclass is often no more than a path.
+      String why = failure.getClass() == IOException.class ? failure.getMessage() : "" + failure;
+      throw new NodeFailedException("Node " + settings.name() + " cannot start: " + why, failure);
+    } catch (RuntimeException | Error failure) {
+      lifetime.closeParts();
+      throw failure;
+    }
+  }
+
+  @Override public Cluster cluster() { return new KnownCluster(parts.admission); }
+  @Override public State state() { throw new UnsupportedOperationException("shared state is not assembled yet"); }
+  @Override public Names names() { throw new UnsupportedOperationException("names are not assembled yet"); }
+  @Override public Supervisor supervise(SupervisorSpec spec) { return parts.roots.start(spec); }
+  @Override public <K, M> DynamicSupervisor<K, M> supervise(DynamicSupervisorSpec<K, M> spec) { return parts.roots.start(spec); }
+  @Override public boolean isReady() { return parts.admission.isReady(); }
+  @Override public Node awaitReady(Duration timeout) { parts.admission.await(timeout); return this; }
+  @Override public CompletableFuture<Void> drain() { return CompletableFuture.completedFuture(null); }
+  @Override public CompletableFuture<Void> leave() { return drain().thenCompose(_ -> parts.admission.membership.leave()); }
+  @Override public CompletableFuture<Void> whenStopped() { return lifetime.whenStopped(); }
+  @Override public void close() { lifetime.stop(); }
+  @Override public <M> Name<M> name(String text, Class<M> type) { return names().name(text, type); }
+  @Override public <M> KeepAlive<M> keepAlive(String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) { return names().keepAlive(kind, factory, options); }
+  @Override public <M> Kept<M> singleton(String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) { return names().singleton(name, factory, options); }
+  @Override public NodeId id() { return parts.engine.id(); }
+  @Override public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) { return parts.engine.spawn(behavior, options); }
+  @Override public <T> Launch<T> launch(Behavior<T> behavior, SpawnOptions options) { return parts.engine.launch(behavior, options); }
+  @Override public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) { return parts.engine.start(behavior, options, timeout); }
+  @Override public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) { parts.engine.sendAll(receivers, message); }
+  @Override public void exit(Pid<?> target, Reason reason) { parts.engine.exit(target, reason); }
+  @Override public void kill(Pid<?> target) { parts.engine.kill(target); }
+  @Override public CompletableFuture<Reason> whenDown(Recipient<?> target) { return parts.engine.whenDown(target); }
+  @Override public boolean isAlive(Pid<?> local) { return parts.engine.isAlive(local); }
+  @Override public <T> LocalName<T> localName(String name, Class<T> type) { return parts.engine.localName(name, type); }
+  @Override public <T> LocalGroup<T> localGroup(String name, Class<T> type) { return parts.engine.localGroup(name, type); }
+  @Override public long nanoTime() { return parts.engine.nanoTime(); }
+  @Override public void sleep(Duration duration) { parts.engine.sleep(duration); }
+  @Override public String toString() { return "Node " + id(); }
+}

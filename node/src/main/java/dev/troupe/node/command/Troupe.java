@@ -1,0 +1,41 @@
+package dev.troupe.node.command;
+
+import dev.troupe.node.ClusterFolder;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code bin/troupe}. Exits with 1 if a command fails, and with 2 on a wrong command line. */
+@Command(
+    name = "bin/troupe",
+    description = "Sets up and operates a Troupe cluster.",
+    subcommands = {Init.class, Add.class})
+public final class Troupe {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  private boolean help;
+
+  /** Runs one command. */
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Troupe())
+        .registerConverter(ClusterFolder.Plan.class, new PlanSyntax())
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              if (failure instanceof IllegalArgumentException
+                  || failure instanceof UncheckedIOException) {
+                command.getErr().println(failure.getMessage());
+                return 1;
+              }
+              throw failure;
+            });
+  }
+}

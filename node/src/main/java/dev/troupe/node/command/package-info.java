@@ -1,0 +1,2 @@
+/** The command line of {@code bin/troupe}. */
+package dev.troupe.node.command;

@@ -1,0 +1,61 @@
+package dev.troupe.node.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InitTest {
+  private final StringWriter output = new StringWriter();
+
+  @TempDir Path folder;
+
+  @Test
+  void eachNodeGetsAFolderWithoutTheAuthoritysKey() {
+    assertThat(run("init", "a=10.0.0.1:7400/east", "b=10.0.0.2:7400")).isZero();
+    assertThat(run("add", "c=10.0.0.3:7400")).isZero();
+
+    assertThat(folder.resolve("a").toFile().list())
+        .containsExactlyInAnyOrder("troupe.properties", "a.pem", "a.key", "ca.pem", "data");
+    assertThat(folder.resolve("a/troupe.properties")).content().contains("zone = east");
+    assertThat(folder.resolve("c/troupe.properties"))
+        .content()
+        .contains("seeds = 10.0.0.1:7400, 10.0.0.2:7400");
+  }
+
+  @Test
+  void aSecondInitChangesNothing() throws IOException {
+    run("init", "a=10.0.0.1:7400");
+    String key = Files.readString(folder.resolve("ca.key"));
+
+    assertThat(run("init", "b=10.0.0.2:7400")).isEqualTo(1);
+    assertThat(output.toString()).contains("already exists");
+    assertThat(folder.resolve("ca.key")).hasContent(key);
+    assertThat(folder.resolve("b")).doesNotExist();
+  }
+
+  @Test
+  void wrongNodesAreExplainedAndLeaveNothingBehind() {
+    assertThat(run("init", "10.0.0.1:7400")).isEqualTo(2);
+    assertThat(run("init", "a=10.0.0.1:7400", "b=10.0.0.1:7400")).isEqualTo(1);
+    assertThat(run("add", "a=10.0.0.1:7400")).isEqualTo(1);
+
+    assertThat(output.toString())
+        .contains("write NAME=HOST:PORT", "cannot both be 10.0.0.1:7400", "holds no cluster");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  private int run(String command, String... nodes) {
+    var arguments = new String[nodes.length + 2];
+    arguments[0] = command;
+    arguments[1] = folder.toString();
+    System.arraycopy(nodes, 0, arguments, 2, nodes.length);
+    var writer = new PrintWriter(output);
+    return Troupe.commandLine().setOut(writer).setErr(writer).execute(arguments);
+  }
+}

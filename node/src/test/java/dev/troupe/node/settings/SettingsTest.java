@@ -1,0 +1,93 @@
+package dev.troupe.node.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.troupe.cluster.view.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SettingsTest {
+  private final SettingsSheet sheet = new SettingsSheet();
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void readAGoodFile() throws IOException {
+    String text =
+        """
+        name = n1
+        address = 10.0.0.1:7400
+        seeds = 10.0.0.2:7400, troupe.internal:7400
+        data = data
+        tls.certificate = n1.pem
+        tls.key = n1.key
+        tls.authority = ca.pem
+        """;
+    sheet.readFile(Files.writeString(folder.resolve("troupe.properties"), text));
+  }
+
+  @Test
+  void pathsInAFileAreRelativeToIt() {
+    assertThat(Settings.from(sheet).dataFolder()).contains(folder.resolve("data"));
+  }
+
+  @Test
+  void theEnvironmentOverridesAFile() {
+    sheet.readEnvironment(Map.of("TROUPE_NODE_SEEDS", "other:1", "HOME", "/home"));
+
+    assertThat(Settings.from(sheet).network().orElseThrow().seeds())
+        .containsExactly(new Address("other", 1));
+  }
+
+  @Test
+  void anUnknownSettingIsNamedWithItsOrigin() throws IOException {
+    Path file = Files.writeString(folder.resolve("typo.properties"), "sedes = a:1");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readFile(file))
+        .withMessageContainingAll("'sedes'", file.toString(), "seeds");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readEnvironment(Map.of("TROUPE_NODE_NAEM", "n2")))
+        .withMessageContainingAll("TROUPE_NODE_NAEM", "TROUPE_NODE_NAME");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          address            | nowhere      | Bad setting address = nowhere (from the builder)
+          address            | 0.0.0.0:7400 | set 'bind'
+          name               | a/b          | is not a name
+          workers            | -1           | a whole number from 1
+          unsafe-single-copy | yes          | write true or false
+          address            | ""           | 'address' is missing
+          data               | ""           | 'data' is missing
+          seeds              | ""           | 'seeds' is missing
+          tls.key            | ""           | bin/troupe init
+          insecure-plaintext | true         | Remove one or the other
+          """)
+  void aBadOrMissingSettingIsExplained(String setting, String value, String explanation) {
+    sheet.set(setting, value);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Settings.from(sheet))
+        .withMessageContaining(explanation);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everySettingIsDocumented(Setting setting) {
+    assertThat(Path.of("../docs/configuration.md")).content().contains("`" + setting.key() + "`");
+  }
+}
