@@ -9,5 +9,6 @@ module dev.troupe.node {
 
   exports dev.troupe.node;
 
-  opens dev.troupe.node.command to info.picocli;
+  opens dev.troupe.node.command to
+      info.picocli;
 }

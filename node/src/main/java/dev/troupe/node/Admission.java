@@ -34,7 +34,11 @@ final class Admission {
   private volatile @Nullable View view;
 
   Admission(
-      Settings settings, Hosts hosts, DataFolder folder, LongSupplier settledView, Lifetime lifetime)
+      Settings settings,
+      Hosts hosts,
+      DataFolder folder,
+      LongSupplier settledView,
+      Lifetime lifetime)
       throws IOException {
     this.hosts = hosts;
     this.folder = folder;

@@ -1,12 +1,13 @@
 package dev.troupe.node;
 
-import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.host.ThreadHosts;
+import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts of one node, put together. The {@link Lifetime} owns each from its making. */
 final class Assembly {
   final Engine engine;
+  final RemoteProcesses remote;
   final Admission admission;
   final Roots roots;
   private final @Nullable Transport transport;
@@ -30,13 +32,14 @@ final class Assembly {
         transport != null
             ? transport.streams()
             : new NoStreams(new Member(engine.id(), NoStreams.NOWHERE, settings.zone()));
-    Codec codec = new Codec();
-    codec.register(messages.toArray(Class<?>[]::new));
+    remote = new RemoteProcesses(engine, streams, this::view);
+    remote.register(messages.toArray(Class<?>[]::new));
     folder.claim(ownerOf(settings));
 
     var hosts =
         lifetime.own(
-            new ThreadHosts(streams, codec, cause -> lifetime.fail("a protocol threw", cause)));
+            new ThreadHosts(
+                streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause)));
     admission = new Admission(settings, hosts, folder, () -> Long.MAX_VALUE, lifetime);
 
     // Owned again, to close first: processes end while their signals can still leave the node.
@@ -47,6 +50,10 @@ final class Assembly {
       transport.start();
     }
     hosts.start();
+  }
+
+  private @Nullable View view() {
+    return admission.view().orElse(null);
   }
 
   private static DataFolder openFolder(Settings settings) throws IOException {
@@ -72,7 +79,8 @@ final class Assembly {
     Security security =
         network
             .tls()
-            .<Security>map(tls -> new Security.MutualTls(tls.authority(), tls.certificate(), tls.key()))
+            .<Security>map(
+                tls -> new Security.MutualTls(tls.authority(), tls.certificate(), tls.key()))
             .orElseGet(Security.Plaintext::new);
     return new Transport(StreamSettings.of(network.cluster(), self), network.bind(), security);
   }

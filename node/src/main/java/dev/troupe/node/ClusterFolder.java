@@ -94,7 +94,8 @@ public final class ClusterFolder {
               + line(Setting.TLS_KEY, tls.key().getFileName())
               + line(Setting.TLS_AUTHORITY, authority.getFileName()));
     } catch (IOException failure) {
-      throw new UncheckedIOException("Cannot add " + node.name + ": " + failure.getMessage(), failure);
+      throw new UncheckedIOException(
+          "Cannot add " + node.name + ": " + failure.getMessage(), failure);
     }
   }
 

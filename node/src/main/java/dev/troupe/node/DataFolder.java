@@ -52,7 +52,9 @@ final class DataFolder implements AutoCloseable {
     return new DataFolder(Files.createTempDirectory("troupe-"), true);
   }
 
-  static boolean isClaimed(Path folder) { return Files.exists(folder.resolve(OWNER)); }
+  static boolean isClaimed(Path folder) {
+    return Files.exists(folder.resolve(OWNER));
+  }
 
   /** Refuses a folder that another owner has claimed. */
   void claim(String owner) throws IOException {
@@ -67,8 +69,8 @@ final class DataFolder implements AutoCloseable {
   }
 
   /**
-   * Allows the node to found a cluster of so many nodes. The mark lives on the disk, so a node
-   * that loses its disk also loses the right to found a second cluster.
+   * Allows the node to found a cluster of so many nodes. The mark lives on the disk, so a node that
+   * loses its disk also loses the right to found a second cluster.
    */
   void markFounders(int count) throws IOException {
     disk.write(FOUNDERS, Integer.toString(count).getBytes(UTF_8));

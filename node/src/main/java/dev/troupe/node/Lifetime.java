@@ -103,7 +103,8 @@ final class Lifetime {
 
   private void stopWhenAsked(Thread hook, Consumer<NodeFailedException> onFailure) {
     Optional<NodeFailedException> failure = asked.join();
-    failure.ifPresent(cause -> LOG.error("{}. It is stopping.", cause.getMessage(), cause.getCause()));
+    failure.ifPresent(
+        cause -> LOG.error("{}. It is stopping.", cause.getMessage(), cause.getCause()));
     closeParts();
     try {
       Runtime.getRuntime().removeShutdownHook(hook);

@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.Cluster;
 import dev.troupe.names.Names;
 import dev.troupe.process.Processes;
 import dev.troupe.process.supervision.DynamicSupervisor;
@@ -83,6 +84,14 @@ public interface Node extends Processes, Names, AutoCloseable {
 
   /** Drains, then hands over its seats and data too and leaves for good. Close it afterwards. */
   CompletableFuture<Void> leave();
+
+  /**
+   * Declares that another node is gone for good, so that the cluster stops waiting for it. If it is
+   * in fact running on the other side of a cut, or held the last copy of something, promises break.
+   *
+   * @return completes once it is out of the view; fails if it is no member, or is in reach
+   */
+  CompletableFuture<Void> declareDown(String name);
 
   /** Completes once the node has stopped: with a {@link NodeFailedException} if it failed. */
   CompletableFuture<Void> whenStopped();

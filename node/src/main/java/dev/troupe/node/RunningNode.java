@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.cluster.Cluster;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -59,32 +60,151 @@ final class RunningNode implements Node {
     }
   }
 
-  @Override public Cluster cluster() { return new KnownCluster(parts.admission); }
-  @Override public State state() { throw new UnsupportedOperationException("shared state is not assembled yet"); }
-  @Override public Names names() { throw new UnsupportedOperationException("names are not assembled yet"); }
-  @Override public Supervisor supervise(SupervisorSpec spec) { return parts.roots.start(spec); }
-  @Override public <K, M> DynamicSupervisor<K, M> supervise(DynamicSupervisorSpec<K, M> spec) { return parts.roots.start(spec); }
-  @Override public boolean isReady() { return parts.admission.isReady(); }
-  @Override public Node awaitReady(Duration timeout) { parts.admission.await(timeout); return this; }
-  @Override public CompletableFuture<Void> drain() { return CompletableFuture.completedFuture(null); }
-  @Override public CompletableFuture<Void> leave() { return drain().thenCompose(_ -> parts.admission.membership.leave()); }
-  @Override public CompletableFuture<Void> whenStopped() { return lifetime.whenStopped(); }
-  @Override public void close() { lifetime.stop(); }
-  @Override public <M> Name<M> name(String text, Class<M> type) { return names().name(text, type); }
-  @Override public <M> KeepAlive<M> keepAlive(String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) { return names().keepAlive(kind, factory, options); }
-  @Override public <M> Kept<M> singleton(String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) { return names().singleton(name, factory, options); }
-  @Override public NodeId id() { return parts.engine.id(); }
-  @Override public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) { return parts.engine.spawn(behavior, options); }
-  @Override public <T> Launch<T> launch(Behavior<T> behavior, SpawnOptions options) { return parts.engine.launch(behavior, options); }
-  @Override public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) { return parts.engine.start(behavior, options, timeout); }
-  @Override public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) { parts.engine.sendAll(receivers, message); }
-  @Override public void exit(Pid<?> target, Reason reason) { parts.engine.exit(target, reason); }
-  @Override public void kill(Pid<?> target) { parts.engine.kill(target); }
-  @Override public CompletableFuture<Reason> whenDown(Recipient<?> target) { return parts.engine.whenDown(target); }
-  @Override public boolean isAlive(Pid<?> local) { return parts.engine.isAlive(local); }
-  @Override public <T> LocalName<T> localName(String name, Class<T> type) { return parts.engine.localName(name, type); }
-  @Override public <T> LocalGroup<T> localGroup(String name, Class<T> type) { return parts.engine.localGroup(name, type); }
-  @Override public long nanoTime() { return parts.engine.nanoTime(); }
-  @Override public void sleep(Duration duration) { parts.engine.sleep(duration); }
-  @Override public String toString() { return "Node " + id(); }
+  @Override
+  public Cluster cluster() {
+    return parts.remote;
+  }
+
+  @Override
+  public State state() {
+    throw new UnsupportedOperationException("shared state is not assembled yet");
+  }
+
+  @Override
+  public Names names() {
+    throw new UnsupportedOperationException("names are not assembled yet");
+  }
+
+  @Override
+  public Supervisor supervise(SupervisorSpec spec) {
+    return parts.roots.start(spec);
+  }
+
+  @Override
+  public <K, M> DynamicSupervisor<K, M> supervise(DynamicSupervisorSpec<K, M> spec) {
+    return parts.roots.start(spec);
+  }
+
+  @Override
+  public boolean isReady() {
+    return parts.admission.isReady();
+  }
+
+  @Override
+  public Node awaitReady(Duration timeout) {
+    parts.admission.await(timeout);
+    return this;
+  }
+
+  @Override
+  public CompletableFuture<Void> drain() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    return drain().thenCompose(_ -> parts.admission.membership.leave());
+  }
+
+  @Override
+  public CompletableFuture<Void> declareDown(String name) {
+    return parts.admission.membership.declareDown(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> whenStopped() {
+    return lifetime.whenStopped();
+  }
+
+  @Override
+  public void close() {
+    lifetime.stop();
+  }
+
+  @Override
+  public <M> Name<M> name(String text, Class<M> type) {
+    return names().name(text, type);
+  }
+
+  @Override
+  public <M> KeepAlive<M> keepAlive(
+      String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
+    return names().keepAlive(kind, factory, options);
+  }
+
+  @Override
+  public <M> Kept<M> singleton(
+      String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
+    return names().singleton(name, factory, options);
+  }
+
+  @Override
+  public NodeId id() {
+    return parts.engine.id();
+  }
+
+  @Override
+  public <T> Pid<T> spawn(Behavior<T> behavior, SpawnOptions options) {
+    return parts.engine.spawn(behavior, options);
+  }
+
+  @Override
+  public <T> Launch<T> launch(Behavior<T> behavior, SpawnOptions options) {
+    return parts.engine.launch(behavior, options);
+  }
+
+  @Override
+  public <T> Pid<T> start(Behavior<T> behavior, SpawnOptions options, Duration timeout) {
+    return parts.engine.start(behavior, options, timeout);
+  }
+
+  @Override
+  public <T> void sendAll(Collection<? extends Pid<? super T>> receivers, T message) {
+    parts.engine.sendAll(receivers, message);
+  }
+
+  @Override
+  public void exit(Pid<?> target, Reason reason) {
+    parts.engine.exit(target, reason);
+  }
+
+  @Override
+  public void kill(Pid<?> target) {
+    parts.engine.kill(target);
+  }
+
+  @Override
+  public CompletableFuture<Reason> whenDown(Recipient<?> target) {
+    return parts.engine.whenDown(target);
+  }
+
+  @Override
+  public boolean isAlive(Pid<?> local) {
+    return parts.engine.isAlive(local);
+  }
+
+  @Override
+  public <T> LocalName<T> localName(String name, Class<T> type) {
+    return parts.engine.localName(name, type);
+  }
+
+  @Override
+  public <T> LocalGroup<T> localGroup(String name, Class<T> type) {
+    return parts.engine.localGroup(name, type);
+  }
+
+  @Override
+  public long nanoTime() {
+    return parts.engine.nanoTime();
+  }
+
+  @Override
+  public void sleep(Duration duration) {
+    parts.engine.sleep(duration);
+  }
+
+  @Override
+  public String toString() {
+    return "Node " + id();
+  }
 }

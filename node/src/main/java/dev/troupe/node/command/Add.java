@@ -12,7 +12,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code bin/troupe add}. */
-@Command(name = "add", description = "Makes the certificates and settings of nodes that join later.")
+@Command(
+    name = "add",
+    description = "Makes the certificates and settings of nodes that join later.")
 final class Add implements Runnable {
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -31,7 +33,8 @@ final class Add implements Runnable {
     ClusterFolder cluster = ClusterFolder.open(folder);
     PrintWriter out = command.commandLine().getOut();
     for (Plan node : nodes) {
-      out.println("Copy the folder of " + cluster.add(node) + " to its machine, and start from it.");
+      out.println(
+          "Copy the folder of " + cluster.add(node) + " to its machine, and start from it.");
     }
   }
 }

@@ -18,8 +18,8 @@ public record Settings(
     Optional<Path> dataFolder,
     Optional<Network> network,
     Optional<Integer> shards,
- Optional<Integer> workers,
- Optional<Long> mailboxBudgetBytes,
+    Optional<Integer> workers,
+    Optional<Long> mailboxBudgetBytes,
     boolean singleCopy) {
   private static final List<Setting> TLS =
       List.of(Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_AUTHORITY);
@@ -48,8 +48,8 @@ public record Settings(
         sheet.path(Setting.DATA),
         network(sheet),
         sheet.get(Setting.SHARDS, text -> number(text, 4_096)),
- sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
- sheet.get(Setting.MAILBOX_BUDGET_MB, text -> (long) number(text, 1 << 24) << 20),
+        sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
+        sheet.get(Setting.MAILBOX_BUDGET_MB, text -> (long) number(text, 1 << 24) << 20),
         sheet.get(Setting.UNSAFE_SINGLE_COPY, Settings::flag).orElse(false));
   }
 
