@@ -1,0 +1,69 @@
+package dev.troupe.names.lock;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Draws one fencing token: reads the highest from a majority, and writes the next to a majority.
+ * The token is handed out only if the hold is still valid after that, so any later holder reads it.
+ */
+public final class Fencing {
+  private final Site site;
+  private final Hold hold;
+  private final Group group;
+  private final Consumer<OptionalLong> then;
+  private long highest;
+
+  private Fencing(Site site, Hold hold, Consumer<OptionalLong> then) {
+    this.site = site;
+    this.hold = hold;
+    this.then = then;
+    group = hold.shard.group();
+  }
+
+  /** Gives {@code then} a token, or nothing if this try has failed. */
+  public static void draw(Site site, Hold hold, Consumer<OptionalLong> then) {
+    var fencing = new Fencing(site, hold, then);
+    fencing.raise(0, fencing::write);
+  }
+
+  private void write() {
+    long token = highest + 1;
+    raise(token, () -> then.accept(OptionalLong.of(token)));
+  }
+
+  private void raise(long atLeast, Runnable next) {
+    var poll =
+        new Poll(
+            group.seats().size(),
+            group.majority(),
+            reached -> {
+              if (reached && hold.isValid(site.now()) && group.equals(hold.shard.group())) {
+                next.run();
+              } else {
+                then.accept(OptionalLong.empty());
+              }
+            });
+    for (String seat : group.seats()) {
+      NodeId replica = site.reachable(seat);
+      if (replica == null) {
+        poll.count(false);
+      } else {
+        site.ask(replica, new Question.Fence(atLeast), answer -> poll.count(note(answer)));
+      }
+    }
+  }
+
+  private boolean note(Answer answer) {
+    if (answer instanceof Answer.Token(long value)) {
+      highest = Math.max(highest, value);
+      return true;
+    }
+    return false;
+  }
+}

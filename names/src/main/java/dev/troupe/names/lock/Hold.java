@@ -1,0 +1,51 @@
+package dev.troupe.names.lock;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One claim of a name, and the lock if it wins. A node has at most one per name at a time. */
+public final class Hold {
+  /** Whoever made the claim. It is told in a later step, and must release a lost or refused hold. */
+  public interface Owner {
+    /** The name in question. */
+    String name();
+
+    /** {@code known}: a majority knew of a kept process of this name that was never stopped. */
+    void onWon(boolean known);
+
+    /** The claim cannot win: there is a rival, or no majority within reach. */
+    void onRefused();
+
+    /** The hold is no longer valid. Whatever acts under the name must be dead on return. */
+    void onLost();
+  }
+
+  /** What is known of a claim that is still undecided. */
+  static final class Ballot {
+    final List<Seat> refusals = new ArrayList<>(0);
+    int known;
+  }
+
+  final Owner owner;
+  final Shard shard;
+  volatile Backing backing = Backing.NONE;
+  @Nullable Ballot ballot = new Ballot();
+
+  /** Its place among the shard's holds, or -1 once it has been released. */
+  int index;
+
+  Hold(Owner owner, Shard shard) {
+    this.owner = owner;
+    this.shard = shard;
+  }
+
+  /** Whether no other node can hold the name at {@code now}, by the site's clock. Thread-safe. */
+  public boolean isValid(long now) {
+    return now < backing.until();
+  }
+
+  boolean isReleased() {
+    return index < 0;
+  }
+}

@@ -1,0 +1,149 @@
+package dev.troupe.names.lock;
+
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The side of a node that claims names and holds them. */
+public final class Holder {
+  /** How often {@link #tick} must run. */
+  public static final Duration TICK = Duration.ofMillis(50);
+
+  private final Site site;
+  private final Leases leases;
+  private final Map<Integer, Shard> shards = new LinkedHashMap<>();
+  private final Set<Hold> undecided = new LinkedHashSet<>();
+  private boolean reseatDue;
+  private volatile long allValidUntil;
+
+  public Holder(Site site) {
+    this.site = site;
+    leases = new Leases(site, this::reseatSoon);
+  }
+
+  /**
+   * Claims the owner's name, of which this node must have no other hold.
+   *
+   * @return null if a majority is out of reach, in which case nothing was sent
+   */
+  public @Nullable Hold claim(Hold.Owner owner) {
+    if (!site.hasView()) {
+      return null;
+    }
+    Shard shard = shards.computeIfAbsent(site.view().shardOf(owner.name()), this::newShard);
+    if (!shard.hasMajorityWithout(List.of())) {
+      return null;
+    }
+    var hold = new Hold(owner, shard);
+    undecided.add(hold);
+    shard.add(hold);
+    return hold;
+  }
+
+  /** Gives up a hold, under which nothing may act any more. */
+  public void release(Hold hold, Parting parting) {
+    undecided.remove(hold);
+    hold.shard.release(hold, parting);
+  }
+
+  /** Gives up a hold, and tells whether a majority has forgotten the name. */
+  public void forget(Hold hold, Consumer<Boolean> then) {
+    hold.shard.forget(hold, then);
+  }
+
+  /**
+   * Whether a hold that was won, and whose loss has not been reported, is valid now. Thread-safe,
+   * and in calm times it reads nothing that belongs to the hold.
+   */
+  public boolean isValid(Hold hold) {
+    long now = site.now();
+    return now < allValidUntil || hold.isValid(now);
+  }
+
+  /** Whether there is a stream to the node, and no sign that it has gone silent. */
+  public boolean isResponsive(NodeId node) {
+    return leases.isResponsive(node);
+  }
+
+  public void onRenewed(NodeId from, NamesMessage.Renewed renewed) {
+    leases.onRenewed(from, renewed);
+  }
+
+  public void onExpired(NodeId from, NamesMessage.Expired expired) {
+    leases.onExpired(from, expired);
+  }
+
+  public void onView() {
+    leases.onView();
+    reseat();
+  }
+
+  public void onPeerUp() {
+    reseatSoon();
+  }
+
+  public void onPeerDown(NodeId peer) {
+    leases.onPeerDown(peer);
+  }
+
+  public void tick() {
+    long now = site.now();
+    leases.tick(now);
+    long validUntil = Long.MAX_VALUE;
+    for (Shard shard : List.copyOf(shards.values())) {
+      validUntil = Math.min(validUntil, shard.tick(now));
+    }
+    allValidUntil = validUntil;
+    List.copyOf(undecided).forEach(this::review);
+  }
+
+  private Shard newShard(int number) {
+    var shard = new Shard(site, number, this::review);
+    shard.reseat(leases);
+    return shard;
+  }
+
+  private void review(Hold hold) {
+    Hold.Ballot ballot = hold.ballot;
+    if (hold.isReleased()) {
+      return;
+    }
+    if (ballot == null) {
+      boundValidityBy(hold);
+    } else if (hold.isValid(site.now())) {
+      undecided.remove(hold);
+      hold.ballot = null;
+      boundValidityBy(hold);
+      hold.owner.onWon(ballot.known >= hold.shard.group().majority());
+    } else if (!hold.shard.hasMajorityWithout(ballot.refusals)) {
+      hold.owner.onRefused();
+    }
+  }
+
+  private void boundValidityBy(Hold hold) {
+    if (hold.backing.until() < allValidUntil) {
+      allValidUntil = hold.backing.until();
+    }
+  }
+
+  private void reseatSoon() {
+    if (!reseatDue) {
+      reseatDue = true;
+      site.soon(this::reseat);
+    }
+  }
+
+  private void reseat() {
+    reseatDue = false;
+    shards.values().forEach(shard -> shard.reseat(leases));
+  }
+}

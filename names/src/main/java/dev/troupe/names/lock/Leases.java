@@ -1,0 +1,119 @@
+package dev.troupe.names.lock;
+
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.process.NodeId;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's leases: one with each replica that it has ever claimed from.
+ *
+ * <p>A lease ends with its stream, since claims and releases may have been lost. The next lease
+ * claims everything anew, and whatever was left under the old one runs out by itself.
+ */
+final class Leases {
+  private final Site site;
+  private final Runnable onChange;
+  private final Map<NodeId, Lease> current = new LinkedHashMap<>();
+
+  /** Replicas that have not answered since their last lease was given up. */
+  private final Set<NodeId> silent = new LinkedHashSet<>();
+
+  private long count;
+  private long nextRenewal;
+
+  /** {@code onChange} runs when a lease has opened or closed. */
+  Leases(Site site, Runnable onChange) {
+    this.site = site;
+    this.onChange = onChange;
+  }
+
+  /** The open lease with the node {@code name}, if any. One is asked for if there is none. */
+  @Nullable Lease with(String name) {
+    NodeId replica = site.reachable(name);
+    if (replica == null) {
+      return null;
+    }
+    Lease lease = current.get(replica);
+    if (lease == null) {
+      open(replica);
+      return null;
+    }
+    return lease.isOpen() ? lease : null;
+  }
+
+  boolean isResponsive(NodeId node) {
+    Lease lease = current.get(node);
+    return site.isUp(node)
+        && !silent.contains(node)
+        && (lease == null || lease.silence(site.now()) < Terms.UNRESPONSIVE);
+  }
+
+  void onRenewed(NodeId from, NamesMessage.Renewed renewed) {
+    Lease lease = current.get(from);
+    if (lease != null && lease.number == renewed.lease()) {
+      boolean wasOpen = lease.isOpen();
+      lease.onRenewed(renewed, site.view().number());
+      silent.remove(from);
+      if (lease.isOpen() != wasOpen) {
+        onChange.run();
+      }
+    }
+  }
+
+  void onExpired(NodeId from, NamesMessage.Expired expired) {
+    Lease lease = current.get(from);
+    if (lease != null && lease.number == expired.lease()) {
+      replace(lease);
+    }
+  }
+
+  void onView() {
+    current.values().forEach(lease -> lease.onView(site.view().number()));
+  }
+
+  void onPeerDown(NodeId peer) {
+    silent.remove(peer);
+    Lease lease = current.remove(peer);
+    if (lease != null) {
+      lease.close();
+      onChange.run();
+    }
+  }
+
+  void tick(long now) {
+    if (now < nextRenewal) {
+      return;
+    }
+    nextRenewal = now + Terms.BETWEEN_RENEWALS - Holder.TICK.toNanos() / 2;
+    for (Lease lease : List.copyOf(current.values())) {
+      if (lease.silence(now) > Terms.AT_REPLICA + Terms.UNRESPONSIVE) {
+        silent.add(lease.replica);
+        replace(lease);
+      } else {
+        renew(lease);
+      }
+    }
+  }
+
+  private void replace(Lease lease) {
+    lease.close();
+    open(lease.replica);
+    onChange.run();
+  }
+
+  private void open(NodeId replica) {
+    var lease = new Lease(replica, ++count, site.now());
+    current.put(replica, lease);
+    renew(lease);
+  }
+
+  private void renew(Lease lease) {
+    site.sendUrgently(lease.replica, new NamesMessage.Renew(lease.number, site.now()));
+  }
+}

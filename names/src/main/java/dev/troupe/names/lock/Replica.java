@@ -1,0 +1,158 @@
+package dev.troupe.names.lock;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The side of a node that grants names. A grant ends by its release or with its lease: never with a
+ * stream, and never because this node has lost its seat.
+ */
+public final class Replica {
+  /** Hears of orphans. */
+  public interface Listener {
+    /** A lease of {@code holder} has run out, which may have left orphans in any shard. */
+    void onLapse(NodeId holder);
+
+    /** A kept process of this shard was let go without being stopped for good. */
+    void onAbandoned(int shard);
+  }
+
+  private static final long FOUNDING_VIEW = 1;
+  private static final int TOKENS_PER_VIEW_BITS = 32;
+
+  private final Site site;
+  private final Listener listener;
+  private final Settlement settlement = new Settlement();
+  private final List<Grants> shards = new ArrayList<>();
+
+  /** The newest lease on each stream. */
+  private final Map<NodeId, Tenant> newest = new HashMap<>();
+
+  private final List<Tenant> running = new ArrayList<>();
+  private long servesFrom = Long.MAX_VALUE;
+  private long fencingToken;
+
+  public Replica(Site site, Listener listener) {
+    this.site = site;
+    this.listener = listener;
+  }
+
+  /** The newest view after which a group may change again, as far as this node goes. Thread-safe. */
+  public long settledView() {
+    return settlement.settled();
+  }
+
+  /** Whether the leases that an earlier start of this node gave have surely run out. */
+  public boolean isServing() {
+    return site.now() >= servesFrom;
+  }
+
+  public Grants grants(int shard) {
+    return shards.get(shard);
+  }
+
+  /** How many names this replica knows. */
+  public int size() {
+    return shards.stream().mapToInt(Grants::size).sum();
+  }
+
+  public void onView(View view) {
+    if (shards.isEmpty()) {
+      view.groups().forEach(_ -> shards.add(new Grants(site)));
+      // An earlier start would have been in an earlier view. Others count from their admission,
+      // since the start that they replace may have run until then.
+      servesFrom = view.number() == FOUNDING_VIEW ? 0 : site.now() + Terms.WAITED_OUT;
+      settlement.onRenewalsUntil(servesFrom);
+    }
+    settlement.onView(view.number(), site.now());
+  }
+
+  public void onRenew(NodeId from, NamesMessage.Renew renew) {
+    if (!isServing()) {
+      return;
+    }
+    long now = site.now();
+    Tenant tenant = newest.get(from);
+    if (tenant == null || tenant.number < renew.lease()) {
+      tenant = new Tenant(from, renew.lease(), now + Terms.AT_REPLICA);
+      newest.put(from, tenant);
+      running.add(tenant);
+    }
+    if (tenant.number == renew.lease() && tenant.renew(now)) {
+      settlement.onRenewalsUntil(now + Terms.WAITED_OUT);
+      long view = site.view().number();
+      site.sendUrgently(from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view));
+    } else {
+      site.sendUrgently(from, new NamesMessage.Expired(renew.lease()));
+    }
+  }
+
+  public Answer answer(NodeId from, Question.ToReplica question) {
+    long now = site.now();
+    if (now < servesFrom) {
+      return Plain.UNSURE;
+    }
+    return switch (question) {
+      case Question.Claim(long lease, String name) -> {
+        Tenant tenant = liveTenant(from, lease, now);
+        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, name, now);
+      }
+      case Question.Release release -> release(from, release, now);
+      case Question.Find(String name) -> grantsOf(name).find(name, now, site.view().number());
+      case Question.Fence(long atLeast) -> fence(atLeast);
+    };
+  }
+
+  /** A lease is never renewed on a later stream, so its number need not be remembered. */
+  public void onPeerDown(NodeId peer) {
+    newest.remove(peer);
+  }
+
+  public void tick() {
+    long now = site.now();
+    settlement.advance(now);
+    List<Tenant> lapsed = running.stream().filter(tenant -> !tenant.isLive(now)).toList();
+    if (!lapsed.isEmpty()) {
+      running.removeAll(lapsed);
+      shards.forEach(grants -> grants.sweep(now));
+      lapsed.forEach(tenant -> listener.onLapse(tenant.node));
+    }
+  }
+
+  private Answer release(NodeId from, Question.Release release, long now) {
+    if (liveTenant(from, release.lease(), now) == null) {
+      return Plain.UNSURE;
+    }
+    int shard = site.view().shardOf(release.name());
+    if (grants(shard).release(from, release.name(), release.parting(), now)) {
+      listener.onAbandoned(shard);
+    }
+    return Plain.YES;
+  }
+
+  /** A restart forgets the token, but it also brings a newer view, and so a higher floor. */
+  private Answer fence(long atLeast) {
+    long floor = site.view().number() << TOKENS_PER_VIEW_BITS;
+    fencingToken = Math.max(fencingToken, Math.max(floor, atLeast));
+    return new Answer.Token(fencingToken);
+  }
+
+  private @Nullable Tenant liveTenant(NodeId node, long lease, long now) {
+    Tenant tenant = newest.get(node);
+    return tenant != null && tenant.number == lease && tenant.isLive(now) ? tenant : null;
+  }
+
+  private Grants grantsOf(String name) {
+    return grants(site.view().shardOf(name));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.troupe.names.lock;
+
+/** One lease's part in one shard. Grants are counted by seat, so they end when it is given up. */
+final class Seat {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final Lease lease;
+  private long leavesAt = NEVER;
+  private boolean vacated;
+
+  Seat(Lease lease) {
+    this.lease = lease;
+  }
+
+  String node() {
+    return lease.replica.name();
+  }
+
+  /** Whether its node is in the shard's group. */
+  boolean votes() {
+    return leavesAt == NEVER;
+  }
+
+  /** Holds may count on a former seat for one more term, so it keeps its grants for that long. */
+  void setVoting(boolean voting, long now) {
+    leavesAt = voting ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
+  }
+
+  boolean isDueToLeave(long now) {
+    return now >= leavesAt;
+  }
+
+  void vacate() {
+    vacated = true;
+  }
+
+  /** Whether claims and releases still go to it. */
+  boolean isInUse() {
+    return !vacated && lease.isOpen();
+  }
+}

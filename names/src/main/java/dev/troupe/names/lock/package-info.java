@@ -1,0 +1,20 @@
+/**
+ * A name as a lock on a majority of its replica group.
+ *
+ * <p><b>Invariant:</b> at any moment, at most one {@link dev.troupe.names.lock.Hold} of a name in
+ * the whole cluster {@linkplain dev.troupe.names.lock.Hold#isValid is valid}.
+ *
+ * <p>A replica grants a name to one node at a time, under that node's lease. A hold is valid while
+ * a majority of its grants are under leases that, by the holder's more cautious clock, still run.
+ * The rest is five rules, without any one of which the model in {@code verify} finds two holders:
+ *
+ * <ol>
+ *   <li>A lease that has expired never revives ({@code Tenant}).
+ *   <li>An answer counts only for the claim that it answers ({@code Shard}).
+ *   <li>A replica that has just started waits out the leases of its last start ({@code Replica}).
+ *   <li>A renewal counts only once the holder has the view that the replica had ({@code Lease}).
+ *   <li>A group gains or loses one seat, and changes again only when a majority has not renewed a
+ *       lease under an older view for a whole term ({@code Settlement}).
+ * </ol>
+ */
+package dev.troupe.names.lock;

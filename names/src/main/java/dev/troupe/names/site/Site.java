@@ -1,0 +1,143 @@
+package dev.troupe.names.site;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** This node, and its conversations. Only {@link #now} and {@link #view} are thread-safe. */
+public final class Site {
+  /** Whoever deals with the questions that arrive. */
+  public interface Respondent {
+    /** {@code reply} must be called once, now or within a bounded time. */
+    void onQuestion(NodeId from, Question question, Consumer<Answer> reply);
+  }
+
+  private static final long FIRST_RETRY = Duration.ofMillis(4).toNanos();
+  private static final long SLOWEST_RETRY = Duration.ofMillis(200).toNanos();
+
+  private final Host<NamesMessage> host;
+  private final Respondent respondent;
+  private final NodeId self;
+  private final long origin;
+  private final Map<NodeId, Conversation> conversations = new LinkedHashMap<>();
+  private volatile @Nullable View view;
+
+  public Site(Host<NamesMessage> host, Respondent respondent) {
+    this.host = host;
+    this.respondent = respondent;
+    self = host.self().id();
+    origin = host.nanoTime();
+    onPeerUp(self);
+  }
+
+  public NodeId self() {
+    return self;
+  }
+
+  /** Nanoseconds since this start of the node. */
+  public long now() {
+    return host.nanoTime() - origin;
+  }
+
+  public RandomGenerator random() {
+    return host.random();
+  }
+
+  public Host.Scheduled after(Duration delay, Runnable task) {
+    return host.schedule(delay, task);
+  }
+
+  /** Runs a task after the steps that are waiting. Thread-safe. */
+  public void soon(Runnable task) {
+    host.execute(task);
+  }
+
+  /** Runs a task after a random pause that grows with the failures, so that rivals fall apart. */
+  public void retry(int failures, Runnable task) {
+    long longest = Math.min(SLOWEST_RETRY, FIRST_RETRY << Math.min(failures, 16));
+    after(Duration.ofNanos(random().nextLong(longest / 4, longest)), task);
+  }
+
+  /** Whether this start has been admitted to the cluster. Until then it has no view. */
+  public boolean hasView() {
+    return view != null;
+  }
+
+  public View view() {
+    return Objects.requireNonNull(view, "this node has not joined a cluster yet");
+  }
+
+  public void adopt(View newer) {
+    view = newer;
+  }
+
+  /** The start of the node {@code name} that the view knows, if there is a stream to it. */
+  public @Nullable NodeId reachable(String name) {
+    Member member = view().members().get(name);
+    return member != null && isUp(member.id()) ? member.id() : null;
+  }
+
+  public boolean isUp(NodeId node) {
+    return conversations.containsKey(node);
+  }
+
+  /** This node, and those that it has a stream to. */
+  public List<NodeId> peers() {
+    return List.copyOf(conversations.keySet());
+  }
+
+  public void sendUrgently(NodeId to, NamesMessage message) {
+    host.send(to, Lane.URGENT, message);
+  }
+
+  /** Asks a node. {@code then} runs once, in a later step; with UNSURE if the stream ends first. */
+  public void ask(NodeId to, Question question, Consumer<Answer> then) {
+    Conversation conversation = conversations.get(to);
+    if (conversation == null) {
+      soon(() -> then.accept(Answer.Plain.UNSURE));
+    } else {
+      conversation.ask(question, then);
+    }
+  }
+
+  /** Asks a node, and wants no answer. */
+  public void tell(NodeId to, Question question) {
+    Conversation conversation = conversations.get(to);
+    if (conversation != null) {
+      conversation.tell(question);
+    }
+  }
+
+  public void onBatch(NodeId from, NamesMessage.Batch batch) {
+    conversation(from).onBatch(batch);
+  }
+
+  public void onReceipt(NodeId from, NamesMessage.Receipt receipt) {
+    conversation(from).onReceipt(receipt.number());
+  }
+
+  public void onPeerUp(NodeId peer) {
+    conversations.put(peer, new Conversation(host, peer, respondent));
+  }
+
+  public void onPeerDown(NodeId peer) {
+    Objects.requireNonNull(conversations.remove(peer)).end();
+  }
+
+  private Conversation conversation(NodeId peer) {
+    return Objects.requireNonNull(conversations.get(peer), "a message came without a stream");
+  }
+}

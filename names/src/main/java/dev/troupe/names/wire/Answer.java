@@ -1,0 +1,39 @@
+package dev.troupe.names.wire;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+
+/** The answer to a {@link Question}. */
+public sealed interface Answer {
+  /** The answers that need no detail. */
+  enum Plain implements Answer {
+    /** Done. For a claim: granted, and the replica did not know the name. */
+    YES,
+    /** Granted, and the replica knew of a process of this name that was never stopped. */
+    KNOWN,
+    /** Refused, or not here. */
+    NO,
+    /** The name is held here, but its process is starting, restarting or stopping. */
+    BUSY,
+    /** The peer cannot say, or its stream has ended. */
+    UNSURE
+  }
+
+  /** A replica, whose newest view is {@code view}, has granted the name to {@code node}. */
+  record GrantedTo(NodeId node, long view) implements Answer {}
+
+  /** A replica has granted the name to nobody. An orphan's process should be running. */
+  record Free(boolean orphan, long view) implements Answer {}
+
+  /** A replica's fencing token. */
+  record Token(long value) implements Answer {}
+
+  /** The answering node's process of this number holds the name. */
+  record Here(long process) implements Answer {}
+
+  /** Ask that node instead. */
+  record Elsewhere(NodeId node) implements Answer {}
+
+  /** The process exceeded its restart limit, and stays down. */
+  record GivenUp(Reason reason) implements Answer {}
+}

@@ -1,0 +1,30 @@
+package dev.troupe.names.wire;
+
+import java.util.List;
+
+/** A frame of the protocol. Leases travel alone on the urgent lane; all else travels in batches. */
+public sealed interface NamesMessage {
+  /** Opens or extends a lease. {@code sentAt} is by the holder's clock, and only echoed. */
+  record Renew(long lease, long sentAt) implements NamesMessage {}
+
+  /** The replica, whose newest view is {@code view}, keeps the lease's grants for another term. */
+  record Renewed(long lease, long sentAt, long view) implements NamesMessage {}
+
+  /** The lease has run out, and its grants are void. */
+  record Expired(long lease) implements NamesMessage {}
+
+  /** Questions and answers, in order. Batches are numbered from 1 on each stream. */
+  record Batch(long number, List<Note> notes) implements NamesMessage {}
+
+  /** The batches up to {@code number} have been handled. */
+  record Receipt(long number) implements NamesMessage {}
+
+  /** One item of a batch. */
+  sealed interface Note {}
+
+  /** A question. One numbered 0 wants no answer. */
+  record Asked(long number, Question question) implements Note {}
+
+  /** The answer to the question of that number. */
+  record Answered(long number, Answer answer) implements Note {}
+}

@@ -1,0 +1,68 @@
+package dev.troupe.names.wire;
+
+import java.util.List;
+
+/** What one node wants of another. */
+public sealed interface Question {
+  /** For a replica of the name. */
+  sealed interface ToReplica extends Question {}
+
+  /** Grant this name for as long as the lease lasts. */
+  record Claim(long lease, String name) implements ToReplica {}
+
+  /** Take back this node's grant. */
+  record Release(long lease, String name, Parting parting) implements ToReplica {}
+
+  /** To whom is the name granted? */
+  record Find(String name) implements ToReplica {}
+
+  /** Raise your fencing token to at least this, and tell what it is then. */
+  record Fence(long atLeast) implements ToReplica {}
+
+  /** For the node that holds, caches or should start the name. */
+  sealed interface ToDirectory extends Question {}
+
+  /** Which process of yours holds the name? If {@code caching}, tell me when it lets go. */
+  record Confirm(String name, boolean caching) implements ToDirectory {}
+
+  /** The holder that you cached has let go. */
+  record Gone(String name) implements ToDirectory {}
+
+  /** Stop sending to the holder that you cached, and answer once your last message is out. */
+  record Recall(String name) implements ToDirectory {}
+
+  /** For a node that keeps processes alive. */
+  sealed interface ToKeeper extends Question {}
+
+  /** Run this process, unless another node does. */
+  record Summon(String name, Purpose purpose) implements ToKeeper {}
+
+  /** Stop this process of yours, and forget it. */
+  record Dismiss(String name) implements ToKeeper {}
+
+  /** These are the kinds that I will host from now on. */
+  record Offer(List<Load> kinds) implements ToKeeper {}
+
+  /** How many processes of a kind a node runs. */
+  record Load(String kind, int count) {}
+
+  /** What a replica remembers of a kept process whose name is released. */
+  enum Parting {
+    /** The claim lost, so all is as it was before. */
+    WITHDRAW,
+    /** The process should run again somewhere. */
+    ABANDON,
+    /** Nothing. */
+    FORGET
+  }
+
+  /** Why a kept process is wanted. */
+  enum Purpose {
+    /** Messages are waiting, and the asker will cache the answer. */
+    USE,
+    /** Somebody asked for the start, and waits until the id is on disk. */
+    START,
+    /** Its node was lost or is handing it over. It must not run if it has been stopped since. */
+    REVIVE
+  }
+}
