@@ -2,6 +2,8 @@ package dev.troupe.names;
 
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Recipient;
+import dev.troupe.process.supervision.Backoff;
+import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * How the processes of one kind are kept.
  *
  * @param placement where first use starts one
- * @param maxRestarts how often one process may be restarted {@code within} any period; a start on
- *     another node does not count
+ * @param limit on the restarts of each process. A start on another node is not a restart.
+ * @param limitForAll on the restarts of all of the kind on one node. Past it, all are given up.
+ * @param backoff how long a failed process stays down
  * @param idleTimeout stop one that has handled nothing for this long, or up to half as long again;
  *     null for never
  * @param rebalance hand a share to each node that joins the cluster
@@ -19,48 +22,64 @@ import org.jspecify.annotations.Nullable;
  */
 public record KeepAliveOptions(
     Placement placement,
-    int maxRestarts,
-    Duration within,
+    RestartLimit limit,
+    RestartLimit limitForAll,
+    Backoff backoff,
     @Nullable Duration idleTimeout,
     boolean rebalance,
     @Nullable Recipient<? super Escalation> owner,
     @Nullable MailboxLimit mailbox) {
-  /** Placed by load, at most 3 restarts in 5 s, never idle, shared with new nodes. */
+  /**
+   * Placed by load and shared with new nodes; restarted at once, each up to 3 times in 5 s and all
+   * together 10,000 times in 10 s; never stopped for being idle.
+   */
   public static final KeepAliveOptions DEFAULT =
-      new KeepAliveOptions(Placement.BY_LOAD, 3, Duration.ofSeconds(5), null, true, null, null);
+      new KeepAliveOptions(Placement.BY_LOAD, new RestartLimit(3, Duration.ofSeconds(5)), new RestartLimit(10_000, Duration.ofSeconds(10)), Backoff.NONE, null, true, null, null);
+
+  /** Checks the idle timeout. */
+  public KeepAliveOptions {
+    if (idleTimeout != null && idleTimeout.toMillis() < 10) {
+      throw new IllegalArgumentException("An idle timeout must be 10 ms or more, not " + idleTimeout);
+    }
+  }
 
   /** These options, and a placement. */
   public KeepAliveOptions withPlacement(Placement placement) {
-    return new KeepAliveOptions(
-        placement, maxRestarts, within, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a limit for each process. */
-  public KeepAliveOptions withRestartLimit(int maxRestarts, Duration within) {
-    return new KeepAliveOptions(
-        placement, maxRestarts, within, idleTimeout, rebalance, owner, mailbox);
+  public KeepAliveOptions withLimit(RestartLimit limit) {
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+  }
+
+  /** These options, and a limit for all on one node. */
+  public KeepAliveOptions withLimitForAll(RestartLimit limitForAll) {
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+  }
+
+  /** These options, and a wait before each restart. */
+  public KeepAliveOptions withBackoff(Backoff backoff) {
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a stop when idle. */
   public KeepAliveOptions withIdleTimeout(Duration idleTimeout) {
-    return new KeepAliveOptions(
-        placement, maxRestarts, within, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, but a process stays where it is when a node joins. */
   public KeepAliveOptions withoutRebalancing() {
-    return new KeepAliveOptions(placement, maxRestarts, within, idleTimeout, false, owner, mailbox);
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, false, owner, mailbox);
   }
 
   /** These options, and an owner. */
   public KeepAliveOptions withOwner(Recipient<? super Escalation> owner) {
-    return new KeepAliveOptions(
-        placement, maxRestarts, within, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a mailbox limit. */
   public KeepAliveOptions withMailbox(MailboxLimit mailbox) {
-    return new KeepAliveOptions(
-        placement, maxRestarts, within, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 }

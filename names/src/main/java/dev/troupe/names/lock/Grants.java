@@ -97,7 +97,7 @@ public final class Grants {
   Answer find(String name, long now, long view) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant().isLive(now)
-        ? new Answer.GrantedTo(grant.tenant().node, view)
+        ? new Answer.GrantedTo(grant.tenant().node)
         : new Answer.Free(grant != null && grant.kept(), view);
   }
 

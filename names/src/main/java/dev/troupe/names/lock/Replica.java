@@ -57,6 +57,11 @@ public final class Replica {
     return site.now() >= servesFrom;
   }
 
+  /** When {@link #isServing} comes true, by the site's clock. */
+  public long servesFrom() {
+    return servesFrom;
+  }
+
   public Grants grants(int shard) {
     return shards.get(shard);
   }

@@ -19,10 +19,10 @@ public sealed interface Answer {
     UNSURE
   }
 
-  /** A replica, whose newest view is {@code view}, has granted the name to {@code node}. */
-  record GrantedTo(NodeId node, long view) implements Answer {}
+  /** A replica has granted the name to {@code node}. */
+  record GrantedTo(NodeId node) implements Answer {}
 
-  /** A replica has granted the name to nobody. An orphan's process should be running. */
+  /** A replica, in its {@code view}, has granted the name to nobody. An orphan's process should be running. */
   record Free(boolean orphan, long view) implements Answer {}
 
   /** A replica's fencing token. */

@@ -19,17 +19,11 @@ public sealed interface Question {
   /** Raise your fencing token to at least this, and tell what it is then. */
   record Fence(long atLeast) implements ToReplica {}
 
-  /** For the node that holds, caches or should start the name. */
-  sealed interface ToDirectory extends Question {}
-
-  /** Which process of yours holds the name? If {@code caching}, tell me when it lets go. */
-  record Confirm(String name, boolean caching) implements ToDirectory {}
-
-  /** The holder that you cached has let go. */
-  record Gone(String name) implements ToDirectory {}
+  /** Which process of yours holds the name? If {@code caching}, recall it before it lets go alive. */
+  record Confirm(String name, boolean caching) implements Question {}
 
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
-  record Recall(String name) implements ToDirectory {}
+  record Recall(String name) implements Question {}
 
   /** For a node that keeps processes alive. */
   sealed interface ToKeeper extends Question {}

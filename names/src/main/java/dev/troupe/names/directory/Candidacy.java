@@ -1,0 +1,64 @@
+package dev.troupe.names.directory;
+
+import dev.troupe.names.wire.Question.Parting;
+
+/**
+ * The tries of one resident to win its name. Rivals often split a group between them, so a loser
+ * gives back what it got, looks for a winner, and tries again after a random pause.
+ */
+final class Candidacy {
+  final Resident resident;
+  final long deadline;
+  private final Directory directory;
+  private final Candidacies all;
+  private int failures;
+  boolean urgent;
+  boolean queued;
+  boolean claiming;
+
+  Candidacy(Directory directory, Candidacies all, Resident resident, long deadline) {
+    this.directory = directory;
+    this.all = all;
+    this.resident = resident;
+    this.deadline = deadline;
+  }
+
+  void claim() {
+    resident.hold = directory.holder.claim(resident);
+    if (resident.hold == null) {
+      retry();
+    } else {
+      all.onClaiming(this);
+    }
+  }
+
+  void onRefused() {
+    directory.holder.release(resident.hold(), Parting.WITHDRAW);
+    resident.hold = null;
+    all.onDecided(this);
+    new Lookup(directory.site, resident.name(), false, this::onSighting).start();
+  }
+
+  /** There will be no more tries. */
+  void withdraw() {
+    resident.candidacy = null;
+    all.remove(this);
+  }
+
+  boolean isOver() {
+    return resident.candidacy != this;
+  }
+
+  private void onSighting(Sighting sighting) {
+    if (!isOver()) {
+      resident.onRival(sighting);
+      retry();
+    }
+  }
+
+  private void retry() {
+    if (!isOver()) {
+      directory.site.retry(failures++, () -> all.enqueue(this));
+    }
+  }
+}

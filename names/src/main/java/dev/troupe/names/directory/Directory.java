@@ -1,0 +1,162 @@
+package dev.troupe.names.directory;
+
+import dev.troupe.names.lock.Fencing;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The names that this node holds or is claiming: at most one resident for each. */
+public final class Directory {
+  /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
+  public static final Duration PATIENCE = Duration.ofMillis(4800);
+
+  private static final int FENCING_TRIES = 8;
+
+  final Site site;
+  final Holder holder;
+  private final Candidacies candidacies;
+  private final Map<String, Resident> residents = new HashMap<>();
+
+  public Directory(Site site, Holder holder) {
+    this.site = site;
+    this.holder = holder;
+    candidacies = new Candidacies(site);
+  }
+
+  public @Nullable Resident get(String name) {
+    return residents.get(name);
+  }
+
+  public Collection<Resident> residents() {
+    return residents.values();
+  }
+
+  /** Starts to claim a name that has no resident. */
+  public void admit(Resident resident) {
+    residents.put(resident.name(), resident);
+    var candidacy = new Candidacy(this, candidacies, resident, site.now() + PATIENCE.toNanos());
+    resident.candidacy = candidacy;
+    candidacies.add(candidacy);
+  }
+
+  /** Puts the resident's claim ahead of those that nobody is waiting for. */
+  public void hurry(Resident resident) {
+    if (resident.candidacy != null) {
+      candidacies.hurry(resident.candidacy);
+    }
+  }
+
+  /** Stops claiming or holding. No process may act under the name any more. */
+  public void remove(Resident resident, Parting parting) {
+    residents.remove(resident.name(), resident);
+    if (resident.candidacy != null) {
+      resident.candidacy.withdraw();
+    }
+    if (resident.hold != null) {
+      holder.release(resident.hold, parting);
+      resident.hold = null;
+    }
+  }
+
+  /** Removes a resident that holds its name, and tells whether a majority has forgotten the name. */
+  public void forget(Resident resident, Consumer<Boolean> then) {
+    Hold hold = resident.hold();
+    resident.hold = null;
+    remove(resident, Parting.FORGET);
+    holder.forget(hold, then);
+  }
+
+  /**
+   * Runs {@code then} once all that was sent by name is in the holder's mailbox, or has been lost
+   * with a stream. The resident must not offer its process to anybody meanwhile.
+   */
+  public void recall(Resident resident, Runnable then) {
+    NodeId[] cachers = resident.takeCachers();
+    int[] outstanding = {cachers.length};
+    for (NodeId cacher : cachers) {
+      site.ask(
+          cacher,
+          new Question.Recall(resident.name()),
+          _ -> {
+            if (--outstanding[0] == 0) {
+              then.run();
+            }
+          });
+    }
+    if (cachers.length == 0) {
+      then.run();
+    }
+  }
+
+  /** Looks for the holder once. If {@code caching}, its node will recall it before it lets go. */
+  public void lookUp(String name, boolean caching, Consumer<Sighting> then) {
+    if (!site.hasView()) {
+      then.accept(Sighting.UNSURE);
+    } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
+      then.accept(new Sighting.Found(site.self(), process));
+    } else {
+      new Lookup(site, name, caching, then).start();
+    }
+  }
+
+  /** Answers a {@link Question.Confirm}. */
+  public Answer confirm(NodeId asker, String name, boolean caching) {
+    Resident resident = residents.get(name);
+    if (resident == null) {
+      return Plain.NO;
+    }
+    if (resident.candidacy != null) {
+      // A sender may as well wait for a kept process here. A rival must not: both would give way.
+      return caching && Keys.isKept(name) ? Plain.BUSY : Plain.NO;
+    }
+    Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.NO;
+    if (caching && answer instanceof Answer.Here) {
+      resident.addCacher(asker);
+    }
+    return answer;
+  }
+
+  /** Draws a fencing token, or nothing unless this node's {@code process} holds the name. */
+  public void fence(String name, long process, Consumer<OptionalLong> then) {
+    fence(name, new Answer.Here(process), 0, then);
+  }
+
+  public void tick() {
+    candidacies.tick();
+  }
+
+  private void fence(String name, Answer.Here holder, int failures, Consumer<OptionalLong> then) {
+    Resident resident = residents.get(name);
+    if (resident == null || failures == FENCING_TRIES || !isHeldBy(name, holder)) {
+      then.accept(OptionalLong.empty());
+      return;
+    }
+    Fencing.draw(
+        site,
+        resident.hold(),
+        token -> {
+          if (token.isPresent() && isHeldBy(name, holder)) {
+            then.accept(token);
+          } else {
+            site.retry(failures, () -> fence(name, holder, failures + 1, then));
+          }
+        });
+  }
+
+  private boolean isHeldBy(String name, Answer.Here process) {
+    return confirm(site.self(), name, false).equals(process);
+  }
+}

@@ -1,0 +1,113 @@
+package dev.troupe.names.directory;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One search for a holder. It asks the replicas, and then each node that they name. One
+ * confirmation is enough; to call a name vacant takes a majority that names no true holder.
+ */
+final class Lookup {
+  private final Site site;
+  private final Question.Confirm confirm;
+  private final Consumer<Sighting> then;
+  private final View view;
+  private final Group group;
+
+  /** One entry for each replica that named the node. */
+  private final List<NodeId> named = new ArrayList<>(0);
+
+  private final List<NodeId> denied = new ArrayList<>(0);
+  private int outstanding;
+  private int vacancies;
+  private boolean orphan;
+  private boolean done;
+
+  Lookup(Site site, String name, boolean caching, Consumer<Sighting> then) {
+    this.site = site;
+    this.then = then;
+    confirm = new Question.Confirm(name, caching);
+    view = site.view();
+    group = view.group(view.shardOf(name));
+  }
+
+  void start() {
+    var find = new Question.Find(confirm.name());
+    for (String seat : group.seats()) {
+      NodeId replica = site.reachable(seat);
+      if (replica != null) {
+        outstanding++;
+        site.ask(replica, find, this::onReplica);
+      }
+    }
+    if (outstanding == 0) {
+      site.soon(this::review);
+    }
+  }
+
+  private void onReplica(Answer answer) {
+    outstanding--;
+    if (done) {
+      return;
+    }
+    // In a view that this node has not seen, the replica may have lost its seat.
+    if (answer instanceof Answer.Free free && free.view() <= view.number()) {
+      vacancies++;
+      orphan |= free.orphan();
+    } else if (answer instanceof Answer.GrantedTo(NodeId node)) {
+      onNamed(node);
+    }
+    review();
+  }
+
+  private void onNamed(NodeId node) {
+    if (denied.contains(node)) {
+      vacancies++;
+      return;
+    }
+    if (!named.contains(node)) {
+      outstanding++;
+      site.ask(node, confirm, answer -> onHolder(node, answer));
+    }
+    named.add(node);
+  }
+
+  private void onHolder(NodeId node, Answer answer) {
+    outstanding--;
+    switch (answer) {
+      case Answer.Here(long process) -> finish(new Sighting.Found(node, process));
+      case Answer.GivenUp(var reason) -> finish(new Sighting.GivenUp(node, reason));
+      case Plain.BUSY -> finish(new Sighting.Busy(node));
+      case Plain.NO -> {
+        denied.add(node);
+        vacancies += Collections.frequency(named, node);
+      }
+      default -> {}
+    }
+    review();
+  }
+
+  private void review() {
+    if (vacancies >= group.majority()) {
+      finish(new Sighting.Vacant(orphan));
+    } else if (outstanding == 0) {
+      finish(Sighting.UNSURE);
+    }
+  }
+
+  private void finish(Sighting sighting) {
+    if (!done) {
+      done = true;
+      then.accept(sighting);
+    }
+  }
+}

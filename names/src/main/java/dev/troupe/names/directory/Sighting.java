@@ -1,0 +1,35 @@
+package dev.troupe.names.directory;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import java.util.Optional;
+
+/** What a search for a name's holder found. */
+public sealed interface Sighting {
+  Sighting UNSURE = new Unsure();
+
+  /** The node that has the name, if one was found. */
+  default Optional<NodeId> host() {
+    return switch (this) {
+      case Found found -> Optional.of(found.node());
+      case Busy busy -> Optional.of(busy.node());
+      case GivenUp givenUp -> Optional.of(givenUp.node());
+      case Vacant _, Unsure _ -> Optional.empty();
+    };
+  }
+
+  /** The holder, as its node has confirmed. */
+  record Found(NodeId node, long process) implements Sighting {}
+
+  /** That node has the name, but no process to offer just now. */
+  record Busy(NodeId node) implements Sighting {}
+
+  /** That node has the name of a kept process which exceeded its restart limit. */
+  record GivenUp(NodeId node, Reason reason) implements Sighting {}
+
+  /** Nobody holds it. An orphan is a kept process that should be running. */
+  record Vacant(boolean orphan) implements Sighting {}
+
+  /** Too few nodes answered. */
+  record Unsure() implements Sighting {}
+}

@@ -1,0 +1,104 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.lock.Replica;
+import dev.troupe.names.site.Site;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the kept processes that every replica has forgotten, as after a restart of the whole
+ * cluster. When a shard's seats have changed or restarted, its first seat within reach compares the
+ * ledger with its grants.
+ */
+final class Auditor {
+  private static final int AUDITS_AT_ONCE = 4;
+
+  /** Time for living holders to claim their names from a new seat, and between failed audits. */
+  private static final long PAUSE = Duration.ofSeconds(1).toNanos();
+
+  /** A seat stands in for an earlier one only after the worst of a recovery is over. */
+  private static final long TO_STAND_IN = Duration.ofSeconds(5).toNanos();
+
+  private final Site site;
+  private final Keeper keeper;
+  private final Replica replica;
+  private final IntConsumer onAudited;
+  private final BitSet pending = new BitSet();
+  private long[] due = {};
+  private @Nullable View last;
+  private int running;
+
+  Auditor(Keeper keeper, Replica replica, IntConsumer onAudited) {
+    this.site = keeper.site;
+    this.keeper = keeper;
+    this.replica = replica;
+    this.onAudited = onAudited;
+  }
+
+  void onView(View view) {
+    if (last == null) {
+      due = new long[view.groups().size()];
+    }
+    for (int shard = 0; shard < due.length; shard++) {
+      if (!view.group(shard).seats().contains(site.self().name())) {
+        pending.clear(shard);
+      } else if (last == null || !seated(last, shard).equals(seated(view, shard))) {
+        pending.set(shard);
+        due[shard] = Math.max(site.now(), replica.servesFrom()) + PAUSE;
+      }
+    }
+    last = view;
+  }
+
+  void tick() {
+    long now = site.now();
+    int shard = pending.nextSetBit(0);
+    for (; shard >= 0 && running < AUDITS_AT_ONCE; shard = pending.nextSetBit(shard + 1)) {
+      if (due[shard] - now > TO_STAND_IN - PAUSE) {
+        continue;
+      }
+      if (!isFirstWithinReach(shard)) {
+        due[shard] = now + TO_STAND_IN;
+      } else if (due[shard] <= now) {
+        audit(shard);
+      }
+    }
+  }
+
+  private void audit(int shard) {
+    pending.clear(shard);
+    running++;
+    keeper.bookkeeper.list(shard, names -> onListed(shard, names));
+  }
+
+  private void onListed(int shard, Optional<List<String>> names) {
+    running--;
+    if (names.isPresent()) {
+      names.get().forEach(replica.grants(shard)::remember);
+      onAudited.accept(shard);
+    } else {
+      pending.set(shard);
+      due[shard] = site.now() + PAUSE;
+    }
+    tick();
+  }
+
+  private boolean isFirstWithinReach(int shard) {
+    for (String seat : site.view().group(shard).seats()) {
+      if (site.reachable(seat) != null) {
+        return seat.equals(site.self().name());
+      }
+    }
+    return false;
+  }
+
+  private static List<@Nullable Member> seated(View view, int shard) {
+    return view.group(shard).seats().stream().<@Nullable Member>map(view.members()::get).toList();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Question.Parting;
+import java.util.function.Consumer;
+
+/** Stops a process that is not running but may be about to: takes its name, and forgets it. */
+final class Eraser extends Resident {
+  private final Keeper keeper;
+  private final Consumer<Answer> reply;
+
+  Eraser(Keeper keeper, String name, Consumer<Answer> reply) {
+    super(name);
+    this.keeper = keeper;
+    this.reply = reply;
+  }
+
+  @Override
+  protected void onHeld(boolean known) {
+    keeper.bookkeeper.remove(
+        name(),
+        removed -> {
+          if (keeper.directory.get(name()) == this) {
+            keeper.directory.forget(
+                this, forgotten -> reply.accept(removed && forgotten ? Plain.NO : Plain.UNSURE));
+          }
+        });
+  }
+
+  @Override
+  protected void onRival(Sighting rival) {
+    rival.host().ifPresent(node -> leave(new Answer.Elsewhere(node)));
+  }
+
+  @Override
+  protected void onNoMajority() {
+    leave(Plain.UNSURE);
+  }
+
+  @Override
+  public void onLost() {
+    leave(Plain.UNSURE);
+  }
+
+  @Override
+  protected Answer whereabouts() {
+    return Plain.BUSY;
+  }
+
+  private void leave(Answer answer) {
+    keeper.directory.remove(this, Parting.WITHDRAW);
+    reply.accept(answer);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.Escalation;
+import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Load;
+import dev.troupe.names.wire.Question.Purpose;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import dev.troupe.process.supervision.RestartBudget;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Starts, supervises and stops the kept processes of this node. */
+public final class Keeper {
+  /** Two checks in a row with no activity span the idle timeout. */
+  private static final int CHECKS_PER_IDLE_TIMEOUT = 2;
+
+  private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
+
+  final Site site;
+  final Holder holder;
+  final Directory directory;
+  final Bookkeeper bookkeeper;
+  final Market market;
+  private final Mover mover;
+  private final Map<String, Kind> kinds = new LinkedHashMap<>();
+  private List<Load> offered = List.of();
+  private long nextOffer;
+  private boolean draining;
+
+  public Keeper(Site site, Holder holder, Directory directory, Ledger ledger) {
+    this.site = site;
+    this.holder = holder;
+    this.directory = directory;
+    bookkeeper = new Bookkeeper(site, ledger);
+    market = new Market(site, holder);
+    mover = new Mover(this);
+  }
+
+  public void declare(Kind kind) {
+    kinds.put(kind.name, kind);
+    offer();
+    Duration idleTimeout = kind.options.idleTimeout();
+    if (idleTimeout != null) {
+      stopIdlers(kind, idleTimeout.dividedBy(CHECKS_PER_IDLE_TIMEOUT));
+    }
+  }
+
+  /** Hosts nothing from now on. {@code then} runs once all that could be handed over has been. */
+  public void drain(Runnable then) {
+    draining = true;
+    offer();
+    mover.drain(then);
+  }
+
+  public void onQuestion(NodeId from, Question.ToKeeper question, Consumer<Answer> reply) {
+    switch (question) {
+      case Question.Summon(String name, Purpose purpose) ->
+          summon(name, new Ward.Summons(from, purpose, reply));
+      case Question.Dismiss(String name) -> dismiss(name, reply);
+      case Question.Offer(List<Load> loads) -> market.onOffer(from, loads);
+    }
+  }
+
+  public void onDeath(String name, Worker worker, Reason reason) {
+    if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
+      ward.onDeath(reason);
+    }
+  }
+
+  public void onView(View view) {
+    mover.onView(view);
+    if (!draining && view.leaving().contains(site.self().name())) {
+      drain(() -> {});
+    }
+  }
+
+  public void onPeerUp(NodeId peer) {
+    site.tell(peer, new Question.Offer(offered));
+  }
+
+  public void onPeerDown(NodeId peer) {
+    market.onOffer(peer, List.of());
+  }
+
+  public void tick() {
+    market.tick();
+    bookkeeper.tick();
+    mover.tick();
+    if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
+      offer();
+    }
+  }
+
+  Collection<Kind> kinds() {
+    return kinds.values();
+  }
+
+  Stream<Ward> wards() {
+    return directory.residents().stream().filter(Ward.class::isInstance).map(Ward.class::cast);
+  }
+
+  Stream<Ward> wards(Kind kind) {
+    return wards().filter(ward -> ward.kind == kind);
+  }
+
+  void escalate(Kind kind, List<Ward> wards, Reason reason) {
+    wards.forEach(ward -> ward.giveUp(reason));
+    List<String> ids = wards.stream().map(ward -> Keys.id(ward.name())).toList();
+    kind.owner.accept(new Escalation(kind.name, ids, reason));
+  }
+
+  void escalateAll(Kind kind, Reason reason) {
+    kind.budget = new RestartBudget(kind.options.limitForAll());
+    escalate(kind, wards(kind).filter(ward -> ward.isKept() && ward.mayLeave()).toList(), reason);
+  }
+
+  private void summon(String name, Ward.Summons summons) {
+    Kind kind = kinds.get(Keys.kind(name));
+    Resident resident = directory.get(name);
+    if (resident == null && kind != null && !draining) {
+      resident = new Ward(this, kind, name);
+      directory.admit(resident);
+    }
+    if (!(resident instanceof Ward ward)) {
+      summons.reply().accept(Plain.UNSURE);
+    } else if (summons.purpose() != Purpose.REVIVE) {
+      ward.summon(summons);
+      if (summons.purpose() == Purpose.USE) {
+        directory.hurry(ward);
+      }
+    }
+  }
+
+  private void dismiss(String name, Consumer<Answer> reply) {
+    Resident resident = directory.get(name);
+    if (resident == null) {
+      directory.admit(new Eraser(this, name, reply));
+    } else if (resident instanceof Ward ward && ward.mayLeave()) {
+      Answer stopped = ward.isKept() ? Plain.YES : Plain.NO;
+      ward.depart(null, done -> reply.accept(done ? stopped : Plain.UNSURE));
+    } else {
+      reply.accept(Plain.UNSURE);
+    }
+  }
+
+  private void stopIdlers(Kind kind, Duration period) {
+    wards(kind).filter(Keeper::isIdle).toList().forEach(ward -> ward.depart(null, _ -> {}));
+    site.after(period, () -> stopIdlers(kind, period));
+  }
+
+  private static boolean isIdle(Ward ward) {
+    Worker worker = ward.worker();
+    return ward.isRunning() && worker != null && worker.countIdleness() > CHECKS_PER_IDLE_TIMEOUT;
+  }
+
+  private void offer() {
+    offered =
+        draining
+            ? List.of()
+            : kinds.values().stream().map(kind -> new Load(kind.name, kind.running())).toList();
+    nextOffer = site.now() + BETWEEN_OFFERS;
+    market.onOffer(site.self(), offered);
+    site.peers().stream().filter(peer -> !peer.equals(site.self())).forEach(this::onPeerUp);
+  }
+
+  private boolean isStale(Load load) {
+    Kind kind = kinds.get(load.kind());
+    return kind != null && Math.abs(kind.running() - load.count()) > load.count() / 16;
+  }
+}

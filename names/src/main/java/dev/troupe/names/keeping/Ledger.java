@@ -1,0 +1,18 @@
+package dev.troupe.names.keeping;
+
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * The names of all kept processes, on disk, for when the replicas' memory is gone. Each stage ends
+ * within seconds, on any thread; a write's stage completes normally only if it is durable.
+ */
+public interface Ledger {
+  CompletionStage<?> add(int shard, List<String> names);
+
+  CompletionStage<?> remove(int shard, String name);
+
+  CompletionStage<Boolean> contains(int shard, String name);
+
+  CompletionStage<List<String>> list(int shard);
+}

@@ -1,0 +1,120 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.Placement;
+import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.Question.Load;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Which nodes offer to host which kinds, and the choice among them. */
+final class Market {
+  private static final class Stall {
+    final NodeId node;
+
+    /** As the node last said, and what this node has sent it since. */
+    int load;
+
+    boolean open;
+
+    Stall(NodeId node, int load) {
+      this.node = node;
+      this.load = load;
+    }
+  }
+
+  private final Site site;
+  private final Holder holder;
+  private final Map<String, List<Stall>> byKind = new HashMap<>();
+
+  Market(Site site, Holder holder) {
+    this.site = site;
+    this.holder = holder;
+  }
+
+  /** Replaces what a node offers. */
+  void onOffer(NodeId node, List<Load> loads) {
+    byKind.values().forEach(stalls -> stalls.removeIf(stall -> stall.node.equals(node)));
+    for (Load load : loads) {
+      var stall = new Stall(node, load.count());
+      stall.open = isOpen(node);
+      byKind.computeIfAbsent(load.kind(), _ -> new ArrayList<>()).add(stall);
+    }
+  }
+
+  void tick() {
+    byKind.values().forEach(stalls -> stalls.forEach(stall -> stall.open = isOpen(stall.node)));
+  }
+
+  /** Where a process should first start, or null if no node will host it. */
+  @Nullable NodeId place(String name, Placement placement) {
+    String wish =
+        switch (placement) {
+          case Placement.Rule.NEAR_CALLER -> site.self().name();
+          case Placement.Rule.BY_LOAD -> null;
+          case Placement.OnNode(String node) -> node;
+        };
+    for (Stall stall : stalls(name)) {
+      if (stall.node.name().equals(wish)) {
+        return stall.node;
+      }
+    }
+    return byLoad(name);
+  }
+
+  /** The less loaded of the two nodes that the name favours. */
+  @Nullable NodeId byLoad(String name) {
+    Stall first = favourite(name, null);
+    if (first == null) {
+      return null;
+    }
+    Stall second = favourite(name, first);
+    Stall chosen = second != null && second.load < first.load ? second : first;
+    chosen.load++;
+    return chosen.node;
+  }
+
+  /** The node that every node picks for an orphan, so that their requests meet and do not race. */
+  @Nullable NodeId heir(String name) {
+    Stall heir = favourite(name, null);
+    return heir == null ? null : heir.node;
+  }
+
+  boolean hosts(NodeId node, String kind) {
+    return byKind.getOrDefault(kind, List.of()).stream()
+        .anyMatch(stall -> stall.open && stall.node.equals(node));
+  }
+
+  private @Nullable Stall favourite(String name, @Nullable Stall except) {
+    Stall best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (Stall stall : stalls(name)) {
+      long score = score(name, stall.node);
+      if (stall.open && stall != except && (best == null || score > bestScore)) {
+        best = stall;
+        bestScore = score;
+      }
+    }
+    return best;
+  }
+
+  private List<Stall> stalls(String name) {
+    return byKind.getOrDefault(Keys.kind(name), List.of());
+  }
+
+  private boolean isOpen(NodeId node) {
+    return site.hasView() && site.view().holds(node) && holder.isResponsive(node);
+  }
+
+  private static long score(String name, NodeId node) {
+    long mixed = (long) name.hashCode() << 32 | (node.name().hashCode() & 0xffffffffL);
+    mixed = (mixed ^ mixed >>> 33) * 0xff51afd7ed558ccdL;
+    mixed = (mixed ^ mixed >>> 33) * 0xc4ceb9fe1a85ec53L;
+    return mixed ^ mixed >>> 33;
+  }
+}

@@ -1,0 +1,114 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join. */
+final class Mover {
+  private static final int MOVES_AT_ONCE = 256;
+
+  /** With no {@code heir}, any node will do. */
+  private record Move(Ward ward, @Nullable NodeId heir) {}
+
+  /** What a new member gets, once it has declared the kind. */
+  private record Share(String member, Kind kind, int count) {}
+
+  private final Keeper keeper;
+  private final ArrayDeque<Move> planned = new ArrayDeque<>();
+  private final List<Share> owed = new ArrayList<>();
+  private final List<Runnable> awaitingDrain = new ArrayList<>();
+  private Set<String> members = Set.of();
+  private int moving;
+  private boolean stepDue;
+
+  Mover(Keeper keeper) {
+    this.keeper = keeper;
+  }
+
+  void drain(Runnable then) {
+    awaitingDrain.add(then);
+  }
+
+  /** A node that restarts is not new, and gets back nothing: its processes have a home already. */
+  void onView(View view) {
+    Set<String> next = view.members().keySet();
+    owed.removeIf(share -> !next.contains(share.member()));
+    for (String member : next) {
+      for (Kind kind : keeper.kinds()) {
+        if (!members.contains(member) && kind.options.rebalance() && kind.running() > 0) {
+          owed.add(new Share(member, kind, shareOf(kind.running(), next.size())));
+        }
+      }
+    }
+    members = next;
+  }
+
+  void tick() {
+    if (planned.isEmpty() && moving == 0) {
+      if (!awaitingDrain.isEmpty()) {
+        planDrain();
+      } else {
+        owed.stream().filter(this::isReady).findFirst().ifPresent(this::planShare);
+      }
+      step();
+    }
+  }
+
+  /** Rounds at random, so that many nodes with few processes each still give their share. */
+  private int shareOf(int count, int nodes) {
+    return (count + keeper.site.random().nextInt(nodes)) / nodes;
+  }
+
+  private boolean isReady(Share share) {
+    NodeId heir = keeper.site.reachable(share.member());
+    return heir != null && keeper.market.hosts(heir, share.kind().name);
+  }
+
+  private void planShare(Share share) {
+    owed.remove(share);
+    NodeId heir = keeper.site.reachable(share.member());
+    keeper
+        .wards(share.kind())
+        .filter(Ward::isRunning)
+        .limit(share.count())
+        .forEach(ward -> planned.add(new Move(ward, heir)));
+  }
+
+  /** A process that no other node will host stays, and ends with this node. */
+  private void planDrain() {
+    keeper
+        .wards()
+        .filter(ward -> keeper.market.heir(ward.name()) != null)
+        .forEach(ward -> planned.add(new Move(ward, null)));
+    if (planned.isEmpty()) {
+      awaitingDrain.forEach(Runnable::run);
+      awaitingDrain.clear();
+    }
+  }
+
+  private void step() {
+    stepDue = false;
+    while (moving < MOVES_AT_ONCE && !planned.isEmpty()) {
+      Move move = planned.remove();
+      Ward ward = move.ward();
+      NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());
+      if (ward.mayLeave() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
+        moving++;
+        ward.depart(heir, _ -> onMoved());
+      }
+    }
+  }
+
+  private void onMoved() {
+    moving--;
+    if (!stepDue) {
+      stepDue = true;
+      keeper.site.soon(this::step);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Something that is tried again and again, until it has a result or its time is up. */
+final class Quest<T> {
+  /** What to do with an answer that names no other node. */
+  interface Reader {
+    void onAnswer(NodeId from, Answer answer);
+  }
+
+  private static final int FREE_REDIRECTS = 2;
+
+  private final Site site;
+  private final Consumer<Quest<T>> attempt;
+  private final Consumer<T> then;
+  private final Host.Scheduled timeout;
+  private int failures;
+  private int redirects;
+  private boolean done;
+
+  private Quest(
+      Site site, Duration patience, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+    this.site = site;
+    this.attempt = attempt;
+    this.then = then;
+    timeout = site.after(patience, () -> finish(otherwise));
+  }
+
+  /** Runs {@code attempt}, which must lead to {@link #finish} or {@link #retry}. */
+  static <T> void start(
+      Site site, Duration patience, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+    attempt.accept(new Quest<>(site, patience, otherwise, attempt, then));
+  }
+
+  /** Asks {@code node}, and then whichever node that one points to. Retries if there is none. */
+  void ask(@Nullable NodeId node, Question question, Reader reader) {
+    if (node == null || done) {
+      retry();
+      return;
+    }
+    site.ask(
+        node,
+        question,
+        answer -> {
+          if (!(answer instanceof Answer.Elsewhere(NodeId next))) {
+            reader.onAnswer(node, answer);
+          } else if (redirects++ < FREE_REDIRECTS) {
+            ask(next, question, reader);
+          } else {
+            site.retry(failures++, () -> ask(next, question, reader));
+          }
+        });
+  }
+
+  void retry() {
+    if (!done) {
+      site.retry(
+          failures++,
+          () -> {
+            if (!done) {
+              attempt.accept(this);
+            }
+          });
+    }
+  }
+
+  void finish(T result) {
+    if (!done) {
+      done = true;
+      timeout.cancel();
+      then.accept(result);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.Placement;
+import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Purpose;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, starts and stops processes by name, wherever they are. Each request keeps trying while
+ * nodes fail and processes move, and ends as unsure when its time is up.
+ */
+public final class Seeker {
+  /** Long enough for a node to be lost, and then the one that was to take over. */
+  public static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Site site;
+  private final Directory directory;
+  private final Market market;
+
+  public Seeker(Keeper keeper) {
+    site = keeper.site;
+    directory = keeper.directory;
+    market = keeper.market;
+  }
+
+  /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
+  public void find(String name, boolean caching, Consumer<Sighting> then) {
+    Quest.start(
+        site,
+        Directory.PATIENCE,
+        Sighting.UNSURE,
+        quest ->
+            directory.lookUp(
+                name,
+                caching,
+                sighting -> {
+                  if (sighting instanceof Sighting.Unsure) {
+                    quest.retry();
+                  } else {
+                    quest.finish(sighting);
+                  }
+                }),
+        then);
+  }
+
+  /** Finds a kept process to send to and cache, and starts it if need be. */
+  public void use(String name, Placement placement, Consumer<Sighting> then) {
+    Quest.start(
+        site,
+        PATIENCE,
+        Sighting.UNSURE,
+        quest -> directory.lookUp(name, true, found -> use(quest, name, placement, found)),
+        then);
+  }
+
+  /** Starts a kept process unless it runs, and reports it once its id is on disk. */
+  public void start(String name, Placement placement, Consumer<Sighting> then) {
+    Quest.start(
+        site,
+        PATIENCE,
+        Sighting.UNSURE,
+        quest -> summon(quest, market.place(name, placement), name, Purpose.START),
+        then);
+  }
+
+  /** Stops a kept process for good, and tells whether it was running; nothing if that is unsure. */
+  public void stop(String name, Consumer<Optional<Boolean>> then) {
+    Quest.start(
+        site,
+        PATIENCE,
+        Optional.empty(),
+        quest ->
+            quest.ask(
+                site.self(),
+                new Question.Dismiss(name),
+                (_, answer) -> {
+                  if (answer == Plain.UNSURE) {
+                    quest.retry();
+                  } else {
+                    quest.finish(Optional.of(answer == Plain.YES));
+                  }
+                }),
+        then);
+  }
+
+  private void use(Quest<Sighting> quest, String name, Placement placement, Sighting sighting) {
+    switch (sighting) {
+      case Sighting.Found _, Sighting.GivenUp _ -> quest.finish(sighting);
+      case Sighting.Busy(NodeId node) -> summon(quest, node, name, Purpose.USE);
+      case Sighting.Vacant(boolean orphan) ->
+          summon(
+              quest, orphan ? market.heir(name) : market.place(name, placement), name, Purpose.USE);
+      case Sighting.Unsure _ -> quest.retry();
+    }
+  }
+
+  private void summon(Quest<Sighting> quest, @Nullable NodeId host, String name, Purpose purpose) {
+    quest.ask(
+        host,
+        new Question.Summon(name, purpose),
+        (node, answer) -> {
+          switch (answer) {
+            case Answer.Here(long process) -> quest.finish(new Sighting.Found(node, process));
+            case Answer.GivenUp(var reason) -> quest.finish(new Sighting.GivenUp(node, reason));
+            default -> quest.retry();
+          }
+        });
+  }
+}

@@ -1,0 +1,20 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.directory.Occupant;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.process.Reason;
+
+/** One run of a kept process. Its death must be reported to {@link Keeper#onDeath}. */
+public interface Worker extends Occupant {
+  /** Makes the workers of one kind. */
+  interface Factory {
+    /** Spawns a process that may act only while {@code hold} is valid. */
+    Worker spawn(String name, Hold hold);
+  }
+
+  /** Has it stop itself once it has handled what is in its mailbox. */
+  void stopAfterBacklog(Reason reason);
+
+  /** How often in a row this has been asked with no activity in between, counting from 1. */
+  int countIdleness();
+}

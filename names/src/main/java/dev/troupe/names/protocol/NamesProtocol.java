@@ -1,0 +1,126 @@
+package dev.troupe.names.protocol;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.Registrar;
+import dev.troupe.names.keeping.Keeper;
+import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.Seeker;
+import dev.troupe.names.keeping.Warden;
+import dev.troupe.names.lock.Holder;
+import dev.troupe.names.lock.Replica;
+import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
+import java.util.function.Consumer;
+
+/** Hands each event to the parts that it concerns. The parts may be used only within a step. */
+public final class NamesProtocol implements Protocol<NamesMessage> {
+  /** What it is installed as. */
+  public static final String NAME = "names";
+
+  /** Whatever on this node sends to holders that it has looked up. */
+  public interface Cache {
+    /** Stops sending by this name to {@code holder}; {@code then} is a step after the last send. */
+    void recall(NodeId holder, String name, Runnable then);
+  }
+
+  public final Site site;
+  public final Holder holder;
+  public final Replica replica;
+  public final Directory directory;
+  public final Registrar registrar;
+  public final Keeper keeper;
+  public final Seeker seeker;
+  private final Warden warden;
+  private final Cache cache;
+
+  public NamesProtocol(Host<NamesMessage> host, Ledger ledger, Cache cache) {
+    this.cache = cache;
+    site = new Site(host, this::onQuestion);
+    holder = new Holder(site);
+    replica = new Replica(site, new Orphanage());
+    directory = new Directory(site, holder);
+    registrar = new Registrar(directory);
+    keeper = new Keeper(site, holder, directory, ledger);
+    seeker = new Seeker(keeper);
+    warden = new Warden(keeper, replica);
+  }
+
+  @Override
+  public void onStart() {
+    tick();
+  }
+
+  @Override
+  public void onMessage(NodeId from, NamesMessage message) {
+    switch (message) {
+      case NamesMessage.Renew renew -> replica.onRenew(from, renew);
+      case NamesMessage.Renewed renewed -> holder.onRenewed(from, renewed);
+      case NamesMessage.Expired expired -> holder.onExpired(from, expired);
+      case NamesMessage.Batch batch -> site.onBatch(from, batch);
+      case NamesMessage.Receipt receipt -> site.onReceipt(from, receipt);
+    }
+  }
+
+  @Override
+  public void onPeerUp(Member peer) {
+    site.onPeerUp(peer.id());
+    holder.onPeerUp();
+    keeper.onPeerUp(peer.id());
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    holder.onPeerDown(peer);
+    replica.onPeerDown(peer);
+    keeper.onPeerDown(peer);
+    site.onPeerDown(peer);
+  }
+
+  @Override
+  public void onView(View view) {
+    site.adopt(view);
+    replica.onView(view);
+    holder.onView();
+    keeper.onView(view);
+    warden.onView(view);
+  }
+
+  private void onQuestion(NodeId from, Question question, Consumer<Answer> reply) {
+    switch (question) {
+      case Question.ToReplica toReplica -> reply.accept(replica.answer(from, toReplica));
+      case Question.ToKeeper toKeeper -> keeper.onQuestion(from, toKeeper, reply);
+      case Question.Confirm(String name, boolean caching) ->
+          reply.accept(directory.confirm(from, name, caching));
+      case Question.Recall(String name) ->
+          cache.recall(from, name, () -> reply.accept(Answer.Plain.YES));
+    }
+  }
+
+  private void tick() {
+    holder.tick();
+    replica.tick();
+    directory.tick();
+    keeper.tick();
+    warden.tick();
+    site.after(Holder.TICK, this::tick);
+  }
+
+  private final class Orphanage implements Replica.Listener {
+    @Override
+    public void onLapse(NodeId holder) {
+      warden.onLapse(holder);
+    }
+
+    @Override
+    public void onAbandoned(int shard) {
+      warden.onAbandoned(shard);
+    }
+  }
+}
