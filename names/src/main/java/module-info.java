@@ -2,7 +2,10 @@
 module dev.troupe.names {
   requires transitive dev.troupe.process;
   requires dev.troupe.cluster;
+  requires dev.troupe.state;
   requires org.slf4j;
 
   exports dev.troupe.names;
+  exports dev.troupe.names.runtime to
+      dev.troupe.node;
 }

@@ -49,7 +49,7 @@ public record KeepAliveOptions(
   }
 
   /** These options, and a limit for each process. */
-  public KeepAliveOptions withLimit(RestartLimit limit) {
+  public KeepAliveOptions withRestartLimit(RestartLimit limit) {
     return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 

@@ -22,7 +22,7 @@ public interface Names {
    *
    * @param kind has no slash
    * @param factory makes the behaviour for an id, at every start and restart, inside the new
-   *     process
+   *     process. It cannot be a script, which could not be asked to move.
    * @throws IllegalStateException if this node has declared the kind already
    */
   <M> KeepAlive<M> keepAlive(

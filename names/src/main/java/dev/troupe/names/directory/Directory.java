@@ -104,7 +104,7 @@ public final class Directory {
   /** Looks for the holder once. If {@code caching}, its node will recall it before it lets go. */
   public void lookUp(String name, boolean caching, Consumer<Sighting> then) {
     if (!site.hasView()) {
-      then.accept(Sighting.UNSURE);
+      then.accept(new Sighting.Unsure());
     } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
       then.accept(new Sighting.Found(site.self(), process));
     } else {

@@ -100,7 +100,7 @@ final class Lookup {
     if (vacancies >= group.majority()) {
       finish(new Sighting.Vacant(orphan));
     } else if (outstanding == 0) {
-      finish(Sighting.UNSURE);
+      finish(new Sighting.Unsure());
     }
   }
 

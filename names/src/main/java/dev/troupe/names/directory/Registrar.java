@@ -59,7 +59,7 @@ public final class Registrar {
   /** Returns false if the outcome depends on another applicant of this node. */
   private boolean tryRegister(String name, Applicant applicant) {
     if (!applicant.isAlive()) {
-      applicant.onDenied(Sighting.UNSURE);
+      applicant.onDenied(new Sighting.Unsure());
     } else if (directory.get(name) == null) {
       directory.admit(new Registered(name, applicant));
     } else if (directory.confirm(directory.site.self(), name, false) instanceof Answer.Here here) {
@@ -105,7 +105,7 @@ public final class Registrar {
     void giveUp() {
       if (waiting) {
         waiting = false;
-        applicant.onDenied(Sighting.UNSURE);
+        applicant.onDenied(new Sighting.Unsure());
       } else if (directory.get(name) instanceof Registered own
           && own.applicant == applicant
           && own.state == State.CLAIMING) {
@@ -141,7 +141,7 @@ public final class Registrar {
 
     @Override
     protected void onNoMajority() {
-      applicant.onDenied(Sighting.UNSURE);
+      applicant.onDenied(new Sighting.Unsure());
       leave();
     }
 

@@ -6,8 +6,6 @@ import java.util.Optional;
 
 /** What a search for a name's holder found. */
 public sealed interface Sighting {
-  Sighting UNSURE = new Unsure();
-
   /** The node that has the name, if one was found. */
   default Optional<NodeId> host() {
     return switch (this) {

@@ -1,7 +1,6 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.view.View;
-import dev.troupe.names.Escalation;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Holder;
@@ -77,7 +76,11 @@ public final class Keeper {
 
   public void onDeath(String name, Worker worker, Reason reason) {
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
-      ward.onDeath(reason);
+      if (worker.hasLostName()) {
+        ward.onLost();
+      } else {
+        ward.onDeath(reason);
+      }
     }
   }
 
@@ -117,15 +120,9 @@ public final class Keeper {
     return wards().filter(ward -> ward.kind == kind);
   }
 
-  void escalate(Kind kind, List<Ward> wards, Reason reason) {
-    wards.forEach(ward -> ward.giveUp(reason));
-    List<String> ids = wards.stream().map(ward -> Keys.id(ward.name())).toList();
-    kind.owner.accept(new Escalation(kind.name, ids, reason));
-  }
-
-  void escalateAll(Kind kind, Reason reason) {
+  void giveUpAll(Kind kind, Reason reason) {
     kind.budget = new RestartBudget(kind.options.limitForAll());
-    escalate(kind, wards(kind).filter(ward -> ward.isKept() && ward.mayLeave()).toList(), reason);
+    wards(kind).filter(ward -> ward.isKept() && ward.mayLeave()).toList().forEach(ward -> ward.giveUp(reason));
   }
 
   private void summon(String name, Ward.Summons summons) {

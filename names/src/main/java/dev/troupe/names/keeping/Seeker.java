@@ -37,7 +37,7 @@ public final class Seeker {
     Quest.start(
         site,
         Directory.PATIENCE,
-        Sighting.UNSURE,
+        new Sighting.Unsure(),
         quest ->
             directory.lookUp(
                 name,
@@ -57,7 +57,7 @@ public final class Seeker {
     Quest.start(
         site,
         PATIENCE,
-        Sighting.UNSURE,
+        new Sighting.Unsure(),
         quest -> directory.lookUp(name, true, found -> use(quest, name, placement, found)),
         then);
   }
@@ -67,7 +67,7 @@ public final class Seeker {
     Quest.start(
         site,
         PATIENCE,
-        Sighting.UNSURE,
+        new Sighting.Unsure(),
         quest -> summon(quest, market.place(name, placement), name, Purpose.START),
         then);
   }

@@ -1,5 +1,7 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.Escalation;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.wire.Answer;
@@ -10,7 +12,6 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -141,9 +142,7 @@ final class Ward extends Resident {
       return;
     }
     takeCachers();
-    if (reason == Reason.NAME_LOST && !keeper.holder.isValid(hold())) {
-      onLost();
-    } else if (reason.isOrderly()) {
+    if (reason.isOrderly()) {
       depart(null, _ -> {});
     } else if (phase == Simple.RUNNING) {
       restart(reason);
@@ -166,6 +165,7 @@ final class Ward extends Resident {
     }
     saving = Saving.NOT_YET;
     keeper.bookkeeper.remove(name(), _ -> {});
+    kind.owner.accept(new Escalation(kind.name, Keys.id(name()), reason));
     serve();
   }
 
@@ -226,9 +226,9 @@ final class Ward extends Resident {
       restarts = new Restarts(kind.options);
     }
     if (!restarts.spend(now)) {
-      keeper.escalate(kind, List.of(this), reason);
+      giveUp(reason);
     } else if (!kind.budget.spend(now)) {
-      keeper.escalateAll(kind, reason);
+      keeper.giveUpAll(kind, reason);
     } else {
       phase = Simple.RESTARTING;
       Restarts counted = restarts;
@@ -264,8 +264,7 @@ final class Ward extends Resident {
   private void serve() {
     if (phase instanceof Failed(Reason reason)) {
       answerAll(new Answer.GivenUp(reason));
-    } else if (isRunning() && waiting != null) {
-      var here = new Answer.Here(Objects.requireNonNull(worker).number());
+    } else if (waiting != null && whereabouts() instanceof Answer.Here here) {
       waiting.removeIf(summons -> serve(summons, here));
       waiting = waiting.isEmpty() ? null : waiting;
     }

@@ -12,6 +12,9 @@ public interface Worker extends Occupant {
     Worker spawn(String name, Hold hold);
   }
 
+  /** Whether it died of finding its hold invalid, which is no failure of its own. */
+  boolean hasLostName();
+
   /** Has it stop itself once it has handled what is in its mailbox. */
   void stopAfterBacklog(Reason reason);
 

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a process holds for as long as it lives, such as a name. */
@@ -15,12 +16,14 @@ public interface Attachment {
     return null;
   }
 
-  /**
-   * Runs on the process's thread before it sends. Unlike the other methods, it may block.
-   *
-   * @param target null when there are several, or when the process is about to stop itself
-   */
-  default void beforeSend(@Nullable Destination<?> target) {}
+  /** Runs on the process's thread before it sends. Like the next two, it may block. */
+  default void beforeSend(Destination<?> target) {}
+
+  /** Runs on the process's thread before it sends to several. */
+  default void beforeSendAll(Collection<? extends Pid<?>> targets) {}
+
+  /** Runs on the process's thread when it has stopped itself or thrown, after its stop hook. */
+  default void beforeEnd() {}
 
   /** Runs once: after the process's last send, and before anyone is told of its death. */
   void release(Pid<?> pid, Reason reason);

@@ -54,7 +54,7 @@ final class Call<R> extends Phantom<R> {
   static <M, R> R blocking(
       Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
     var wait = new Wait();
-    Destination<M> bound = target.bind();
+    Destination<M> bound = target.bindForCall();
     var call = new Call<R>(bound, _ -> wait.open());
     if (call.caller == call.target) {
       throw call.failure(Reason.CALLING_SELF);
@@ -84,7 +84,7 @@ final class Call<R> extends Phantom<R> {
                             future.completeExceptionally(failure(target, reason));
                       }
                     });
-    Destination<M> bound = target.bind();
+    Destination<M> bound = target.bindForCall();
     new Call<>(bound, complete).send(bound, request, false).failAfter(timeout);
     return future;
   }
@@ -97,7 +97,7 @@ final class Call<R> extends Phantom<R> {
       Function<Pid<R>, ? extends M> request,
       Duration timeout,
       Consumer<Outcome<R>> listener) {
-    Destination<M> bound = target.bind();
+    Destination<M> bound = target.bindForCall();
     new Call<>(bound, listener).send(bound, request, true).failAfter(timeout);
   }
 

@@ -37,9 +37,14 @@ public abstract class Destination<M> implements Recipient<M> {
   /** Forgets a watch. It may have fired or been forgotten already. */
   public abstract void unwatch(Watch watch);
 
-  /** What a monitor or a call should hold on to: for a name, its holder if that is known now. */
+  /** What a monitor should hold on to: for a name, its holder if that is known now. */
   public Destination<M> bind() {
     return this;
+  }
+
+  /** Like {@link #bind}, for one watch and then one message, which must meet the same process. */
+  public Destination<M> bindForCall() {
+    return bind();
   }
 
   /** Whether senders who care should hold back. */

@@ -224,6 +224,12 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
   }
 
+  /** What a local process holds now. */
+  public List<Attachment> attachmentsOf(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null ? process.attachments() : List.of();
+  }
+
   /** Has a local process stop itself once it has handled what is in its mailbox now. */
   public void stopAfterBacklog(Pid<?> local, Reason reason) {
     Process<?> process = process(local);
@@ -283,7 +289,8 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     clock.close();
   }
 
-  boolean isClosed() {
+  /** Whether {@link #close} has been called. */
+  public boolean isClosed() {
     return closed;
   }
 

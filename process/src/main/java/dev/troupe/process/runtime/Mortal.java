@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,23 @@ abstract class Mortal<M> extends Mailbox<M> {
     return fate == null;
   }
 
-  final void beforeSend(@Nullable Destination<?> target) {
+  final List<Attachment> attachments() {
+    return List.of(attachments);
+  }
+
+  final void beforeEnd() {
+    for (Attachment attachment : attachments) {
+      attachment.beforeEnd();
+    }
+  }
+
+  final void beforeSendAll(Collection<? extends Pid<?>> targets) {
+    for (Attachment attachment : attachments) {
+      attachment.beforeSendAll(targets);
+    }
+  }
+
+  final void beforeSend(Destination<?> target) {
     for (Attachment attachment : attachments) {
       attachment.beforeSend(target);
     }

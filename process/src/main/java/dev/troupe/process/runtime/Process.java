@@ -239,7 +239,7 @@ final class Process<M> extends Mortal<M> {
       if (agenda != null) {
         agenda.sayFarewell();
       }
-      beforeSend(null);
+      beforeEnd();
       return reason;
     } catch (Throwable thrown) {
       return crashed(mine, thrown);

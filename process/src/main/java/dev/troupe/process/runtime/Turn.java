@@ -134,7 +134,9 @@ final class Turn {
             receiver instanceof AnyPid<?> pid ? (AnyPid<M>) pid : AnyPid.of((Pid<M>) receiver));
       }
     }
-    beforeSend(null);
+    if (process != null) {
+      process.beforeSendAll(receivers);
+    }
     enter();
     try {
       // Remote first: if the message cannot be encoded, nobody gets it.
@@ -193,7 +195,7 @@ final class Turn {
     }
   }
 
-  private void beforeSend(@Nullable Destination<?> target) {
+  private void beforeSend(Destination<?> target) {
     if (process != null) {
       process.beforeSend(target);
     }

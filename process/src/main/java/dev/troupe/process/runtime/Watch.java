@@ -38,8 +38,22 @@ public abstract class Watch extends Tie {
     return all;
   }
 
-  /** Puts this watch in front of {@code first}, and returns the list's new first. */
+  /** Whether this fires before ordinary watches, as a cache must that their owners will consult. */
+  protected boolean firesFirst() {
+    return false;
+  }
+
+  /** Puts this watch into the list, and returns the list's new first. */
   public final Watch addTo(@Nullable Watch first) {
+    if (first != null && first.firesFirst() && !firesFirst()) {
+      Watch last = first;
+      while (last.next != null && last.next.firesFirst()) {
+        last = last.next;
+      }
+      last.next = addTo(last.next);
+      previous = last;
+      return first;
+    }
     next = first;
     if (first != null) {
       first.previous = this;

@@ -1,0 +1,92 @@
+package dev.troupe.names.route;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Watch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cached holder. Senders count themselves in and out, so that a recall can tell when the last
+ * message has left, without a lock that a sender could be paused in.
+ */
+final class Binding extends Watch implements Slot {
+  private static final int CLOSED = Integer.MIN_VALUE;
+  private static final VarHandle STATE;
+
+  static {
+    try {
+      STATE = MethodHandles.lookup().findVarHandle(Binding.class, "state", int.class);
+    } catch (ReflectiveOperationException impossible) {
+      throw new ExceptionInInitializerError(impossible);
+    }
+  }
+
+  final AnyPid<Object> holder;
+  private final Routes routes;
+  private final String id;
+
+  /** The number of senders inside, plus {@link #CLOSED}. */
+  private volatile int state;
+
+  private volatile @Nullable Runnable onStill;
+
+  Binding(Routes routes, String id, AnyPid<Object> holder) {
+    this.routes = routes;
+    this.id = id;
+    this.holder = holder;
+  }
+
+  boolean isOpen() {
+    return state >= 0;
+  }
+
+  /** If this returns true, the caller may deliver, and must then {@link #leave}. */
+  boolean enter() {
+    for (int seen = state; seen >= 0; seen = state) {
+      if (STATE.weakCompareAndSet(this, seen, seen + 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void leave() {
+    if ((int) STATE.getAndAdd(this, -1) == CLOSED + 1) {
+      Runnable then = onStill;
+      if (then != null) {
+        then.run();
+      }
+    }
+  }
+
+  /** Lets no more senders in, and runs {@code then} when those inside have left. */
+  void recall(Runnable then) {
+    if (enter()) {
+      onStill = then;
+      close();
+      holder.unwatch(this);
+      leave();
+    } else {
+      then.run();
+    }
+  }
+
+  @Override
+  public void fire(Pid<?> pid, Reason reason) {
+    close();
+  }
+
+  /** Whoever hears of the death and then uses the name must not be sent to the dead. */
+  @Override
+  protected boolean firesFirst() {
+    return true;
+  }
+
+  private void close() {
+    var _ = (int) STATE.getAndBitwiseOr(this, CLOSED);
+    routes.vacate(id, this);
+  }
+}

@@ -1,0 +1,18 @@
+package dev.troupe.names.route;
+
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+
+/** Something for a name's holder. It is handed over or fails; it also fails if handing it over throws. */
+interface Parcel {
+  /** False for a monitor, which is never refused and counts against no bound. */
+  boolean isMessage();
+
+  /** The estimated size of its message. */
+  int bytes();
+
+  void hand(AnyPid<Object> holder);
+
+  /** It will never reach a holder. */
+  void fail(Reason reason);
+}

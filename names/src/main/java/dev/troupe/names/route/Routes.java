@@ -1,0 +1,75 @@
+package dev.troupe.names.route;
+
+import dev.troupe.names.wire.Keys;
+import dev.troupe.process.NodeId;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The slots of one kind, by id. There is one for each living holder that this node has used. */
+public final class Routes {
+  final Router router;
+  private final String kind;
+  private final ConcurrentHashMap<String, Slot> slots = new ConcurrentHashMap<>();
+
+  Routes(Router router, String kind) {
+    this.router = router;
+    this.kind = kind;
+  }
+
+  String name(String id) {
+    return Keys.kept(kind, id);
+  }
+
+  String describe(String id) {
+    return (kind.isEmpty() ? "the name" : kind) + " '" + id + "'";
+  }
+
+  @Nullable Slot slot(String id) {
+    return slots.get(id);
+  }
+
+  /** Hands the parcel to the cached holder, or leaves it in the name's lobby. */
+  void dispatch(String id, Parcel parcel) {
+    while (true) {
+      switch (slots.computeIfAbsent(id, _ -> new Lobby(this, id))) {
+        case Lobby lobby when lobby.add(parcel) -> {
+          return;
+        }
+        case Binding binding when binding.enter() -> {
+          try {
+            parcel.hand(binding.holder);
+          } finally {
+            binding.leave();
+          }
+          return;
+        }
+        case Slot closed -> vacate(id, closed);
+      }
+    }
+  }
+
+  void bind(String id, Binding binding) {
+    slots.put(id, binding);
+    if (!binding.isOpen()) {
+      vacate(id, binding);
+    }
+  }
+
+  void vacate(String id, Slot slot) {
+    slots.remove(id, slot);
+  }
+
+  void recall(NodeId node, String id, Runnable then) {
+    Binding binding =
+        switch (slots.get(id)) {
+          case Binding bound -> bound;
+          case Lobby lobby -> lobby.found();
+          case null -> null;
+        };
+    if (binding != null && binding.holder.node().equals(node)) {
+      binding.recall(then);
+    } else {
+      then.run();
+    }
+  }
+}

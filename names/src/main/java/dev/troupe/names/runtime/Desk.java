@@ -1,0 +1,109 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.names.NameUnavailableException;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Engine;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * The way into the protocol from other threads, and back out. Work goes in a little at a time, so
+ * that a burst cannot stand between a lease and its renewal; and application code never runs on the
+ * protocol's thread.
+ */
+final class Desk {
+  private static final int TASKS_PER_STEP = 128;
+  private static final int MOST_OPEN_REQUESTS = 1_000_000;
+
+  /** One request, to be ended once. */
+  final class Request<T> {
+    private final CompletableFuture<T> future = new CompletableFuture<>();
+
+    void succeed(T result) {
+      open.remove(this);
+      engine.execute(() -> future.complete(result));
+    }
+
+    void fail(RuntimeException failure) {
+      open.remove(this);
+      engine.execute(() -> future.completeExceptionally(failure));
+    }
+
+    void fail(String problem, Reason reason) {
+      fail(new NameUnavailableException(problem, reason));
+    }
+  }
+
+  final Engine engine;
+
+  /** Its parts may be used only inside a task, unless they say that they are thread-safe. */
+  final NamesProtocol protocol;
+
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean stepDue = new AtomicBoolean();
+  private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  Desk(Engine engine, NamesProtocol protocol) {
+    this.engine = engine;
+    this.protocol = protocol;
+  }
+
+  /** Runs a task in the protocol, in order. Each stands for a process or a request, which bounds them. */
+  void post(Runnable task) {
+    if (!isClosed()) {
+      tasks.add(task);
+      stepSoon();
+    }
+  }
+
+  /** Runs a task in the protocol that will end the request within a bounded time. */
+  <T> CompletableFuture<T> request(Consumer<Request<T>> task) {
+    var request = new Request<T>();
+    if (open.size() >= MOST_OPEN_REQUESTS) {
+      request.fail("A million requests about names are open; wait for some", Reason.TIMEOUT);
+      return request.future;
+    }
+    open.add(request);
+    post(() -> task.accept(request));
+    if (isClosed()) {
+      refuse(request);
+    }
+    return request.future;
+  }
+
+  /** Once the node is closing, the deaths of its processes are not their own doing. */
+  boolean isClosed() {
+    return closed || engine.isClosed();
+  }
+
+  void close() {
+    closed = true;
+    open.forEach(this::refuse);
+  }
+
+  private void refuse(Request<?> request) {
+    request.fail("Node " + engine.id() + " has been closed", Reason.SHUTDOWN);
+  }
+
+  private void stepSoon() {
+    if (!tasks.isEmpty() && stepDue.compareAndSet(false, true)) {
+      protocol.site.soon(this::step);
+    }
+  }
+
+  private void step() {
+    Runnable task;
+    for (int i = 0; i < TASKS_PER_STEP && (task = tasks.poll()) != null; i++) {
+      task.run();
+    }
+    stepDue.set(false);
+    stepSoon();
+  }
+}

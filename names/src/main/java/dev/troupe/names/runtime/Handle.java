@@ -1,0 +1,96 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.Named;
+import dev.troupe.names.Names;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.route.Route;
+import dev.troupe.names.route.Routes;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** What registered names and kept processes have in common. */
+abstract class Handle<M> extends Route<M> implements Named<M> {
+  final Finder finder;
+
+  Handle(Finder finder, Routes routes, String id) {
+    super(routes, id);
+    this.finder = finder;
+  }
+
+  /** Returns {@code text} if it is fit to be {@code what}, such as "A name". */
+  static String checked(String what, String text) {
+    if (text.isEmpty() || text.length() > Names.MAX_LENGTH) {
+      throw new IllegalArgumentException(
+          "%s must have 1 to %d characters, not %d"
+              .formatted(what, Names.MAX_LENGTH, text.length()));
+    }
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i)) && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        throw new IllegalArgumentException(what + " must be Unicode, but has half a surrogate pair");
+      }
+    }
+    return text;
+  }
+
+  @Override
+  public final CompletableFuture<Optional<Pid<M>>> whereIs() {
+    return finder
+        .desk()
+        .request(request -> protocol().seeker.find(name(), false, found -> report(found, request)));
+  }
+
+  @Override
+  public final CompletableFuture<Long> fencingToken(Pid<?> holder) {
+    requireLocal(holder);
+    String problem = holder + " cannot show that it holds " + this;
+    return finder
+        .desk()
+        .request(
+            request ->
+                protocol()
+                    .directory
+                    .fence(
+                        name(),
+                        holder.number(),
+                        token ->
+                            token.ifPresentOrElse(
+                                request::succeed, () -> request.fail(problem, Reason.NAME_LOST))));
+  }
+
+  @Override
+  public final List<String> replicaGroup() {
+    if (!protocol().site.hasView()) {
+      return List.of();
+    }
+    View view = protocol().site.view();
+    return view.group(view.shardOf(name())).seats();
+  }
+
+  final NamesProtocol protocol() {
+    return finder.desk().protocol;
+  }
+
+  final void requireLocal(Pid<?> pid) {
+    if (!pid.node().equals(engine().id())) {
+      throw new IllegalArgumentException(
+          "%s is not on this node. Only its own node can speak for it about %s".formatted(pid, this));
+    }
+  }
+
+  private void report(Sighting sighting, Desk.Request<Optional<Pid<M>>> request) {
+    switch (sighting) {
+      case Sighting.Found found -> request.succeed(Optional.of(finder.pid(found)));
+      case Sighting.Unsure _ ->
+          request.fail(
+              "Too few of %s answered about %s, or its holder's node did not"
+                  .formatted(replicaGroup(), this),
+              Reason.NO_CONNECTION);
+      default -> request.succeed(Optional.empty());
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.names.keeping.Worker;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a kept process. */
+final class KeptRun extends Tenure implements Worker {
+  private final Hold hold;
+  private @Nullable Pid<?> pid;
+  private volatile boolean lostName;
+  private volatile byte idleness;
+
+  private KeptRun(Desk desk, String name, Hold hold) {
+    super(desk, name);
+    this.hold = hold;
+  }
+
+  static <M> Worker.Factory factory(
+      Desk desk, Function<String, ? extends Behavior<M>> behaviors, SpawnOptions options) {
+    return (name, hold) -> {
+      var run = new KeptRun(desk, name, hold);
+      try {
+        run.pid = desk.engine.spawn(new Birth<>(behaviors, Keys.id(name)), options, run);
+      } catch (IllegalStateException closed) {
+        run.pid = desk.engine.nobody();
+      }
+      return run;
+    };
+  }
+
+  @Override
+  Pid<?> pid() {
+    return Objects.requireNonNull(pid);
+  }
+
+  @Override
+  public @Nullable Reason veto() {
+    if (idleness != 0) {
+      idleness = 0;
+    }
+    if (desk.protocol.holder.isValid(hold)) {
+      return null;
+    }
+    lostName = true;
+    return Reason.NAME_LOST;
+  }
+
+  @Override
+  public void release(Pid<?> pid, Reason reason) {
+    desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason));
+  }
+
+  @Override
+  public boolean hasLostName() {
+    return lostName;
+  }
+
+  @Override
+  public void stopAfterBacklog(Reason reason) {
+    desk.engine.stopAfterBacklog(pid(), reason);
+  }
+
+  @Override
+  @SuppressWarnings("NonAtomicVolatileUpdate") // A lost reset ends a process early, and loses nothing.
+  public int countIdleness() {
+    return ++idleness;
+  }
+
+  /** Runs the application's factory inside the new process, where it may be slow or throw. */
+  private record Birth<M>(Function<String, ? extends Behavior<M>> behaviors, String id)
+      implements Behavior<M> {
+    @Override
+    public void onStart(Context<M> self) throws Exception {
+      Behavior<M> behavior = behaviors.apply(id);
+      self.become(behavior);
+      behavior.onStart(self);
+    }
+
+    @Override
+    public void onMessage(Context<M> self, M message) {
+      throw new IllegalStateException("The start has replaced this behaviour");
+    }
+  }
+}

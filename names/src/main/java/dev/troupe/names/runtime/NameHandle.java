@@ -1,0 +1,58 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.names.Name;
+import dev.troupe.names.Registration;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.route.Routes;
+import dev.troupe.process.Pid;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A name that processes register. */
+final class NameHandle<M> extends Handle<M> implements Name<M> {
+  NameHandle(Finder finder, Routes routes, String text) {
+    super(finder, routes, checked("A name", text));
+  }
+
+  @Override
+  public String text() {
+    return id();
+  }
+
+  @Override
+  public CompletableFuture<Registration<M>> register(Pid<? super M> local) {
+    requireLocal(local);
+    var registrant = new Registrant(finder.desk(), name(), local);
+    return finder
+        .desk()
+        .request(
+            request -> {
+              engine().attach(local, registrant);
+              registrant.apply(rival -> report(local, rival, request));
+            });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> unregister(Pid<?> local) {
+    requireLocal(local);
+    return finder
+        .desk()
+        .request(
+            request -> protocol().registrar.unregister(name(), local.number(), request::succeed));
+  }
+
+  private void report(
+      Pid<?> local, Optional<Sighting> rival, Desk.Request<Registration<M>> request) {
+    if (rival.isEmpty()) {
+      request.succeed(new Registration.Held<>());
+    } else if (rival.get() instanceof Sighting.Found found) {
+      Pid<M> holder = finder.pid(found);
+      request.succeed(
+          holder.equals(local) ? new Registration.Held<>() : new Registration.Taken<>(holder));
+    } else if (engine().isAlive(local)) {
+      request.succeed(new Registration.NoMajority<>());
+    } else {
+      request.fail(new IllegalStateException(local + " died before it could get " + this));
+    }
+  }
+}

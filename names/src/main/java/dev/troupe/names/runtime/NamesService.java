@@ -1,0 +1,202 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.names.Escalation;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Name;
+import dev.troupe.names.Names;
+import dev.troupe.names.Placement;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Kind;
+import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.route.Router;
+import dev.troupe.names.route.Routes;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.State;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's names and kept processes. Thread-safe. */
+public final class NamesService implements Names, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NamesService.class);
+  private static final String SINGLETON_ID = "singleton";
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+  /**
+   * Figures for metrics.
+   *
+   * @param held names that this node holds or is claiming
+   * @param replicated names that it knows as a replica
+   * @param undelivered messages dropped so far because no holder could be reached in time
+   */
+  public record Counts(int held, int replicated, long undelivered) {}
+
+  private final Desk desk;
+  private final Finder finder;
+  private final Router router;
+  private final NamesProtocol protocol;
+  private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
+
+  /** Installs the protocol. {@code pids} makes the pid of any node's process from its number. */
+  public NamesService(
+      Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, State state) {
+    this(hosts, engine, pids, new StateLedger(state));
+  }
+
+  NamesService(Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, Ledger ledger) {
+    protocol =
+        hosts.install(
+            NamesProtocol.NAME,
+            NamesMessage.class,
+            host -> new NamesProtocol(host, ledger, this::recall));
+    desk = new Desk(engine, protocol);
+    finder = new Finder(desk, pids, this::placementOf);
+    router = new Router(engine, finder);
+  }
+
+  @Override
+  public <M> Name<M> name(String text, Class<M> type) {
+    return new NameHandle<>(finder, router.routes(""), text);
+  }
+
+  @Override
+  public <M> KeepAlive<M> keepAlive(
+      String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
+    if (Handle.checked("A kind", kind).contains("/")) {
+      throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
+    }
+    if (declared.putIfAbsent(kind, options) != null) {
+      throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
+    }
+    MailboxLimit mailbox = options.mailbox();
+    var spawning = mailbox == null ? SpawnOptions.DEFAULT : SpawnOptions.DEFAULT.withMailbox(mailbox);
+    var local =
+        new Kind(
+            kind,
+            options,
+            KeptRun.factory(desk, factory, spawning),
+            escalation -> desk.engine.execute(() -> escalate(escalation, options)));
+    desk.post(() -> protocol.keeper.declare(local));
+    return new Declared<>(kind, local, finder, router.routes(kind));
+  }
+
+  @Override
+  public <M> Kept<M> singleton(
+      String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
+    Kept<M> singleton = this.<M>keepAlive(name, _ -> factory.get(), options).get(SINGLETON_ID);
+    desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
+    return singleton;
+  }
+
+  /** The newest view after which a replica group may change again, as far as this node goes. */
+  public long settledView() {
+    return protocol.replica.settledView();
+  }
+
+  /**
+   * Whether this node grants names. It does not for 3 s after it joins, so a rolling restart must
+   * wait for this before it takes down the next node.
+   */
+  public boolean isServing() {
+    return protocol.replica.isServing();
+  }
+
+  /**
+   * Hands the kept processes to other nodes and hosts none from now on. It completes when they are
+   * gone, but for those that no other node will host, and no message is waiting for a holder.
+   */
+  public CompletableFuture<Boolean> drain() {
+    return desk.request(
+        request -> protocol.keeper.drain(() -> when(router::isIdle, () -> request.succeed(true))));
+  }
+
+  /** Figures for metrics. */
+  public CompletableFuture<Counts> counts() {
+    return desk.request(
+        request ->
+            request.succeed(
+                new Counts(
+                    protocol.directory.residents().size(),
+                    protocol.replica.size(),
+                    router.undelivered())));
+  }
+
+  /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */
+  @Override
+  public void close() {
+    desk.close();
+  }
+
+  private void recall(NodeId holder, String name, Runnable then) {
+    router.recall(holder, name, () -> protocol.site.soon(then));
+  }
+
+  private Placement placementOf(String kind) {
+    return Objects.requireNonNull(declared.get(kind)).placement();
+  }
+
+  private void insistOn(String name, Placement placement) {
+    protocol.seeker.use(
+        name,
+        placement,
+        sighting -> {
+          if (sighting instanceof Sighting.Unsure) {
+            insistOn(name, placement);
+          }
+        });
+  }
+
+  private void when(BooleanSupplier condition, Runnable then) {
+    if (condition.getAsBoolean()) {
+      then.run();
+    } else {
+      protocol.site.after(BETWEEN_LOOKS, () -> when(condition, then));
+    }
+  }
+
+  private static void escalate(Escalation escalation, KeepAliveOptions options) {
+    Recipient<? super Escalation> owner = options.owner();
+    if (owner != null) {
+      owner.send(escalation);
+    } else {
+      LOG.error(
+          "Gave up {} '{}' after too many restarts; it last died of {}. Start it again by hand",
+          escalation.kind(),
+          escalation.id(),
+          escalation.reason());
+    }
+  }
+
+  private record Declared<M>(String kind, Kind local, Finder finder, Routes routes)
+      implements KeepAlive<M> {
+    @Override
+    public Kept<M> get(String id) {
+      return new KeptHandle<>(finder, routes, id);
+    }
+
+    @Override
+    public int localCount() {
+      return local.running();
+    }
+  }
+}
