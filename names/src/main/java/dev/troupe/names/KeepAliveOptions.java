@@ -34,52 +34,69 @@ public record KeepAliveOptions(
    * together 10,000 times in 10 s; never stopped for being idle.
    */
   public static final KeepAliveOptions DEFAULT =
-      new KeepAliveOptions(Placement.BY_LOAD, new RestartLimit(3, Duration.ofSeconds(5)), new RestartLimit(10_000, Duration.ofSeconds(10)), Backoff.NONE, null, true, null, null);
+      new KeepAliveOptions(
+          Placement.BY_LOAD,
+          new RestartLimit(3, Duration.ofSeconds(5)),
+          new RestartLimit(10_000, Duration.ofSeconds(10)),
+          Backoff.NONE,
+          null,
+          true,
+          null,
+          null);
 
   /** Checks the idle timeout. */
   public KeepAliveOptions {
     if (idleTimeout != null && idleTimeout.toMillis() < 10) {
-      throw new IllegalArgumentException("An idle timeout must be 10 ms or more, not " + idleTimeout);
+      throw new IllegalArgumentException(
+          "An idle timeout must be 10 ms or more, not " + idleTimeout);
     }
   }
 
   /** These options, and a placement. */
   public KeepAliveOptions withPlacement(Placement placement) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a limit for each process. */
   public KeepAliveOptions withRestartLimit(RestartLimit limit) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a limit for all on one node. */
   public KeepAliveOptions withLimitForAll(RestartLimit limitForAll) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a wait before each restart. */
   public KeepAliveOptions withBackoff(Backoff backoff) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a stop when idle. */
   public KeepAliveOptions withIdleTimeout(Duration idleTimeout) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, but a process stays where it is when a node joins. */
   public KeepAliveOptions withoutRebalancing() {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, false, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, false, owner, mailbox);
   }
 
   /** These options, and an owner. */
   public KeepAliveOptions withOwner(Recipient<? super Escalation> owner) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 
   /** These options, and a mailbox limit. */
   public KeepAliveOptions withMailbox(MailboxLimit mailbox) {
-    return new KeepAliveOptions(placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+    return new KeepAliveOptions(
+        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
   }
 }

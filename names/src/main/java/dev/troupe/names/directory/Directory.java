@@ -71,7 +71,9 @@ public final class Directory {
     }
   }
 
-  /** Removes a resident that holds its name, and tells whether a majority has forgotten the name. */
+  /**
+   * Removes a resident that holds its name, and tells whether a majority has forgotten the name.
+   */
   public void forget(Resident resident, Consumer<Boolean> then) {
     Hold hold = resident.hold();
     resident.hold = null;

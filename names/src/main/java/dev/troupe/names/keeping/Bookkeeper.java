@@ -41,7 +41,9 @@ final class Bookkeeper {
   }
 
   void remove(String name, Consumer<Boolean> then) {
-    await(ledger.remove(shardOf(name), name).thenApply(_ -> true), done -> then.accept(done.isPresent()));
+    await(
+        ledger.remove(shardOf(name), name).thenApply(_ -> true),
+        done -> then.accept(done.isPresent()));
   }
 
   /** Like {@link #list}, this gives nothing if the ledger cannot be read. */

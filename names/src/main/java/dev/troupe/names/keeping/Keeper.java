@@ -122,7 +122,10 @@ public final class Keeper {
 
   void giveUpAll(Kind kind, Reason reason) {
     kind.budget = new RestartBudget(kind.options.limitForAll());
-    wards(kind).filter(ward -> ward.isKept() && ward.mayLeave()).toList().forEach(ward -> ward.giveUp(reason));
+    wards(kind)
+        .filter(ward -> ward.isKept() && ward.mayLeave())
+        .toList()
+        .forEach(ward -> ward.giveUp(reason));
   }
 
   private void summon(String name, Ward.Summons summons) {

@@ -1,11 +1,11 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.Escalation;
-import dev.troupe.names.wire.Keys;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
@@ -149,7 +149,9 @@ final class Ward extends Resident {
     }
   }
 
-  /** Moves to {@code heir}, or stops for good if there is none. {@code then} hears if that worked. */
+  /**
+   * Moves to {@code heir}, or stops for good if there is none. {@code then} hears if that worked.
+   */
   void depart(@Nullable NodeId heir, Consumer<Boolean> then) {
     var departure = new Departure(keeper, this, phase instanceof Failed ? null : heir, then);
     phase = new Leaving(departure);

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One claim of a name, and the lock if it wins. A node has at most one per name at a time. */
 public final class Hold {
-  /** Whoever made the claim. It is told in a later step, and must release a lost or refused hold. */
+  /**
+   * Whoever made the claim. It is told in a later step, and must release a lost or refused hold.
+   */
   public interface Owner {
     /** The name in question. */
     String name();

@@ -47,12 +47,16 @@ public final class Replica {
     this.listener = listener;
   }
 
-  /** The newest view after which a group may change again, as far as this node goes. Thread-safe. */
+  /**
+   * The newest view after which a group may change again, as far as this node goes. Thread-safe.
+   */
   public long settledView() {
     return settlement.settled();
   }
 
-  /** Whether the leases that an earlier start of this node gave have surely run out. Thread-safe. */
+  /**
+   * Whether the leases that an earlier start of this node gave have surely run out. Thread-safe.
+   */
   public boolean isServing() {
     return site.now() >= servesFrom;
   }

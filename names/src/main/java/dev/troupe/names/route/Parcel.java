@@ -3,7 +3,10 @@ package dev.troupe.names.route;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 
-/** Something for a name's holder. It is handed over or fails; it also fails if handing it over throws. */
+/**
+ * Something for a name's holder. It is handed over or fails; it also fails if handing it over
+ * throws.
+ */
 interface Parcel {
   /** False for a monitor, which is never refused and counts against no bound. */
   boolean isMessage();

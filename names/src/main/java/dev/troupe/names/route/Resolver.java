@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 /** What routes need to be told. Thread-safe, and nothing blocks. */
 public interface Resolver {
   /**
-   * Finds the holder to cache, in bounded time. {@code found} must run before the holder's recall is
-   * passed to {@link Routes#recall}.
+   * Finds the holder to cache, in bounded time. {@code found} must run before the holder's recall
+   * is passed to {@link Routes#recall}.
    */
   void resolve(String name, Consumer<Pid<?>> found, Consumer<Reason> failed);
 

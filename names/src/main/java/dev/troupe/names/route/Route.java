@@ -177,7 +177,9 @@ public abstract class Route<M> extends Destination<M> {
       if (receipt != null) {
         String problem = "A message for " + Route.this + " was not sent: " + reason;
         CompletableFuture<Pid<M>> told = receipt;
-        engine().execute(() -> told.completeExceptionally(new NameUnavailableException(problem, reason)));
+        engine()
+            .execute(
+                () -> told.completeExceptionally(new NameUnavailableException(problem, reason)));
       }
     }
   }

@@ -86,7 +86,11 @@ public final class Router {
     long total = undelivered.addAndGet(messages);
     if (System.nanoTime() - lastWarning >= BETWEEN_WARNINGS) {
       lastWarning = System.nanoTime();
-      LOG.warn("No holder of {} could be reached in time. Dropped {} messages; {} in all", what, messages, total);
+      LOG.warn(
+          "No holder of {} could be reached in time. Dropped {} messages; {} in all",
+          what,
+          messages,
+          total);
     }
   }
 

@@ -55,7 +55,10 @@ final class Desk {
     this.protocol = protocol;
   }
 
-  /** Runs a task in the protocol, in order. Each stands for a process or a request, which bounds them. */
+  /**
+   * Runs a task in the protocol, in order. Each stands for a process or a request, which bounds
+   * them.
+   */
   void post(Runnable task) {
     if (!isClosed()) {
       tasks.add(task);

@@ -57,12 +57,10 @@ record Finder(
   public CompletableFuture<Boolean> isHeldOn(NodeId node, String name) {
     return desk.request(
         request ->
-            desk.protocol
-                .site
-                .ask(
-                    node,
-                    new Question.Confirm(name, false),
-                    answer -> request.succeed(answer instanceof Answer.Here)));
+            desk.protocol.site.ask(
+                node,
+                new Question.Confirm(name, false),
+                answer -> request.succeed(answer instanceof Answer.Here)));
   }
 
   @Override

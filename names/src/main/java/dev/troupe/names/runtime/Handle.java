@@ -30,8 +30,10 @@ abstract class Handle<M> extends Route<M> implements Named<M> {
               .formatted(what, Names.MAX_LENGTH, text.length()));
     }
     for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i)) && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
-        throw new IllegalArgumentException(what + " must be Unicode, but has half a surrogate pair");
+      if (Character.isSurrogate(text.charAt(i))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
+        throw new IllegalArgumentException(
+            what + " must be Unicode, but has half a surrogate pair");
       }
     }
     return text;
@@ -78,7 +80,8 @@ abstract class Handle<M> extends Route<M> implements Named<M> {
   final void requireLocal(Pid<?> pid) {
     if (!pid.node().equals(engine().id())) {
       throw new IllegalArgumentException(
-          "%s is not on this node. Only its own node can speak for it about %s".formatted(pid, this));
+          "%s is not on this node. Only its own node can speak for it about %s"
+              .formatted(pid, this));
     }
   }
 

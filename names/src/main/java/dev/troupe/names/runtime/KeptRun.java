@@ -70,7 +70,8 @@ final class KeptRun extends Tenure implements Worker {
   }
 
   @Override
-  @SuppressWarnings("NonAtomicVolatileUpdate") // A lost reset ends a process early, and loses nothing.
+  @SuppressWarnings(
+      "NonAtomicVolatileUpdate") // A lost reset ends a process early, and loses nothing.
   public int countIdleness() {
     return ++idleness;
   }

@@ -89,7 +89,8 @@ public final class NamesService implements Names, AutoCloseable {
       throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
     }
     MailboxLimit mailbox = options.mailbox();
-    var spawning = mailbox == null ? SpawnOptions.DEFAULT : SpawnOptions.DEFAULT.withMailbox(mailbox);
+    var spawning =
+        mailbox == null ? SpawnOptions.DEFAULT : SpawnOptions.DEFAULT.withMailbox(mailbox);
     var local =
         new Kind(
             kind,

@@ -22,7 +22,10 @@ public sealed interface Answer {
   /** A replica has granted the name to {@code node}. */
   record GrantedTo(NodeId node) implements Answer {}
 
-  /** A replica, in its {@code view}, has granted the name to nobody. An orphan's process should be running. */
+  /**
+   * A replica, in its {@code view}, has granted the name to nobody. An orphan's process should be
+   * running.
+   */
   record Free(boolean orphan, long view) implements Answer {}
 
   /** A replica's fencing token. */

@@ -19,7 +19,9 @@ public sealed interface Question {
   /** Raise your fencing token to at least this, and tell what it is then. */
   record Fence(long atLeast) implements ToReplica {}
 
-  /** Which process of yours holds the name? If {@code caching}, recall it before it lets go alive. */
+  /**
+   * Which process of yours holds the name? If {@code caching}, recall it before it lets go alive.
+   */
   record Confirm(String name, boolean caching) implements Question {}
 
   /** Stop sending to the holder that you cached, and answer once your last message is out. */

@@ -1,4 +1,2 @@
-/**
- * What the nodes say to each other about names.
- */
+/** What the nodes say to each other about names. */
 package dev.troupe.names.wire;
