@@ -6,7 +6,6 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.view.Member;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +41,7 @@ final class OpenStream implements Stream {
   private final Inbox[] inboxes = new Inbox[LANES.size()];
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
-  private final AtomicBoolean flushRequested = new AtomicBoolean();
-  private final Runnable requestedFlush = this::onFlushRequested;
+  private final Pacer pacer;
 
   private Carrier carrier;
   private boolean finished;
@@ -54,7 +52,6 @@ final class OpenStream implements Stream {
   private long sentAt;
   private long heardAt;
   private long answeredAt;
-  private volatile long flushes;
 
   OpenStream(
       Member peer, long number, Carrier carrier, Network network, Budget budget, Owner owner) {
@@ -64,6 +61,7 @@ final class OpenStream implements Stream {
     this.network = network;
     this.budget = budget;
     this.owner = owner;
+    pacer = new Pacer(network, this::bytesPassed, this::flushIfNeeded);
     answeredAt = network.nanoTime();
     for (Lane lane : LANES) {
       int index = lane.ordinal();
@@ -93,7 +91,7 @@ final class OpenStream implements Stream {
     if (!isOpen() || !outboxes[lane.ordinal()].append(channel.ordinal(), bytes, offset, length)) {
       return false;
     }
-    requestFlush();
+    pacer.request();
     if (budget.isExceeded()) {
       owner.shed();
     }
@@ -154,6 +152,7 @@ final class OpenStream implements Stream {
       return;
     }
     finished = true;
+    pacer.stop();
     refuseSends(why);
     Ending first = Objects.requireNonNull(ending.get());
     carrier.closeWith(new Control.End(first.detail()));
@@ -212,7 +211,7 @@ final class OpenStream implements Stream {
         answeredAt = heardAt;
         waiters[lane].releaseIfClear();
         if (outboxes[lane].canTake(progress[lane].window())) {
-          requestFlush();
+          pacer.request();
         }
       }
     }
@@ -234,7 +233,7 @@ final class OpenStream implements Stream {
     }
     unacknowledgedBytes += length;
     if (unacknowledgedBytes >= UNACKNOWLEDGED_BYTES) {
-      requestFlush();
+      pacer.request();
     }
   }
 
@@ -248,14 +247,15 @@ final class OpenStream implements Stream {
     }
   }
 
-  private void requestFlush() {
-    if (!flushRequested.get() && flushRequested.compareAndSet(false, true)) {
-      network.execute(requestedFlush);
+  private long bytesPassed() {
+    long sum = 0;
+    for (int lane = 0; lane < outboxes.length; lane++) {
+      sum += outboxes[lane].written() + inboxes[lane].received();
     }
+    return sum;
   }
 
-  private void onFlushRequested() {
-    flushRequested.set(false);
+  private void flushIfNeeded() {
     if (isOpen() && (unacknowledgedBytes >= UNACKNOWLEDGED_BYTES || hasBytesToSend())) {
       flush();
     }
@@ -288,7 +288,6 @@ final class OpenStream implements Stream {
     carrier.flush();
     unacknowledgedBytes = 0;
     sentAt = network.nanoTime();
-    flushes = stamp;
   }
 
   void tick(long now) {
@@ -296,7 +295,11 @@ final class OpenStream implements Stream {
     for (Lane lane : LANES) {
       endIfStuck(lane, now);
     }
-    if (isOpen() && now - sentAt >= Timing.PING) {
+    if (!isOpen()) {
+      return;
+    }
+    pacer.tick(now, stamp);
+    if (now - sentAt >= Timing.PING) {
       flush();
     }
     // The mark moves with what other streams hold.
@@ -337,10 +340,10 @@ final class OpenStream implements Stream {
     return number;
   }
 
-  /** Any thread; the counts of frames may lag a little. */
+  /** Any thread; the counts may lag a little. */
   Traffic traffic() {
     return Traffic.of(
-        flushes,
+        stamp,
         lane -> {
           Outbox out = outboxes[lane.ordinal()];
           Inbox in = inboxes[lane.ordinal()];

@@ -62,6 +62,30 @@ class StreamStoriesTest {
   }
 
   @Test
+  void aBusyStreamGathersFramesButNotForASenderWhoWaitsForEachAnswer() {
+    End here = near.to(far);
+    End there = far.to(near);
+    for (long at = 0; at < 1_000; at++) {
+      for (int tenth = 0; tenth < 10; tenth++) {
+        near.schedule(tenth * ToyWorld.MILLISECOND / 10, () -> here.send(LIVE, 100));
+      }
+      world.run(1);
+    }
+    assertThat(near.board.statistics().total().flushes()).isLessThan(2_000);
+
+    world.latency = ToyWorld.MILLISECOND / 50;
+    world.run(200);
+    long start = world.millis();
+    for (int call = 0; call < 10_000; call++) {
+      here.send(LIVE, 100);
+      world.runUntil(() -> there.received(LIVE) == here.sent(LIVE), 10);
+      there.send(LIVE, 100);
+      world.runUntil(() -> here.received(LIVE) == there.sent(LIVE), 10);
+    }
+    assertThat(world.millis() - start).as("a beat for each would take 10 s").isLessThan(1_000);
+  }
+
+  @Test
   void simultaneousDialsOpenOneStream() {
     Node third = world.start("third");
     near.board.dial(third.address());

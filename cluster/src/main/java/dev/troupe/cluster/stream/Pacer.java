@@ -1,0 +1,115 @@
+package dev.troupe.cluster.stream;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides when a stream flushes: as soon as asked, or on a beat of one millisecond.
+ *
+ * <p>A packet costs far more than a frame, so a busy stream is cheaper on the beat. But senders who
+ * wait for each answer are merely slowed by it. The two cannot be told apart from outside, so a
+ * busy stream tries the beat for a tick, and keeps it only if about as many bytes pass as before.
+ */
+final class Pacer {
+  private static final long BEAT = Timing.MILLISECOND;
+
+  /** With fewer flushes than this in a beat there is little to save. */
+  private static final int BUSY_FLUSHES_PER_BEAT = 2;
+
+  /** A trial that has cost half the rate by this beat is not worth a whole tick. */
+  private static final int EARLY_VERDICT_BEATS = 6;
+
+  private static final double TOLERATED_RATE = 0.75;
+  private static final int TICKS_BEFORE_RECHECK = 60;
+  private static final int LONGEST_REST_TICKS = 60;
+
+  private final Network network;
+  private final LongSupplier bytesPassed;
+  private final Runnable flush;
+  private final Runnable step = this::step;
+
+  /** Stays set while on the beat, so that senders have no thread to wake. */
+  private final AtomicBoolean stepComing = new AtomicBoolean();
+
+  private boolean onBeat;
+  private int beats;
+  private long ticksInState;
+  private int restTicks;
+  private double rateOffBeat;
+  private long tickedAt;
+  private long bytesAtTick;
+  private long flushesAtTick;
+
+  /**
+   * @param bytesPassed the stream's total, in both directions
+   * @param flush runs on the network's thread, also when there may be nothing to do
+   */
+  Pacer(Network network, LongSupplier bytesPassed, Runnable flush) {
+    this.network = network;
+    this.bytesPassed = bytesPassed;
+    this.flush = flush;
+    tickedAt = network.nanoTime();
+  }
+
+  /** Asks for a flush. Any thread. */
+  void request() {
+    if (!stepComing.get() && stepComing.compareAndSet(false, true)) {
+      network.execute(step);
+    }
+  }
+
+  private void step() {
+    if (onBeat
+        && ticksInState == 0
+        && ++beats == EARLY_VERDICT_BEATS
+        && rateSinceTick(network.nanoTime()) < rateOffBeat / 2) {
+      failTrial();
+    }
+    if (onBeat) {
+      // All streams share the beat, and with it one wake-up.
+      network.schedule(BEAT - Math.floorMod(network.nanoTime(), BEAT), step);
+    } else {
+      stepComing.set(false);
+    }
+    flush.run();
+  }
+
+  /** Takes the stream's total of flushes. */
+  void tick(long now, long flushes) {
+    double rate = rateSinceTick(now);
+    boolean busy = (flushes - flushesAtTick) * BEAT > BUSY_FLUSHES_PER_BEAT * (now - tickedAt);
+    tickedAt = now;
+    bytesAtTick = bytesPassed.getAsLong();
+    flushesAtTick = flushes;
+    ticksInState++;
+    if (onBeat && ticksInState == 1 && rate < TOLERATED_RATE * rateOffBeat) {
+      failTrial();
+    } else if (onBeat && (ticksInState >= TICKS_BEFORE_RECHECK || rate < rateOffBeat / 2)) {
+      leaveBeat(0);
+    } else if (!onBeat && busy && ticksInState > restTicks) {
+      onBeat = true;
+      beats = 0;
+      ticksInState = 0;
+      rateOffBeat = rate;
+    }
+  }
+
+  private double rateSinceTick(long now) {
+    return (double) (bytesPassed.getAsLong() - bytesAtTick) / Math.max(1, now - tickedAt);
+  }
+
+  private void failTrial() {
+    leaveBeat(Math.clamp(2L * restTicks, 1, LONGEST_REST_TICKS));
+  }
+
+  private void leaveBeat(int rest) {
+    onBeat = false;
+    ticksInState = 0;
+    restTicks = rest;
+  }
+
+  /** The stream has ended. */
+  void stop() {
+    onBeat = false;
+  }
+}
