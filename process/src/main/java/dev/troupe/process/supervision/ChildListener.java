@@ -15,6 +15,9 @@ public interface ChildListener<K, M> {
   /** A child that had started was stopped, or ended in a way that needs no restart. */
   default void onEnded(K key, Reason reason) {}
 
+  /** A child has died of {@code reason}, and will be restarted after its backoff. */
+  default void onRestarting(K key, Reason reason) {}
+
   /** A child is past its own limit, and stays down. Its last failure was {@code reason}. */
   default void onGaveUp(K key, Reason reason) {}
 }

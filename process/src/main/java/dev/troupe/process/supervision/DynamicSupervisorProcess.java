@@ -220,6 +220,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
       shutDown(self, Escalation.giveUp(spec.name(), spec.limit(), child.key, reason));
     } else {
       child.enter(State.RESTARTING, self.sendAfter(delay.get(), new Keyed.Deadline<>(child)));
+      spec.listener().onRestarting(child.key, reason);
     }
   }
 

@@ -117,6 +117,21 @@ class DynamicSupervisorTest extends SupervisorFixture {
   }
 
   @Test
+  void theOwnerHearsWhyAChildIsRestartedBeforeItIs() {
+    ChildListener<String, Reason> listener =
+        new ChildListener<>() {
+          @Override
+          public void onRestarting(String key, Reason reason) {
+            owner.pid().send(key + " " + reason);
+          }
+        };
+    start(spec.withPolicy(PATIENT).withListener(listener), "a");
+    testbed.processes().kill(workers.pid("a"));
+    owner.expect("a KILLED");
+    assertThat(workers.log()).doesNotContain("+a");
+  }
+
+  @Test
   void aSlowStartHoldsUpNobodyAndIsKilled() {
     start(spec);
     workers.startSlowly("slow", ofHours(1));

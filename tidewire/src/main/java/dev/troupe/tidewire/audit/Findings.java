@@ -1,0 +1,93 @@
+package dev.troupe.tidewire.audit;
+
+import dev.troupe.tidewire.workload.Event;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What an audit has found. Thread-safe. */
+public final class Findings {
+  /** What is counted. Posts count only if they were due after the warm-up. */
+  public enum Count {
+    /** Deliveries that were owed, and neither made nor signalled. */
+    LOST,
+    /** Deliveries of accepted posts that were signalled instead of made. */
+    SIGNALLED,
+    /** Posts that a room took more than once. */
+    DUPLICATED,
+    /** Posts that overtook an earlier one of the same session. */
+    REORDERED,
+    ACCEPTED,
+    REFUSED,
+    /** Posts of which the poster was told that they may be lost. */
+    UNCONFIRMED,
+    /** Joins and leaves that were acknowledged. */
+    CHANGES,
+    /** Times that a racer won a name. */
+    HOLDS
+  }
+
+  /** What is timed for each fault. */
+  public enum Timing {
+    /** From its start to the last signal. */
+    LAST_SIGNAL,
+    /** From its start until every room that it broke is live again for all surviving sessions. */
+    RECOVERY,
+    /** From its start until the sessions that it ended are live again on other nodes too. */
+    SESSIONS_BACK,
+    /** From its end until every subscriber has every write that was acknowledged before that. */
+    CONVERGED
+  }
+
+  private record Cases(long count, String example) {}
+
+  private final Map<Count, Long> counts = new EnumMap<>(Count.class);
+  private final Map<Event, Map<Timing, Double>> timings = new HashMap<>();
+  private final Map<String, Cases> violations = new LinkedHashMap<>();
+
+  /** One of the counts. */
+  public synchronized long count(Count what) {
+    return counts.getOrDefault(what, 0L);
+  }
+
+  /** In seconds, if the fault had such an effect. */
+  public synchronized Optional<Double> timing(Event fault, Timing what) {
+    return Optional.ofNullable(timings.getOrDefault(fault, Map.of()).get(what));
+  }
+
+  /** One line for each kind of violation, with how often it happened and one case. */
+  public synchronized List<String> violations() {
+    List<String> lines = new ArrayList<>();
+    violations.forEach(
+        (what, cases) ->
+            lines.add("%s (%d times; %s)".formatted(what, cases.count, cases.example)));
+    return lines;
+  }
+
+  void add(Count what, long amount) {
+    if (amount != 0) {
+      synchronized (this) {
+        counts.merge(what, amount, Long::sum);
+      }
+    }
+  }
+
+  synchronized void atLeast(Event fault, Timing what, double seconds) {
+    timings
+        .computeIfAbsent(fault, _ -> new EnumMap<>(Timing.class))
+        .merge(what, seconds, Math::max);
+  }
+
+  synchronized void violation(String what, Object example) {
+    Cases before = violations.get(what);
+    violations.put(
+        what,
+        before == null
+            ? new Cases(1, example.toString())
+            : new Cases(before.count + 1, before.example));
+  }
+}

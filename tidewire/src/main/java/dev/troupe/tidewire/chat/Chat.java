@@ -1,0 +1,153 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.names.Escalation;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.node.Node;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.ChildListener;
+import dev.troupe.process.supervision.ChildPolicy;
+import dev.troupe.process.supervision.DynamicSupervisor;
+import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Presence;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
+ * nodes; a session runs where its client is.
+ */
+public final class Chat {
+  /** The messages that cross nodes, for the node to register. */
+  public static final List<Class<?>> MESSAGES =
+      List.of(RoomMessage.class, UserMessage.class, UserMessage.Welcome.class, Notice.class);
+
+  /** The most characters in the name of a user or a room. */
+  public static final int MAX_NAME_LENGTH = 64;
+
+  /** The most members that are listed. */
+  public static final int MAX_LISTED = 1000;
+
+  /** The most users that one session may watch. Further watches are ignored. */
+  public static final int MAX_WATCHED = 1000;
+
+  static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private static final String ROOM = "room";
+  private static final String USER = "user";
+
+  /** A client that cannot keep up is told of a gap, instead of filling the node's memory. */
+  private static final SpawnOptions SESSION =
+      SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
+
+  private final State state;
+  private final KeepAlive<RoomMessage> rooms;
+  private final KeepAlive<UserMessage> users;
+  private final DynamicSupervisor<Client, SessionMessage> sessions;
+
+  /** Starts the service, with a {@code limit} for each room, user and session. */
+  public Chat(Node node, RestartLimit limit) {
+    state = node.state();
+    KeepAliveOptions options =
+        KeepAliveOptions.DEFAULT
+            .withPlacement(Placement.NEAR_CALLER)
+            .withRestartLimit(limit.restarts(), limit.period())
+            .withOwner(node.spawn(new Caretaker(limit.period(), this::revive)));
+    rooms = node.keepAlive(ROOM, Room::new, options);
+    users = node.keepAlive(USER, name -> new User(this, name), options);
+    sessions = node.supervise(sessionSupervisor(limit));
+  }
+
+  /**
+   * Starts a session for {@code client}, unless it has one. {@link Request.Close} ends it.
+   *
+   * @throws IllegalArgumentException unless the client's user {@link #isName is a name}
+   */
+  public CompletableFuture<Pid<SessionMessage>> open(Client client) {
+    if (!isName(client.user())) {
+      throw new IllegalArgumentException(
+          "A user's name has 1 to " + MAX_NAME_LENGTH + " characters and no control characters");
+    }
+    return sessions.startChild(client);
+  }
+
+  /** The process of a room, for placing or inspecting it. */
+  public Kept<?> room(String name) {
+    return rooms.get(name);
+  }
+
+  /** The process of a user, for placing or inspecting it. */
+  public Kept<?> user(String name) {
+    return users.get(name);
+  }
+
+  /** The rooms that a user is a member of. The user follows whatever is written here. */
+  public SharedSet<String> roomsOf(String user) {
+    return state.set("rooms/" + user, String.class);
+  }
+
+  /** The sessions that a user has. */
+  public Presence<Boolean> presenceOf(String user) {
+    return state.presence("online/" + user, Boolean.class);
+  }
+
+  /** How many users and rooms run on this node. */
+  public int usersAndRooms() {
+    return users.localCount() + rooms.localCount();
+  }
+
+  /** Whether {@code text} may name a user or a room. */
+  public static boolean isName(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isISOControl(text.charAt(i))) {
+        return false;
+      }
+    }
+    return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
+  }
+
+  KeepAlive<RoomMessage> rooms() {
+    return rooms;
+  }
+
+  KeepAlive<UserMessage> users() {
+    return users;
+  }
+
+  /** Spread out, so that those who failed together do not return together. */
+  static Duration retryDelay() {
+    return Duration.ofMillis(ThreadLocalRandom.current().nextInt(100, 300));
+  }
+
+  private void revive(Escalation given) {
+    var unused = (given.kind().equals(ROOM) ? room(given.id()) : user(given.id())).start();
+  }
+
+  private DynamicSupervisorSpec<Client, SessionMessage> sessionSupervisor(RestartLimit limit) {
+    return DynamicSupervisorSpec.<Client, SessionMessage>launching(
+            "sessions", (parent, client) -> parent.launch(new Session(this, client), SESSION))
+        .withPolicy(ChildPolicy.DEFAULT.withLimit(limit))
+        .withListener(
+            new ChildListener<>() {
+              @Override
+              public void onRestarting(Client client, Reason reason) {
+                client.onFailure(reason, true);
+              }
+
+              @Override
+              public void onGaveUp(Client client, Reason reason) {
+                client.onFailure(reason, false);
+              }
+            });
+  }
+}

@@ -1,0 +1,67 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Reason;
+import java.util.List;
+
+/** What a session tells its client. */
+public sealed interface Notice extends SessionMessage {
+  /**
+   * A post.
+   *
+   * @param number one more than that of the room's last post, or greater still after a {@link Gap}
+   * @param tag as the poster chose it
+   */
+  record Said(String room, long number, String author, String text, long tag)
+      implements Notice, UserMessage {}
+
+  /** The session has reached its user, who is a member of these rooms. None is live yet. */
+  record SignedIn(List<String> rooms) implements Notice {}
+
+  /** The session has lost its user: a {@link Gap} in every room. It signs in again by itself. */
+  record Interrupted(Reason reason) implements Notice {}
+
+  /** From here on every post of the room arrives. */
+  record Live(String room) implements Notice {}
+
+  /** Posts may have been missed, and more may be, until the room is {@link Live} again. */
+  record Gap(String room, Reason reason) implements Notice {}
+
+  /** The user is no longer a member. A few posts that were on their way may still follow. */
+  record Left(String room) implements Notice {}
+
+  /** A watched user has so many sessions. */
+  record Online(String user, int sessions) implements Notice {}
+
+  /** How a request ended. */
+  sealed interface Answer extends Notice {
+    /** The tag of the request. */
+    long tag();
+  }
+
+  /** The room has numbered the post and sent it to its members. */
+  record Accepted(long tag, long number) implements Answer {}
+
+  /** A join or a leave has taken effect. */
+  record Done(long tag) implements Answer {}
+
+  /** The first {@link Chat#MAX_LISTED} members of {@code total}. */
+  record Members(long tag, List<String> users, int total) implements Answer {}
+
+  /** The request had no effect. */
+  record Refused(long tag, Refusal why) implements Answer {}
+
+  /** The request may or may not take effect. */
+  record Unconfirmed(long tag, Reason reason) implements Answer {}
+
+  /** Why a request was refused. */
+  enum Refusal {
+    /** The room, the session or the store is too far behind. */
+    OVERLOADED,
+    /** The user is not a member, or the room is not live. */
+    NOT_IN_ROOM,
+    /** The session is not signed in, or too few nodes are in reach. */
+    UNAVAILABLE,
+    /** The room's name is empty, too long or holds control characters. */
+    BAD_NAME
+  }
+}

@@ -1,0 +1,103 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Pid;
+import dev.troupe.tidewire.chat.Notice.Accepted;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Members;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Notice.Said;
+import dev.troupe.tidewire.chat.RoomMessage.Attach;
+import dev.troupe.tidewire.chat.RoomMessage.Detach;
+import dev.troupe.tidewire.chat.RoomMessage.Say;
+import dev.troupe.tidewire.chat.RoomMessage.Who;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Puts a room's posts in order and sends them to its members. It stores nothing: after a restart,
+ * here or on another node, its members' monitors have fired and they attach again.
+ */
+final class Room implements Behavior<RoomMessage> {
+  /** Refusing is far cheaper than a fan-out, so the mailbox stays well below its bound. */
+  static final int MAX_BACKLOG = 2000;
+
+  private static final Duration STOP_WHEN_EMPTY_FOR = Duration.ofMinutes(1);
+
+  private record Member(String name, Monitor monitor) {}
+
+  private final String name;
+  private final Map<Pid<UserMessage>, Member> members = HashMap.newHashMap(2);
+
+  /** Starts from the time, so that a restarted room does not use a number again. */
+  private long number = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
+  Room(String name) {
+    this.name = name;
+  }
+
+  @Override
+  public void onStart(Context<RoomMessage> self) {
+    stopIfLeftEmpty(self);
+  }
+
+  @Override
+  public void onMessage(Context<RoomMessage> self, RoomMessage message) {
+    switch (message) {
+      case Say say -> say.reply().send(post(self, say));
+      case Attach(var user, var userName, var reply) -> {
+        members.computeIfAbsent(user, _ -> new Member(userName, self.monitor(user)));
+        reply.send(true);
+      }
+      case Detach(var user) -> detach(user);
+      case Who(long tag, var reply) -> {
+        var names = members.values().stream().map(Member::name).limit(Chat.MAX_LISTED).toList();
+        reply.send(new Members(tag, names, members.size()));
+      }
+    }
+    stopIfLeftEmpty(self);
+  }
+
+  @Override
+  public void onDown(Context<RoomMessage> self, Down down) {
+    detach(down.pid());
+    stopIfLeftEmpty(self);
+  }
+
+  @Override
+  public void onIdle(Context<RoomMessage> self) {
+    self.stop();
+  }
+
+  private Answer post(Context<RoomMessage> self, Say say) {
+    Member author = members.get(say.user());
+    if (author == null) {
+      return new Refused(say.tag(), Refusal.NOT_IN_ROOM);
+    }
+    if (self.backlog() > MAX_BACKLOG) {
+      return new Refused(say.tag(), Refusal.OVERLOADED);
+    }
+    self.sendAll(members.keySet(), new Said(name, ++number, author.name(), say.text(), say.tag()));
+    return new Accepted(say.tag(), number);
+  }
+
+  private void detach(Pid<?> user) {
+    Member member = members.remove(user);
+    if (member != null) {
+      member.monitor().cancel();
+    }
+  }
+
+  private void stopIfLeftEmpty(Context<RoomMessage> self) {
+    if (members.isEmpty()) {
+      self.idleTimeout(STOP_WHEN_EMPTY_FOR);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Interrupted;
+import dev.troupe.tidewire.chat.Notice.Live;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Notice.SignedIn;
+import dev.troupe.tidewire.chat.Notice.Unconfirmed;
+import dev.troupe.tidewire.chat.RoomMessage.Say;
+import dev.troupe.tidewire.chat.RoomMessage.Who;
+import dev.troupe.tidewire.chat.UserMessage.Change;
+import dev.troupe.tidewire.chat.UserMessage.Open;
+import dev.troupe.tidewire.chat.UserMessage.Welcome;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of one user: carries out its client's requests, and passes on its notices. */
+final class Session implements Behavior<SessionMessage> {
+  private static final long STALE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
+  private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
+
+  record SignIn() implements SessionMessage {}
+
+  private final Chat chat;
+  private final Client client;
+  private @Nullable Monitor monitor;
+  private @Nullable Pid<UserMessage> user;
+  private @Nullable Watches watches;
+
+  Session(Chat chat, Client client) {
+    this.chat = chat;
+    this.client = client;
+  }
+
+  @Override
+  public void onStart(Context<SessionMessage> self) {
+    client.onStart(self.pid());
+    // The entry goes by itself when this process does.
+    var unused = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
+    signIn(self);
+  }
+
+  @Override
+  public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
+    switch (message) {
+      case Notice notice -> {
+        if (user != null) {
+          client.onNotice(notice);
+        }
+      }
+      case Request.Post post -> post(self, post);
+      case Request.Join(long tag, var room) -> change(self, tag, room, true);
+      case Request.Leave(long tag, var room) -> change(self, tag, room, false);
+      case Request.ListMembers(long tag, var room) -> {
+        if (admit(tag, room) != null) {
+          ask(self, tag, chat.rooms().get(room), reply -> new Who(tag, reply));
+        }
+      }
+      case Request.Watch(var other) -> watches().add(self.pid(), other);
+      case Request.Unwatch(var other) -> watches().remove(other);
+      case Watches.Changed changed -> watches().report(changed, client);
+      case Request.Close _ -> {
+        client.onClose();
+        self.stop();
+      }
+      case SignIn _ -> signIn(self);
+    }
+  }
+
+  @Override
+  public void onDown(Context<SessionMessage> self, Down down) throws Exception {
+    lose(self, down.reason());
+  }
+
+  /** The monitor comes first, so nothing that the user sends afterwards is lost unnoticed. */
+  private void signIn(Context<SessionMessage> self) {
+    Recipient<UserMessage> named = chat.users().get(client.user());
+    Monitor attempt = self.monitor(named);
+    monitor = attempt;
+    self.<UserMessage, Welcome>ask(
+        named,
+        reply -> new Open(self.pid(), reply),
+        Chat.PATIENCE,
+        outcome -> {
+          if (!attempt.equals(monitor)) {
+            return; // The answer to an attempt that has been given up.
+          }
+          switch (outcome) {
+            case Outcome.Replied<Welcome>(var welcome) -> enter(welcome);
+            case Outcome.Failed<Welcome>(var reason) -> {
+              attempt.cancel();
+              lose(self, reason);
+            }
+          }
+        });
+  }
+
+  private void enter(Welcome welcome) throws Exception {
+    user = welcome.user();
+    client.onNotice(new SignedIn(welcome.rooms()));
+    for (String room : welcome.live()) {
+      client.onNotice(new Live(room));
+    }
+  }
+
+  private void lose(Context<SessionMessage> self, Reason reason) throws Exception {
+    monitor = null;
+    if (user == null) {
+      self.sendAfter(Chat.retryDelay(), new SignIn());
+    } else {
+      user = null;
+      client.onNotice(new Interrupted(reason));
+      signIn(self);
+    }
+  }
+
+  private void post(Context<SessionMessage> self, Request.Post post) throws Exception {
+    if (self.processes().nanoTime() - post.madeAt() > STALE_AFTER_NANOS) {
+      client.onNotice(new Refused(post.tag(), Refusal.OVERLOADED));
+      return;
+    }
+    Pid<UserMessage> author = admit(post.tag(), post.room());
+    if (author != null) {
+      Recipient<RoomMessage> room = chat.rooms().get(post.room());
+      ask(self, post.tag(), room, reply -> new Say(author, post.text(), post.tag(), reply));
+    }
+  }
+
+  private void change(Context<SessionMessage> self, long tag, String room, boolean join)
+      throws Exception {
+    Pid<UserMessage> member = admit(tag, room);
+    if (member != null) {
+      ask(self, tag, member, reply -> new Change(room, join, tag, reply));
+    }
+  }
+
+  /** The user on whose behalf a request may go ahead, or null once it has been refused. */
+  private @Nullable Pid<UserMessage> admit(long tag, String room) throws Exception {
+    if (user != null && Chat.isName(room)) {
+      return user;
+    }
+    client.onNotice(new Refused(tag, user == null ? Refusal.UNAVAILABLE : Refusal.BAD_NAME));
+    return null;
+  }
+
+  private <M> void ask(
+      Context<SessionMessage> self, long tag, Recipient<M> whom, Function<Pid<Answer>, M> request) {
+    self.ask(
+        whom,
+        request,
+        ANSWER_WITHIN,
+        outcome ->
+            client.onNotice(
+                switch (outcome) {
+                  case Outcome.Replied<Answer>(var answer) -> answer;
+                  case Outcome.Failed<Answer>(var reason) -> new Unconfirmed(tag, reason);
+                }));
+  }
+
+  private Watches watches() {
+    if (watches == null) {
+      watches = new Watches(chat);
+    }
+    return watches;
+  }
+}

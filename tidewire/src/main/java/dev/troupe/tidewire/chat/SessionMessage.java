@@ -1,0 +1,4 @@
+package dev.troupe.tidewire.chat;
+
+/** All that a session accepts. A client sends it {@link Request}s only. */
+public sealed interface SessionMessage permits Request, Notice, Session.SignIn, Watches.Changed {}

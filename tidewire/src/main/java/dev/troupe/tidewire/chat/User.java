@@ -1,0 +1,204 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.names.Kept;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.tidewire.chat.Notice.Done;
+import dev.troupe.tidewire.chat.Notice.Gap;
+import dev.troupe.tidewire.chat.Notice.Left;
+import dev.troupe.tidewire.chat.Notice.Live;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Notice.Said;
+import dev.troupe.tidewire.chat.Notice.Unconfirmed;
+import dev.troupe.tidewire.chat.RoomMessage.Attach;
+import dev.troupe.tidewire.chat.RoomMessage.Detach;
+import dev.troupe.tidewire.chat.UserMessage.Change;
+import dev.troupe.tidewire.chat.UserMessage.Open;
+import dev.troupe.tidewire.chat.UserMessage.Reattach;
+import dev.troupe.tidewire.chat.UserMessage.RoomsChanged;
+import dev.troupe.tidewire.chat.UserMessage.Welcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a user attached to its rooms, and passes their posts to its sessions.
+ *
+ * <p>Shared state alone says which rooms those are. The user subscribes instead of reading once,
+ * since a join may have been saved on the other side of a partition.
+ */
+final class User implements Behavior<UserMessage> {
+  private static final int MAX_UNANSWERED = 1000;
+
+  private static final class Membership {
+    final Kept<RoomMessage> room;
+    @Nullable Monitor monitor;
+    boolean live;
+
+    Membership(Kept<RoomMessage> room) {
+      this.room = room;
+    }
+  }
+
+  private final Chat chat;
+  private final String name;
+  private final List<Pid<SessionMessage>> sessions = new ArrayList<>(2);
+  private final List<Membership> memberships = new ArrayList<>(2);
+
+  /** Joins and leaves that are on disk, and are answered once they have taken effect here. */
+  private final List<Change> unanswered = new ArrayList<>(0);
+
+  private boolean knowsRooms;
+
+  User(Chat chat, String name) {
+    this.chat = chat;
+    this.name = name;
+  }
+
+  @Override
+  public void onStart(Context<UserMessage> self) {
+    chat.roomsOf(name)
+        .subscribe(self.pid(), change -> new RoomsChanged(change.added(), change.removed()));
+  }
+
+  @Override
+  public void onMessage(Context<UserMessage> self, UserMessage message) {
+    switch (message) {
+      case Said said -> self.sendAll(sessions, said);
+      case Open _ when !knowsRooms -> self.postpone();
+      case Open open -> open(self, open);
+      case Change change -> save(self, change);
+      case RoomsChanged changed -> follow(self, changed);
+      case Reattach(var room) ->
+          find(room).filter(found -> found.monitor == null).ifPresent(found -> attach(self, found));
+    }
+  }
+
+  @Override
+  public void onDown(Context<UserMessage> self, Down down) {
+    sessions.remove(down.pid());
+    for (Membership membership : memberships) {
+      if (down.monitor().equals(membership.monitor)) {
+        lose(self, membership, down.reason());
+      }
+    }
+  }
+
+  private void open(Context<UserMessage> self, Open open) {
+    if (!sessions.contains(open.session())) {
+      sessions.add(open.session());
+      self.monitor(open.session());
+    }
+    var rooms = memberships.stream().map(each -> each.room.id()).toList();
+    var live = memberships.stream().filter(each -> each.live).map(each -> each.room.id()).toList();
+    open.reply().send(new Welcome(self.pid(), rooms, live));
+  }
+
+  private void save(Context<UserMessage> self, Change change) {
+    SharedSet<String> rooms = chat.roomsOf(name);
+    var write = change.join() ? rooms.add(change.room()) : rooms.remove(change.room());
+    self.onComplete(
+        write.outcome(),
+        outcome -> {
+          switch (outcome) {
+            case WriteOutcome.Acknowledged _ -> answerInTime(change);
+            case WriteOutcome.Refused(var why, var _) -> {
+              boolean busy = why == WriteOutcome.Why.OVERLOADED;
+              var refusal = busy ? Refusal.OVERLOADED : Refusal.UNAVAILABLE;
+              change.reply().send(new Refused(change.tag(), refusal));
+            }
+            case WriteOutcome.Unknown _ ->
+                change.reply().send(new Unconfirmed(change.tag(), Reason.TIMEOUT));
+          }
+        });
+  }
+
+  private void follow(Context<UserMessage> self, RoomsChanged changed) {
+    for (String room : changed.left()) {
+      find(room).ifPresent(membership -> leave(self, membership));
+    }
+    for (String room : changed.joined()) {
+      memberships.add(new Membership(chat.rooms().get(room)));
+      attach(self, memberships.getLast());
+    }
+    if (!knowsRooms) {
+      knowsRooms = true;
+      self.become(this); // Takes up the sessions that were postponed.
+    }
+  }
+
+  /** The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. */
+  private void attach(Context<UserMessage> self, Membership membership) {
+    Monitor monitor = self.monitor(membership.room);
+    membership.monitor = monitor;
+    self.<RoomMessage, Boolean>ask(
+        membership.room,
+        reply -> new Attach(self.pid(), name, reply),
+        Chat.PATIENCE,
+        outcome -> {
+          if (!monitor.equals(membership.monitor)) {
+            return; // The answer to an attempt that has been given up.
+          }
+          if (outcome instanceof Outcome.Failed<Boolean>(var reason)) {
+            monitor.cancel();
+            lose(self, membership, reason);
+          } else {
+            membership.live = true;
+            self.sendAll(sessions, new Live(membership.room.id()));
+            answer();
+          }
+        });
+  }
+
+  private void lose(Context<UserMessage> self, Membership membership, Reason reason) {
+    membership.monitor = null;
+    if (membership.live) {
+      membership.live = false;
+      self.sendAll(sessions, new Gap(membership.room.id(), reason));
+      attach(self, membership);
+    } else {
+      self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
+    }
+  }
+
+  private void leave(Context<UserMessage> self, Membership membership) {
+    memberships.remove(membership);
+    if (membership.monitor != null) {
+      membership.monitor.cancel();
+      membership.monitor = null;
+    }
+    membership.room.send(new Detach(self.pid()));
+    self.sendAll(sessions, new Left(membership.room.id()));
+    answer();
+  }
+
+  private void answerInTime(Change change) {
+    if (unanswered.size() == MAX_UNANSWERED) {
+      unanswered.removeFirst(); // Its session gives up waiting by itself.
+    }
+    unanswered.add(change);
+    answer();
+  }
+
+  private void answer() {
+    for (Change change : List.copyOf(unanswered)) {
+      if (find(change.room()).map(found -> change.join() && found.live).orElse(!change.join())) {
+        unanswered.remove(change);
+        change.reply().send(new Done(change.tag()));
+      }
+    }
+  }
+
+  private Optional<Membership> find(String room) {
+    return memberships.stream().filter(each -> each.room.id().equals(room)).findAny();
+  }
+}

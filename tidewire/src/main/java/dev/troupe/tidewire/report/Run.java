@@ -1,0 +1,127 @@
+package dev.troupe.tidewire.report;
+
+import dev.troupe.tidewire.audit.Audit;
+import dev.troupe.tidewire.audit.Circumstances;
+import dev.troupe.tidewire.audit.Explanations;
+import dev.troupe.tidewire.audit.Findings;
+import dev.troupe.tidewire.witness.Latencies.Series;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Workload;
+import dev.troupe.tidewire.workload.WorkloadFile;
+import dev.troupe.tidewire.workload.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All that the nodes of a run have written, added up and audited. */
+final class Run {
+  private static final long OVERLOADED_MICROS = 1_000_000;
+
+  final List<NodeResults> starts;
+  final Workload workload;
+  final Totals whole = new Totals();
+
+  /** Without the warm-up and the wait at the end, for averages of CPU and memory. */
+  final Totals measured = new Totals();
+
+  final NavigableMap<Integer, Totals> bySecond = new TreeMap<>();
+  final SortedMap<Integer, Totals> byNode = new TreeMap<>();
+  final Findings findings;
+
+  private final Circumstances circumstances;
+  private final Explanations explanations;
+
+  Run(List<Path> folders, Duration skew) throws IOException {
+    starts = NodeResults.under(folders);
+    workload = WorkloadFile.of(starts.getFirst().started().workload()).workload();
+    for (NodeResults start : starts) {
+      start.all(Result.Sample.class).forEach(sample -> add(start.node(), sample));
+    }
+    circumstances =
+        new Circumstances(
+            hasSeparateClocks() ? skew.toNanos() / 1000 : 0,
+            nodes(starts.stream()),
+            nodes(starts.stream().filter(start -> start.last(Result.Finished.class).isPresent())),
+            overloadedSeconds());
+    World world = new World(workload);
+    explanations = new Explanations(world, circumstances);
+    findings = Audit.of(world, circumstances, starts.stream().map(NodeResults::ledger).toList());
+  }
+
+  boolean hasSeparateClocks() {
+    return starts.getFirst().started().separateClocks();
+  }
+
+  /** The last line of a kind from each start that has one. */
+  <R extends Result> List<R> lastOfEach(Class<R> kind) {
+    return starts.stream().flatMap(start -> start.last(kind).stream()).toList();
+  }
+
+  List<String> unplannedNodeDowns() {
+    return starts.stream()
+        .flatMap(
+            start ->
+                start
+                    .all(Result.NodeDown.class)
+                    .filter(
+                        down ->
+                            !explanations.explainsNodeDown(start.node(), down.node(), down.at()))
+                    .map(
+                        down ->
+                            "node %d lost node %d at %.1f s"
+                                .formatted(start.node(), down.node(), down.at())))
+        .toList();
+  }
+
+  /** The nodes that should have run to the end, but did not. */
+  List<Integer> missingNodes() {
+    Set<Integer> gone = new HashSet<>();
+    for (Event.Fault fault : workload.events(Event.Fault.class)) {
+      if (fault instanceof Event.Kill kill && kill.restartAfter().isPresent()) {
+        kill.nodes().forEach(gone::remove);
+      } else if (fault instanceof Event.Kill || fault instanceof Event.Drain) {
+        gone.addAll(fault.nodes());
+      }
+    }
+    return IntStream.range(0, workload.nodesEver())
+        .filter(node -> !gone.contains(node) && !circumstances.finished().contains(node))
+        .boxed()
+        .toList();
+  }
+
+  private void add(int node, Result.Sample sample) {
+    whole.add(sample);
+    if (sample.second() >= 0 && sample.second() < workload.duration()) {
+      measured.add(sample);
+    }
+    bySecond.computeIfAbsent(sample.second(), _ -> new Totals()).add(sample);
+    byNode.computeIfAbsent(node, _ -> new Totals()).add(sample);
+  }
+
+  private Set<Integer> overloadedSeconds() {
+    Set<Series> calm = EnumSet.of(Series.WARM_UP, Series.HOT);
+    calm.addAll(Totals.BYSTANDERS);
+    Set<Integer> seconds = new HashSet<>();
+    bySecond.forEach(
+        (second, totals) -> {
+          if (totals.latency(calm).getMaxValue() >= OVERLOADED_MICROS) {
+            seconds.add(second);
+          }
+        });
+    return seconds;
+  }
+
+  private static Set<Integer> nodes(Stream<NodeResults> starts) {
+    return starts.map(NodeResults::node).collect(Collectors.toUnmodifiableSet());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.troupe.tidewire.workload;
+
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * The memberships of some users, such as those of one node, and the posts that they make. A room's
+ * posts are spread evenly over its members, so each membership is a Poisson source of its own.
+ */
+public final class Share {
+  private final int[] rooms;
+  private final int[] users;
+  private final double[] cumulativeRate;
+
+  /**
+   * The memberships that the users in {@code hosted} have in the rooms {@code from} to {@code to}.
+   */
+  public Share(World world, Popularity popularity, int from, int to, IntPredicate hosted) {
+    IntArrayList foundRooms = new IntArrayList();
+    IntArrayList foundUsers = new IntArrayList();
+    DoubleArrayList rates = new DoubleArrayList();
+    double rate = 0;
+    for (int room = from; room < to; room++) {
+      int[] members = world.members(room);
+      for (int user : members) {
+        if (hosted.test(user)) {
+          rate += popularity.postsPerSecond(room) / members.length;
+          foundRooms.add(room);
+          foundUsers.add(user);
+          rates.add(rate);
+        }
+      }
+    }
+    rooms = foundRooms.toIntArray();
+    users = foundUsers.toIntArray();
+    cumulativeRate = rates.toDoubleArray();
+  }
+
+  /** How many memberships there are. They are numbered from 0, in order of room. */
+  public int size() {
+    return rooms.length;
+  }
+
+  /** The room of a membership. */
+  public int room(int membership) {
+    return rooms[membership];
+  }
+
+  /** The user of a membership. */
+  public int user(int membership) {
+    return users[membership];
+  }
+
+  /** The rate of all these memberships together. */
+  public double postsPerSecond() {
+    return size() == 0 ? 0 : cumulativeRate[size() - 1];
+  }
+
+  /** Draws the membership that makes the next post. */
+  public int drawPoster(RandomGenerator random) {
+    int found = Arrays.binarySearch(cumulativeRate, random.nextDouble(postsPerSecond()));
+    return found < 0 ? -found - 1 : found;
+  }
+}
