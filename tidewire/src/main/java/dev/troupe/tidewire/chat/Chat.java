@@ -61,7 +61,7 @@ public final class Chat {
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
-            .withRestartLimit(limit.restarts(), limit.period())
+            .withRestartLimit(limit)
             .withOwner(node.spawn(new Caretaker(limit.period(), this::revive)));
     rooms = node.keepAlive(ROOM, Room::new, options);
     users = node.keepAlive(USER, name -> new User(this, name), options);
