@@ -39,6 +39,7 @@ public final class MembershipScenario implements Scenario {
 
   private final Simulation simulation;
   private final Setup setup;
+  private final Ambush ambush;
   private final ViewHistory history = new ViewHistory();
   private final Set<String> behind = new HashSet<>();
   private final Set<String> draining = new HashSet<>();
@@ -61,6 +62,7 @@ public final class MembershipScenario implements Scenario {
   public MembershipScenario(Simulation simulation, Setup setup) {
     this.simulation = simulation;
     this.setup = setup;
+    ambush = new Ambush(simulation, this::mayLoseDisk);
   }
 
   /** The views so far. */
@@ -84,7 +86,7 @@ public final class MembershipScenario implements Scenario {
             host ->
                 new Membership(
                     host,
-                    node.disk(),
+                    ambush.diskOf(node),
                     settings,
                     view -> use(node, view, settled),
                     settled::get,
@@ -97,6 +99,12 @@ public final class MembershipScenario implements Scenario {
   @Override
   public void startLoad() {
     simulation.every(Duration.ofSeconds(5), this::declareTheDestroyed);
+    ambush.begin();
+  }
+
+  @Override
+  public void onHealed() {
+    ambush.end();
   }
 
   @Override

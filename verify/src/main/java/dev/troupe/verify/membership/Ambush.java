@@ -1,0 +1,118 @@
+package dev.troupe.verify.membership;
+
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.verify.simulation.Machine;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Faults that are timed by writes to disk. Every delicate moment of membership lasts a few
+ * milliseconds around one, and faults drawn at random times almost never hit it.
+ */
+final class Ambush {
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Predicate<Machine> mayLoseDisk;
+  private double chance;
+
+  Ambush(Simulation simulation, Predicate<Machine> mayLoseDisk) {
+    this.simulation = simulation;
+    this.random = simulation.random();
+    this.mayLoseDisk = mayLoseDisk;
+  }
+
+  void begin() {
+    chance = simulation.pick(List.of(0.0, 0.01, 0.03, 0.1));
+  }
+
+  void end() {
+    chance = 0;
+  }
+
+  /** The node's disk, whose writes may spring a trap or fail. */
+  Disk diskOf(SimulatedNode node) {
+    return new Disk() {
+      private long fullUntil = Long.MIN_VALUE;
+
+      @Override
+      public Optional<byte[]> read(String name) throws IOException {
+        return node.disk().read(name);
+      }
+
+      @Override
+      public void write(String name, byte[] content) throws IOException {
+        if (random.nextDouble() < chance / 4) {
+          simulation.count("ambush: full disk");
+          fullUntil = simulation.now() + upTo(10_000).toNanos();
+        }
+        if (simulation.now() < fullUntil) {
+          throw new IOException("no space left on device");
+        }
+        node.disk().write(name, content);
+        if (random.nextDouble() < chance) {
+          simulation.after(upTo(simulation.pick(List.of(1, 4, 10))), () -> strike(node.machine()));
+        }
+      }
+    };
+  }
+
+  private void strike(Machine machine) {
+    if (machine.isRetired()) {
+      return;
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> {
+        simulation.count("ambush: crash");
+        crash(machine);
+      }
+      case 1 -> {
+        simulation.count("ambush: cut");
+        simulation.after(upTo(12_000), simulation.network().isolate(machine)::heal);
+      }
+      case 2 -> {
+        simulation.count("ambush: crash of half");
+        simulation.machines().stream().filter(_ -> random.nextBoolean()).forEach(this::crash);
+      }
+      default -> {
+        simulation.count("ambush: crash of all");
+        simulation.machines().forEach(this::crash);
+      }
+    }
+  }
+
+  private void crash(Machine machine) {
+    if (machine.isRunning()) {
+      machine.crash();
+      simulation.after(upTo(simulation.pick(List.of(100, 6_000))), () -> restart(machine));
+    }
+  }
+
+  private void restart(Machine machine) {
+    if (machine.isRunning() || machine.isRetired()) {
+      return;
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> loseDisk(machine, machine::emptyDisk);
+      case 1 -> loseDisk(machine, machine::restoreOldDisk);
+      case 2 -> machine.backUpDisk();
+      default -> {}
+    }
+    machine.start();
+  }
+
+  private void loseDisk(Machine machine, Runnable loss) {
+    if (mayLoseDisk.test(machine)) {
+      loss.run();
+    }
+  }
+
+  private Duration upTo(int millis) {
+    return Duration.ofNanos(random.nextLong(millis * 1_000_000L));
+  }
+}
