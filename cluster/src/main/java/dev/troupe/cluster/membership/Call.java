@@ -32,6 +32,7 @@ final class Call {
    */
   private static final long LEAP = 1_000;
 
+  private static final long REMIND_AFTER = Duration.ofMillis(700).toNanos();
   private static final long WAIT_FOR_BYSTANDERS = Duration.ofSeconds(2).toNanos();
   private static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
 
@@ -44,6 +45,7 @@ final class Call {
   private final Map<NodeId, Member> invited = new LinkedHashMap<>();
   private final Map<String, Member> promised = new LinkedHashMap<>();
   private final Set<NodeId> yetToAccept = new HashSet<>();
+  private long convenedAt;
   private @Nullable Agreement proposal;
 
   Call(Host<?> host, Peers peers, Quorum quorum, int shards) {
@@ -53,10 +55,14 @@ final class Call {
     this.shards = shards;
     id = host.random().nextLong();
     startedAt = host.nanoTime();
-    Convene convene = new Convene(id, Change.whole(quorum.base()));
-    for (Member member : peers.all()) {
-      invited.put(member.id(), member);
-      peers.send(member.id(), convene);
+    peers.all().forEach(member -> invited.put(member.id(), member));
+    convene();
+  }
+
+  /** A node misses the call if it is still reading its disk, or if its stream ends. */
+  void remind() {
+    if (proposal == null && host.nanoTime() - convenedAt > REMIND_AFTER) {
+      convene();
     }
   }
 
@@ -101,6 +107,14 @@ final class Call {
     return call == id && yetToAccept.remove(from) && yetToAccept.isEmpty()
         ? Optional.ofNullable(proposal)
         : Optional.empty();
+  }
+
+  private void convene() {
+    convenedAt = host.nanoTime();
+    Convene convene = new Convene(id, Change.whole(quorum.base()));
+    invited.values().stream()
+        .filter(member -> !promised.containsKey(member.name()))
+        .forEach(member -> peers.send(member.id(), convene));
   }
 
   /** It is written as a seal, so that a second view follows at once and binds the nodes to it. */

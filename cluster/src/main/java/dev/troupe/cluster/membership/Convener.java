@@ -65,14 +65,12 @@ final class Convener {
       notBefore = host.nanoTime() + host.random().nextLong(MOST_BACKOFF);
     }
     if (call != null) {
+      call.remind();
       call.proposeIfPromised();
     } else if (isFounding()) {
-      peers.any().ifPresent(peer -> peers.send(peer.id(), new WhoIsThere()));
-      callIf(isFirstFounder() && missing().isEmpty());
-    } else if (isStalled()) {
-      callIf(true);
+      considerFounding();
     } else {
-      gather();
+      considerRestart();
     }
   }
 
@@ -95,8 +93,35 @@ final class Convener {
     }
   }
 
-  private void callIf(boolean due) {
-    if (due && host.nanoTime() - notBefore >= 0) {
+  private void considerFounding() {
+    if (isFirstFounder()) {
+      askAround();
+      if (missing().isEmpty()) {
+        callIfGathered();
+      }
+    }
+  }
+
+  private void considerRestart() {
+    if (!isOurTurnToRestart()) {
+      gather();
+    } else if (missing().isPresent()) {
+      askAround();
+      gather();
+    } else if (tooFewVote()) {
+      callIfGathered();
+    } else {
+      gather();
+    }
+  }
+
+  /** Nodes that know only the seeds, or only addresses of old, have yet to find each other. */
+  private void askAround() {
+    peers.any().ifPresent(peer -> peers.send(peer.id(), new WhoIsThere()));
+  }
+
+  private void callIfGathered() {
+    if (host.nanoTime() - notBefore >= 0) {
       call = new Call(host, peers, quorum(), settings.shards());
     }
   }
@@ -112,14 +137,16 @@ final class Convener {
         .noneMatch(report -> report.member().name().compareTo(name) < 0);
   }
 
-  /** Whether the keepers are all in reach and too few of them vote, and it is our turn to act. */
-  private boolean isStalled() {
+  private boolean isOurTurnToRestart() {
+    return ledger.known().exists()
+        && roster.leader().isEmpty()
+        && (!declarations.names().isEmpty() || quorum().keepers().indexOf(host.self().name()) == 0);
+  }
+
+  /** Whether all the keepers have reported, and too few of them vote to elect a leader. */
+  private boolean tooFewVote() {
     Agreement known = ledger.known();
     List<String> keepers = quorum().keepers();
-    boolean ourTurn = !declarations.names().isEmpty() || keepers.indexOf(host.self().name()) == 0;
-    if (!known.exists() || !ourTurn || roster.leader().isPresent() || missing().isPresent()) {
-      return false;
-    }
     List<Report> reports =
         keepers.stream()
             .flatMap(name -> peers.named(name).map(Member::id).flatMap(roster::report).stream())

@@ -27,7 +27,7 @@ public sealed interface MembershipMessage {
   /** Between the voters of one epoch. */
   record Raft(long epoch, Packet packet) implements MembershipMessage {}
 
-  /** Which nodes have you found? A founder asks, so that the first view can hold them all. */
+  /** Which nodes have you found? Asked by a node that wants to convene them. */
   record WhoIsThere() implements MembershipMessage {}
 
   /** The answer to {@link WhoIsThere}. */

@@ -48,10 +48,16 @@ final class Roster {
 
   /** Only for voters, since only they get everybody's reports. */
   void countSilence(View view, Duration tick) {
-    Set<String> declared = declared(view);
     Collection<Member> members = view.members().values();
     List<NodeId> silent = members.stream().map(Member::id).filter(id -> !hears(id)).toList();
-    boolean hearsMost = 2 * (members.size() - silent.size()) > members.size() - declared.size();
+    // By name, or nodes that restart together at new addresses would wait for each other for ever.
+    long present =
+        heard.keySet().stream()
+            .map(NodeId::name)
+            .distinct()
+            .filter(view.members()::containsKey)
+            .count();
+    boolean hearsMost = 2 * present > members.size() - declared(view).size();
     Map<NodeId, Duration> longer = new HashMap<>();
     silent.forEach(id -> longer.put(id, silence(id).plus(hearsMost ? tick : Duration.ZERO)));
     silences = longer;

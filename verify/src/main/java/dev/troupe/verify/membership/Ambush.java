@@ -1,11 +1,14 @@
 package dev.troupe.verify.membership;
 
 import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.view.View;
 import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -66,7 +69,7 @@ final class Ambush {
     if (machine.isRetired()) {
       return;
     }
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(5)) {
       case 0 -> {
         simulation.count("ambush: crash");
         crash(machine);
@@ -79,11 +82,30 @@ final class Ambush {
         simulation.count("ambush: crash of half");
         simulation.machines().stream().filter(_ -> random.nextBoolean()).forEach(this::crash);
       }
+      case 3 -> {
+        simulation.count("ambush: amnesia");
+        simulation.after(upTo(20), this::amnesia);
+      }
       default -> {
         simulation.count("ambush: crash of all");
         simulation.machines().forEach(this::crash);
       }
     }
+  }
+
+  /** All crash. Of those that knew most, one is slow to return and the next lose their disks. */
+  private void amnesia() {
+    List<Machine> machines = new ArrayList<>(simulation.shuffled(simulation.machines()));
+    machines.sort(Comparator.comparingLong(Ambush::viewOf).reversed());
+    machines.stream().filter(Machine::isRunning).forEach(Machine::crash);
+    Machine straggler = machines.removeFirst();
+    simulation.after(upTo(20_000), () -> restart(straggler));
+    machines.forEach(machine -> loseDisk(machine, machine::restoreOldDisk));
+    machines.forEach(Machine::start);
+  }
+
+  private static long viewOf(Machine machine) {
+    return machine.isRunning() ? machine.node().view().map(View::number).orElse(0L) : 0;
   }
 
   private void crash(Machine machine) {
@@ -101,7 +123,11 @@ final class Ambush {
       case 0 -> loseDisk(machine, machine::emptyDisk);
       case 1 -> loseDisk(machine, machine::restoreOldDisk);
       case 2 -> machine.backUpDisk();
-      default -> {}
+      default -> {
+        if (simulation.machines().indexOf(machine) >= MembershipScenario.SEEDS) {
+          machine.changeAddress();
+        }
+      }
     }
     machine.start();
   }

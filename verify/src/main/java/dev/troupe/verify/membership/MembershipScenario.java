@@ -37,6 +37,8 @@ public final class MembershipScenario implements Scenario {
    */
   public record Setup(int shards, Duration repairAfter, Duration settling, boolean allFound) {}
 
+  static final int SEEDS = 3;
+
   private final Simulation simulation;
   private final Setup setup;
   private final Ambush ambush;
@@ -73,7 +75,8 @@ public final class MembershipScenario implements Scenario {
   @Override
   public void boot(SimulatedNode node) {
     founders = founders == 0 ? simulation.machines().size() : founders;
-    List<Address> seeds = simulation.machines().stream().limit(3).map(Machine::address).toList();
+    List<Address> seeds =
+        simulation.machines().stream().limit(SEEDS).map(Machine::address).toList();
     var settings =
         MembershipSettings.of(seeds)
             .withShards(setup.shards())

@@ -13,7 +13,7 @@ public final class Machine {
 
   private final Simulation simulation;
   private final int index;
-  private final Address address;
+  private Address address;
   private Map<Class<?>, SimulatedStore> stores = new LinkedHashMap<>();
   private Map<Class<?>, SimulatedStore> backup = new LinkedHashMap<>();
   private @Nullable SimulatedNode node;
@@ -122,6 +122,15 @@ public final class Machine {
   /** Gives a stopped machine an empty disk. */
   public void emptyDisk() {
     replaceDisk("empty disk", new LinkedHashMap<>());
+  }
+
+  /** Gives a stopped machine a new address, as a container gets at each start. */
+  public void changeAddress() {
+    if (isRunning()) {
+      throw new IllegalStateException("stop " + this + " before changing its address");
+    }
+    address = new Address(name(), address.port() + 1);
+    simulation.fault("new address", address);
   }
 
   /** Makes offloaded work take up to a second, for a while. */

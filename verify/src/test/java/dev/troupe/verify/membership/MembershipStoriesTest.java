@@ -81,6 +81,32 @@ class MembershipStoriesTest {
   }
 
   @Test
+  void mostNodesCanRestartAtOnceUnderNewAddresses() {
+    form(13);
+    bystanders().forEach(MembershipStoriesTest::restartElsewhere);
+
+    simulation.runUntilPasses(ofSeconds(12), scenario::checkProgress);
+  }
+
+  @Test
+  void theWholeClusterCanRestartUnderNewAddresses() {
+    form(9);
+    // So that the node which restarts the cluster is not a seed, whom all the others would dial.
+    for (Machine seed : simulation.machines().subList(0, 3)) {
+      seed.crash();
+      simulation.runFor(ofSeconds(12));
+      seed.start();
+      simulation.runUntilPasses(ofSeconds(10), scenario::checkProgress);
+    }
+    assertThat(voters(simulation.machine(0)).getFirst().index()).isGreaterThan(2);
+    simulation.machines().forEach(Machine::crash);
+    simulation.machines().forEach(Machine::changeAddress);
+    simulation.machines().forEach(Machine::start);
+
+    simulation.runUntilPasses(ofSeconds(15), scenario::checkProgress);
+  }
+
+  @Test
   void aNodeThatNoVoterHearsDirectlyIsNotRemoved() {
     form(9);
     View before = view();
@@ -276,6 +302,12 @@ class MembershipStoriesTest {
 
   private List<Machine> bystanders() {
     return simulation.machines().stream().filter(machine -> !voters().contains(machine)).toList();
+  }
+
+  private static void restartElsewhere(Machine machine) {
+    machine.kill();
+    machine.changeAddress();
+    machine.start();
   }
 
   private static MembershipStatus status(Machine machine) {
