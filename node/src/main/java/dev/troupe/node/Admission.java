@@ -31,6 +31,7 @@ final class Admission {
   private final DataFolder folder;
   private final Lifetime lifetime;
   private final CompletableFuture<Void> admitted = new CompletableFuture<>();
+  private final CompletableFuture<Void> ready;
   private volatile @Nullable View view;
 
   Admission(
@@ -38,12 +39,14 @@ final class Admission {
       Hosts hosts,
       DataFolder folder,
       LongSupplier settledView,
+      CompletableFuture<?> serving,
       Lifetime lifetime)
       throws IOException {
     this.hosts = hosts;
     this.folder = folder;
     this.lifetime = lifetime;
     name = settings.name();
+    ready = CompletableFuture.allOf(admitted, serving);
     var disk = new FileDisk(folder.resolve("membership"));
     membership =
         hosts.install(
@@ -70,13 +73,13 @@ final class Admission {
   }
 
   boolean isReady() {
-    return view().filter(_ -> !lifetime.isEnding()).isPresent();
+    return ready.isDone() && !lifetime.isEnding();
   }
 
   void await(Duration timeout) {
     Engine.aboutToBlock();
     try {
-      CompletableFuture.anyOf(lifetime.whenStopped(), admitted)
+      CompletableFuture.anyOf(lifetime.whenStopped(), ready)
           .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
       throw new IllegalStateException(
@@ -84,7 +87,13 @@ final class Admission {
               .formatted(
                   name,
                   timeout.toMillis(),
-                  membership.status().waitingFor().orElse("the cluster has not admitted it yet")));
+                  membership
+                      .status()
+                      .waitingFor()
+                      .orElse(
+                          admitted.isDone()
+                              ? "it is waiting out old leases on names"
+                              : "the cluster has not admitted it yet")));
     } catch (ExecutionException failure) {
       throw new IllegalStateException("Node " + name + " has stopped", failure.getCause());
     } catch (InterruptedException interruption) {

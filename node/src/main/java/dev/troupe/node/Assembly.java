@@ -6,11 +6,14 @@ import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
+import dev.troupe.state.service.StateService;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Assembly {
   final Engine engine;
   final RemoteProcesses remote;
+  final StateService state;
+  final NamesService names;
   final Admission admission;
   final Roots roots;
   private final @Nullable Transport transport;
@@ -37,19 +42,33 @@ final class Assembly {
     folder.claim(ownerOf(settings));
 
     var hosts =
+        new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
+    int copies = settings.singleCopy() ? 1 : Group.HOMES;
+    state =
         lifetime.own(
-            new ThreadHosts(
-                streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause)));
-    admission = new Admission(settings, hosts, folder, () -> Long.MAX_VALUE, lifetime);
+            StateService.open(
+                hosts, folder.resolve("state"), copies, remote.codec(), engine, remote::pidOf));
+    boolean keepsNothing = network == null && settings.dataFolder().isEmpty();
+    names =
+        lifetime.own(
+            new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
+    lifetime.own(hosts);
+    admission =
+        new Admission(settings, hosts, folder, this::settledView, names.whenServing(), lifetime);
 
     // Owned again, to close first: processes end while their signals can still leave the node.
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
+    lifetime.own(names::beginClosing);
 
     if (transport != null) {
       transport.start();
     }
     hosts.start();
+  }
+
+  private long settledView() {
+    return Math.min(state.settledView(), names.settledView());
   }
 
   private @Nullable View view() {

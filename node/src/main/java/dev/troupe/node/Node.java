@@ -65,7 +65,10 @@ public interface Node extends Processes, Names, AutoCloseable {
   /** Like {@link #supervise(SupervisorSpec)}, for many like children. */
   <K, M> DynamicSupervisor<K, M> supervise(DynamicSupervisorSpec<K, M> spec);
 
-  /** Whether the cluster has admitted this start of the node, and it has not stopped since. */
+  /**
+   * Whether the cluster has admitted this start of the node, it does its part as a replica, and it
+   * has not stopped since. Only then may a rolling restart take down the next node.
+   */
   boolean isReady();
 
   /**

@@ -67,12 +67,12 @@ final class RunningNode implements Node {
 
   @Override
   public State state() {
-    throw new UnsupportedOperationException("shared state is not assembled yet");
+    return parts.state.state();
   }
 
   @Override
   public Names names() {
-    throw new UnsupportedOperationException("names are not assembled yet");
+    return parts.names;
   }
 
   @Override
@@ -98,7 +98,7 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> drain() {
-    return CompletableFuture.completedFuture(null);
+    return parts.names.drain().thenRun(() -> {});
   }
 
   @Override

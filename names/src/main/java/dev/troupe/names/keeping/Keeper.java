@@ -58,10 +58,15 @@ public final class Keeper {
     }
   }
 
-  /** Hosts nothing from now on. {@code then} runs once all that could be handed over has been. */
-  public void drain(Runnable then) {
+  /** Starts no more processes here. */
+  public void stopHosting() {
     draining = true;
     offer();
+  }
+
+  /** Hosts nothing from now on. {@code then} runs once all that could be handed over has been. */
+  public void drain(Runnable then) {
+    stopHosting();
     mover.drain(then);
   }
 
@@ -76,7 +81,7 @@ public final class Keeper {
 
   public void onDeath(String name, Worker worker, Reason reason) {
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
-      if (worker.hasLostName()) {
+      if (worker.wasDisplaced()) {
         ward.onLost();
       } else {
         ward.onDeath(reason);

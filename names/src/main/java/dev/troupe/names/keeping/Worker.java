@@ -12,8 +12,8 @@ public interface Worker extends Occupant {
     Worker spawn(String name, Hold hold);
   }
 
-  /** Whether it died of finding its hold invalid, which is no failure of its own. */
-  boolean hasLostName();
+  /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */
+  boolean wasDisplaced();
 
   /** Has it stop itself once it has handled what is in its mailbox. */
   void stopAfterBacklog(Reason reason);

@@ -39,7 +39,7 @@ public final class Replica {
   private final Map<NodeId, Tenant> newest = new HashMap<>();
 
   private final List<Tenant> running = new ArrayList<>();
-  private volatile long servesFrom = Long.MAX_VALUE;
+  private long servesFrom = Long.MAX_VALUE;
   private long fencingToken;
 
   public Replica(Site site, Listener listener) {
@@ -54,9 +54,7 @@ public final class Replica {
     return settlement.settled();
   }
 
-  /**
-   * Whether the leases that an earlier start of this node gave have surely run out. Thread-safe.
-   */
+  /** Whether the leases that an earlier start of this node gave have surely run out. */
   public boolean isServing() {
     return site.now() >= servesFrom;
   }

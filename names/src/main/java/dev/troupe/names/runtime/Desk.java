@@ -48,6 +48,7 @@ final class Desk {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean stepDue = new AtomicBoolean();
   private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
+  private volatile boolean closing;
   private volatile boolean closed;
 
   Desk(Engine engine, NamesProtocol protocol) {
@@ -82,8 +83,16 @@ final class Desk {
   }
 
   /** Once the node is closing, the deaths of its processes are not their own doing. */
+  boolean isClosing() {
+    return closing || engine.isClosed();
+  }
+
+  void beginClosing() {
+    closing = true;
+  }
+
   boolean isClosed() {
-    return closed || engine.isClosed();
+    return closed;
   }
 
   void close() {

@@ -60,8 +60,8 @@ final class KeptRun extends Tenure implements Worker {
   }
 
   @Override
-  public boolean hasLostName() {
-    return lostName;
+  public boolean wasDisplaced() {
+    return lostName || desk.isClosing();
   }
 
   @Override

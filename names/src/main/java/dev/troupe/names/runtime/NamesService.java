@@ -33,6 +33,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,13 +58,15 @@ public final class NamesService implements Names, AutoCloseable {
   private final NamesProtocol protocol;
   private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
 
-  /** Installs the protocol. {@code pids} makes the pid of any node's process from its number. */
+  /**
+   * Installs the protocol.
+   *
+   * @param pids makes the pid of any node's process from its number
+   * @param state keeps the ids of kept processes; null on a lone node that keeps nothing
+   */
   public NamesService(
-      Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, State state) {
-    this(hosts, engine, pids, new StateLedger(state));
-  }
-
-  NamesService(Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, Ledger ledger) {
+      Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, @Nullable State state) {
+    Ledger ledger = state == null ? new NoLedger() : new StateLedger(state);
     protocol =
         hosts.install(
             NamesProtocol.NAME,
@@ -115,11 +118,11 @@ public final class NamesService implements Names, AutoCloseable {
   }
 
   /**
-   * Whether this node grants names. It does not for 3 s after it joins, so a rolling restart must
-   * wait for this before it takes down the next node.
+   * Completes once this node grants names. It does not for 3 s after it joins, so a rolling restart
+   * must wait for this before it takes down the next node.
    */
-  public boolean isServing() {
-    return protocol.replica.isServing();
+  public CompletableFuture<Boolean> whenServing() {
+    return desk.request(request -> when(protocol.replica::isServing, () -> request.succeed(true)));
   }
 
   /**
@@ -143,6 +146,12 @@ public final class NamesService implements Names, AutoCloseable {
   }
 
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */
+  public void beginClosing() {
+    desk.beginClosing();
+    desk.post(protocol.keeper::stopHosting);
+  }
+
+  /** Fails the requests that are still open. */
   @Override
   public void close() {
     desk.close();
