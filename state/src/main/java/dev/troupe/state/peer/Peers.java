@@ -26,6 +26,7 @@ public final class Peers {
   private final Map<String, Member> inReach = new TreeMap<>();
   private final Set<NodeId> late = new HashSet<>();
   private List<Member> membersInReach = List.of();
+  private boolean aboutToGo;
   private volatile View view = new View(0, Map.of(), Set.of(), List.of());
 
   /** Before any view or stream. */
@@ -52,6 +53,9 @@ public final class Peers {
   /** A newer view. */
   public void onView(View newer) {
     view = newer;
+    aboutToGo =
+        newer.leaving().contains(self.name())
+            && newer.groups().stream().noneMatch(group -> group.seats().contains(self.name()));
     recount();
   }
 
@@ -63,6 +67,11 @@ public final class Peers {
   /** Whether there is a view yet. */
   public boolean hasJoined() {
     return view.number() > 0;
+  }
+
+  /** Whether this node is leaving and has no seats left, so that it only has to hand over. */
+  public boolean isAboutToGo() {
+    return aboutToGo;
   }
 
   /** This node. */

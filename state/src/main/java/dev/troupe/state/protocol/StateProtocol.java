@@ -185,7 +185,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /**
    * The newest view in which this node had nothing left to wait for: it had fetched all that it
    * could reach of its shards and, if it was leaving and had no seats left, handed over all that it
-   * held. A node whose disk has failed can do neither, and so holds nobody up. Thread-safe.
+   * held. A node whose disk has failed can fetch nothing, and holds nobody up for that.
+   * Thread-safe.
    */
   public long settledView() {
     return settledView;
@@ -252,7 +253,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   private void review() {
     View view = peers.view();
-    if (view.number() > settledView && (queue.isFailing() || isSettled(view))) {
+    if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }
     int behind = 0;
@@ -276,11 +277,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     review.set();
   }
 
-  private boolean isSettled(View view) {
-    String name = peers.self().name();
-    boolean aboutToGo =
-        view.leaving().contains(name)
-            && view.groups().stream().noneMatch(group -> group.seats().contains(name));
-    return !catchUp.isBusy() && (!aboutToGo || offerer.hasHandedOver());
+  private boolean isSettled() {
+    return (queue.isFailing() || !catchUp.isBusy())
+        && (!peers.isAboutToGo() || offerer.hasHandedOver());
   }
 }

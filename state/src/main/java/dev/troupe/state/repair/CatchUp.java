@@ -21,11 +21,10 @@ import java.util.stream.Stream;
 /**
  * Decides when this node may answer reads of a shard, since an old disk looks like a current one.
  *
- * <p>It first absorbs what every member in reach holds of the shard. Of those out of reach it can
- * do without one, as an acknowledged write is on two nodes besides this one; or without any number,
- * if it has absorbed a home that had caught up. Only an answer given in the view that made this
- * node a home, or a later one, counts: after that view nobody lets go of a fact before this node
- * has it.
+ * <p>It first absorbs what every member in reach holds of the shard. Among them must be a home that
+ * has caught up, or else every seat of the group: any of those might have the only copy left. Only
+ * an answer given in the view that made this node a home, or a later one, counts: after that view
+ * nobody lets go of a fact before this node has it.
  */
 public final class CatchUp {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(50);
@@ -122,7 +121,7 @@ public final class CatchUp {
     if (progress != null && view >= progress.sinceView) {
       progress.absorbed.add(peer);
       progress.absorbedCaughtUpHome |= holding.caughtUp();
-      if (isEnough(progress)) {
+      if (isEnough(holding.shard(), progress)) {
         pending.remove(holding.shard());
         caughtUp.set(holding.shard());
       }
@@ -131,7 +130,7 @@ public final class CatchUp {
 
   private void round() {
     for (int shard : List.copyOf(pending.keySet())) {
-      if (isEnough(requireNonNull(pending.get(shard)))) {
+      if (isEnough(shard, requireNonNull(pending.get(shard)))) {
         pending.remove(shard);
         caughtUp.set(shard);
       }
@@ -154,9 +153,11 @@ public final class CatchUp {
     }
   }
 
-  private boolean isEnough(Progress progress) {
+  private boolean isEnough(int shard, Progress progress) {
+    List<String> seats = peers.view().group(shard).seats();
     return hasAllInReach(progress)
-        && (progress.absorbedCaughtUpHome || missing(progress).count() <= 1);
+        && (progress.absorbedCaughtUpHome
+            || missing(progress).noneMatch(peer -> seats.contains(peer.name())));
   }
 
   private boolean hasAllInReach(Progress progress) {

@@ -53,6 +53,11 @@ public final class Replica {
 
   /** Syncs writes, and only then says so. */
   public void onPut(NodeId from, Put put) {
+    if (!peers.hasJoined() || peers.isAboutToGo()) {
+      // The copy might leave the cluster with this node.
+      host.send(from, Lane.LIVE, new NotStored(put.batch()));
+      return;
+    }
     queue.change(
         put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
         store -> merge(store, put.entries()),

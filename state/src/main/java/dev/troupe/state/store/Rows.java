@@ -16,7 +16,8 @@ public final class Rows {
 
   private final Table table;
 
-  Rows(Table table) {
+  /** Reads a table that a {@link Store} writes. */
+  public Rows(Table table) {
     this.table = table;
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.verify.command;
 import dev.troupe.verify.membership.MembershipScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.verify.state.StateScenario;
 import dev.troupe.verify.streams.StreamScenario;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,6 +17,7 @@ final class Scenarios {
     var all = new LinkedHashMap<String, Function<Simulation, Scenario>>();
     all.put("streams", StreamScenario::new);
     all.put("membership", MembershipScenario::new);
+    all.put("state", StateScenario::new);
     return all;
   }
 }

@@ -144,8 +144,13 @@ public final class Machine {
     return powered;
   }
 
+  /** Whether {@link #slowDisk} is in effect. */
+  public boolean hasSlowDisk() {
+    return simulation.now() < slowDiskUntil;
+  }
+
   long diskDelay() {
-    return simulation.now() < slowDiskUntil
+    return hasSlowDisk()
         ? simulation.between(Duration.ofMillis(10), Duration.ofMillis(500))
         : simulation.between(Duration.ofNanos(50_000), Duration.ofMillis(3));
   }

@@ -1,0 +1,62 @@
+package dev.troupe.verify.state;
+
+import static dev.troupe.verify.simulation.Violation.check;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.state.State;
+import dev.troupe.state.StateMetrics;
+import dev.troupe.state.service.StateService;
+import dev.troupe.verify.simulation.Scenario;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Simulation;
+
+/** Shared state on simulated nodes, with no load of its own. */
+public class StateCluster implements Scenario {
+  private static final int SHARDS = 8;
+
+  final Simulation simulation;
+  final Seating seating;
+  private final int copies;
+
+  /** Writes are acknowledged once they are on {@code copies} disks. */
+  public StateCluster(Simulation simulation, int copies) {
+    this.simulation = simulation;
+    this.copies = copies;
+    seating = new Seating(simulation, SHARDS);
+  }
+
+  /** The state as a node sees it. */
+  public static State state(SimulatedNode node) {
+    return node.part(StateService.class).state();
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    var processes = node.attach(new StandIns(node.id()));
+    var storage = SimulatedStorage.of(node.machine());
+    node.attach(new StateService(node, storage, copies, simulation.codec(), processes));
+    seating.onBoot(node);
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    seating.onCrash(node);
+  }
+
+  /** Demands that every fact is at home, and every home answers. */
+  @Override
+  public void checkProgress() {
+    check(seating.isSteady(), "seats have yet to settle in %s", seating.view());
+    for (SimulatedNode node : simulation.nodes()) {
+      StateMetrics metrics = state(node).metrics();
+      check(isAtRest(metrics), "%s is not at rest: %s", node, metrics);
+    }
+  }
+
+  boolean isAtRest(StateMetrics metrics) {
+    return metrics.diskHealthy()
+        && metrics.shardsCatchingUp() == 0
+        && metrics.shardsToHandOver() == 0
+        && (metrics.shardsShortOfCopies() == 0 || simulation.machines().size() < Group.HOMES);
+  }
+}
