@@ -17,7 +17,9 @@ public final class Micro {
   static {
     MEASUREMENTS.put("idle_process_bytes", ProcessCosts::idleBytes);
     MEASUREMENTS.put("spawns_per_s", ProcessCosts::spawnRate);
-    MEASUREMENTS.put("local_round_trip_us", LocalRoundTrip::take);
+    MEASUREMENTS.put("local_round_trip_us", RoundTrip::local);
+    MEASUREMENTS.put("remote_round_trip_us", RoundTrip::remote);
+    MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
     MEASUREMENTS.put("idle_cpu_percent", ProcessCosts::idleCpu);
   }
 

@@ -1,9 +1,11 @@
 package dev.troupe.benchmarks;
 
+import dev.troupe.cluster.Factory;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Processes;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import java.util.Map;
@@ -11,8 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
-/** Two processes of one node play ping-pong for 3 seconds, after as long a warm-up. */
-final class LocalRoundTrip {
+/** Two processes play ping-pong for 3 seconds, after as long a warm-up. */
+final class RoundTrip {
+  static final Factory<String, Ping> ECHO = new Factory<>("echo", String.class, Ping.class);
+
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final Bytes TEXT = Bytes.copyOf(new byte[120]);
 
@@ -55,20 +59,33 @@ final class LocalRoundTrip {
     }
   }
 
-  private LocalRoundTrip() {}
+  private RoundTrip() {}
 
-  static Map<String, Number> take(String key) throws Exception {
+  static Map<String, Number> local(String key) throws Exception {
     try (Engine engine = Engine.start(EngineSettings.named("micro"))) {
-      Pid<Ping> echo =
-          engine.spawn((_, ping) -> ping.replyTo().send(new Pong(ping.sequence(), ping.text())));
-      var result = new CompletableFuture<Histogram>();
-      engine.spawn(new Client(echo, result));
-      Histogram nanos = result.get(1, TimeUnit.MINUTES);
-      return Map.of(
-          key,
-          nanos.getValueAtPercentile(50) / 1e3,
-          "local_round_trip_p99_us",
-          nanos.getValueAtPercentile(99) / 1e3);
+      return play(key, engine, engine.spawn(echo()));
     }
+  }
+
+  static Map<String, Number> remote(String key) throws Exception {
+    try (TwoNodes nodes = new TwoNodes()) {
+      return play(key, nodes.near, nodes.startFar(ECHO));
+    }
+  }
+
+  static Behavior<Ping> echo() {
+    return (_, ping) -> ping.replyTo().send(new Pong(ping.sequence(), ping.text()));
+  }
+
+  private static Map<String, Number> play(String key, Processes processes, Pid<Ping> echo)
+      throws Exception {
+    var result = new CompletableFuture<Histogram>();
+    processes.spawn(new Client(echo, result));
+    Histogram nanos = result.get(1, TimeUnit.MINUTES);
+    return Map.of(
+        key,
+        nanos.getValueAtPercentile(50) / 1e3,
+        key.replace("_us", "_p99_us"),
+        nanos.getValueAtPercentile(99) / 1e3);
   }
 }
