@@ -104,6 +104,15 @@ record LinksTest(Testbed testbed, Probe<String> probe, Probe<String> peer) {
   }
 
   @Test
+  void s13_soTheOtherEndCanLinkAnew() {
+    probe.link(peer.pid());
+    peer.run(self -> self.unlink(probe.pid()));
+    probe.link(peer.pid());
+    peer.run(self -> self.stop(BOOM));
+    assertThat(probe.drain()).containsExactly(new Exit(peer.pid(), BOOM));
+  }
+
+  @Test
   void s14_aLinkMadeRightAfterAnUnlinkHoldsAtBothEnds(Probe<String> other) {
     for (Probe<String> partner : List.of(peer, other)) {
       probe.run(

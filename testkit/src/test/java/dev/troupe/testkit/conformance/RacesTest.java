@@ -23,6 +23,7 @@ import dev.troupe.testkit.Probe;
 import dev.troupe.testkit.Testbed;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs each race many times, on real time and from several processes at once, and checks that every
@@ -148,30 +151,36 @@ class RacesTest {
         });
   }
 
-  /** The race that left one end linked before OTP 23.3. */
-  @Test
-  void aLinkThatRacesAnUnlinkFromTheOtherEndLeavesBothEndsAlike() {
+  /**
+   * The race that left one end linked before OTP 23.3. An end that is wrong shows when it links
+   * again, which then does nothing.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLinkThatRacesAnUnlinkFromTheOtherEndLeavesBothEndsAlike(boolean linkerLinksAgain) {
     race(
-        ROUNDS / 2,
+        ROUNDS / 4,
         self -> {
           Pid<Object> me = self.pid();
-          Pid<Object> peer =
-              self.spawn(
-                  Script.of(
-                      other -> {
-                        other.trapExits(true);
-                        dither();
-                        other.unlink(me);
-                        me.send("unlinked");
-                        assertThat(other.receive(LONG)).isPresent();
-                        // If only this end thought itself linked, this would do nothing.
-                        other.link(me);
-                        other.stop(BOOM);
-                      }));
+          Script<Object> unlinker =
+              other -> {
+                dither();
+                other.unlink(me);
+                me.send("unlinked");
+                assertThat(other.receive(LONG)).isPresent();
+                if (!linkerLinksAgain) {
+                  other.link(me);
+                }
+                other.stop(BOOM);
+              };
+          Pid<Object> peer = self.spawn(unlinker);
           dither();
           self.link(peer);
           assertThat(self.receive(LONG)).isPresent();
-          peer.send("relink and die");
+          if (linkerLinksAgain) {
+            self.link(peer);
+          }
+          peer.send("die");
           assertThat(nextSignal(self)).isEqualTo(new Exit(peer, BOOM));
         });
   }
@@ -241,25 +250,22 @@ class RacesTest {
 
   @Test
   void noSendOfAKilledProcessLandsAfterItsDown() {
-    race(
-        ROUNDS / 10,
-        self -> {
-          Pid<Object> me = self.pid();
-          Pid<Object> chatter =
-              self.spawn(
-                  Script.of(_ -> IntStream.range(0, 1_000).forEach(me::send)),
-                  SpawnOptions.MONITORED);
-          assertThat(self.receive(LONG)).isPresent();
-          dither();
-          self.kill(chatter);
-          assertThat(nextSignal(self).pid()).isEqualTo(chatter);
-          int atDown = self.backlog();
-          for (int number = 1; number <= atDown; number++) {
-            assertThat(self.receive(Duration.ZERO)).contains(number);
-          }
-          dither();
-          assertThat(self.receive(Duration.ZERO)).isEmpty();
-        });
+    Probe<Object> watcher = testbed.probe();
+    // The watcher is the last of a long fan-out, so the kill mostly strikes in the middle of a
+    // send.
+    List<Pid<Object>> receivers =
+        new ArrayList<>(Collections.nCopies(20_000, testbed.start((self, _) -> self.stop())));
+    receivers.getFirst().send("stop");
+    testbed.settle();
+    receivers.add(watcher.pid());
+    Script<Object> chatter =
+        self -> IntStream.range(0, 10_000).forEach(_ -> self.sendAll(receivers, "chat"));
+    for (int round = 0; round < 200; round++) {
+      Pid<Object> pid = watcher.get(self -> self.spawn(chatter, SpawnOptions.MONITORED));
+      watcher.expect("chat");
+      testbed.processes().kill(pid);
+      assertThat(watcher.drain()).last().isInstanceOf(Down.class);
+    }
   }
 
   @Test
