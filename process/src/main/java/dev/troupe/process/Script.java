@@ -3,7 +3,7 @@ package dev.troupe.process;
 /**
  * A process written as straight-line code, which takes its messages with {@link Context#receive}
  * and ends normally when {@link #run} returns. Unlike other behaviours it holds a stack while it
- * waits, which costs about a kilobyte.
+ * waits, which costs about a kilobyte, and it runs no callbacks.
  */
 @FunctionalInterface
 public interface Script<M> extends Behavior<M> {

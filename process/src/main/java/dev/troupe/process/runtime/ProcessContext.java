@@ -69,7 +69,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       Function<Pid<R>, ? extends Q> request,
       Duration timeout,
       Callback<Outcome<R>> then) {
-    turn();
+    requireCallbacks("call()");
     Call.<Q, R>withListener(
         Destination.of(target), request, timeout, outcome -> post(() -> then.accept(outcome)));
   }
@@ -77,7 +77,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public <T> void onComplete(
       CompletionStage<T> stage, Callback<T> then, Callback<Throwable> otherwise) {
-    turn();
+    requireCallbacks("the future's get()");
     Headroom.require();
     stage.whenComplete(
         (value, failure) ->
@@ -236,6 +236,14 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   private <T> Spawning<T> spawning(Behavior<T> behavior, SpawnOptions options) {
     turn();
     return new Spawning<>(process.engine, process, behavior, options, null);
+  }
+
+  private void requireCallbacks(String alternative) {
+    turn();
+    if (Script.class.isAssignableFrom(process.kind())) {
+      throw new IllegalStateException(
+          "A script has no turns in which a callback could run; wait with " + alternative);
+    }
   }
 
   private void post(Errand errand) {

@@ -200,6 +200,20 @@ class IsolationTest {
     assertThat(engine.isAlive(receiver)).isTrue();
   }
 
+  @Test
+  void aScriptThatAsksForACallbackIsToldThatItWouldNeverRun() throws Exception {
+    Pid<Object> script =
+        engine.spawn(
+            Script.of(
+                self -> {
+                  self.receive(PATIENCE);
+                  self.ask(bystander, Ping::new, PATIENCE, _ -> {});
+                }));
+    CompletableFuture<Reason> end = engine.whenDown(script);
+    script.send("go");
+    assertThat(end.get(30, SECONDS).toString()).contains("wait with call()");
+  }
+
   private void assertBystanderAnswers() {
     for (int i = 0; i < 20; i++) {
       assertThat(bystander.<String>call(Ping::new, Duration.ofSeconds(5))).isEqualTo("pong");
