@@ -128,6 +128,7 @@ final class Admission {
             .network()
             .map(network -> MembershipSettings.of(network.seeds()))
             .orElse(MembershipSettings.of(List.of()).withGathering(Duration.ZERO));
-    return settings.shards().map(plain::withShards).orElse(plain);
+    MembershipSettings sharded = settings.shards().map(plain::withShards).orElse(plain);
+    return settings.repairAfter().map(sharded::withRepairAfter).orElse(sharded);
   }
 }

@@ -1,6 +1,8 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.View;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,11 +10,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** The nodes that an operator has told this node are gone for good, until they are removed. */
 final class Declarations {
+  /** A stream outlives its peer by up to 3 s. One that lasts longer shows that the peer runs. */
+  private static final long DOUBT = Duration.ofSeconds(4).toNanos();
+
+  private record Declaration(String name, long madeAt, CompletableFuture<Void> removed) {}
+
+  private final Host<?> host;
   private final Peers peers;
   private final Ledger ledger;
-  private final Map<String, CompletableFuture<Void>> open = new TreeMap<>();
+  private final Map<String, Declaration> open = new TreeMap<>();
 
-  Declarations(Peers peers, Ledger ledger) {
+  Declarations(Host<?> host, Peers peers, Ledger ledger) {
+    this.host = host;
     this.peers = peers;
     this.ledger = ledger;
   }
@@ -23,25 +32,28 @@ final class Declarations {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException("'" + name + "' is not a member of view " + view.number()));
     }
-    CompletableFuture<Void> removed = open.computeIfAbsent(name, _ -> new CompletableFuture<>());
-    review();
-    return removed;
+    return open.computeIfAbsent(
+            name, _ -> new Declaration(name, host.nanoTime(), new CompletableFuture<>()))
+        .removed();
   }
 
+  /** Those to act on. A node in reach is never among them. */
   List<String> names() {
-    return List.copyOf(open.keySet());
+    return open.keySet().stream().filter(name -> !peers.reaches(name)).toList();
   }
 
   /** Closes the declarations that have been carried out, or have proved wrong. */
   void review() {
-    open.entrySet().removeIf(entry -> close(entry.getKey(), entry.getValue()));
+    open.values().removeIf(this::close);
   }
 
-  private boolean close(String name, CompletableFuture<Void> removed) {
+  private boolean close(Declaration declaration) {
+    String name = declaration.name();
+    CompletableFuture<Void> removed = declaration.removed();
     View view = ledger.released().view();
     if (view.number() == ledger.known().number() && !view.members().containsKey(name)) {
       removed.complete(null);
-    } else if (peers.reaches(name)) {
+    } else if (peers.reaches(name) && host.nanoTime() - declaration.madeAt() > DOUBT) {
       removed.completeExceptionally(
           new IllegalStateException("'" + name + "' is running; drain it, or stop it first"));
     }

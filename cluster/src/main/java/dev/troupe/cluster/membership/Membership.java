@@ -88,7 +88,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     ledger = new Ledger(host, disk, this::onLedgerChange);
     roster = new Roster(host);
     standing = new Standing(self, views, removed);
-    declarations = new Declarations(peers, ledger);
+    declarations = new Declarations(host, peers, ledger);
     gossip = new Gossip(host, peers, ledger, roster, this::report);
     Steward steward = new Steward(self, roster, settings.repairAfter());
     voting = new Voting(host, peers, ledger, roster, gossip, steward);
@@ -124,7 +124,7 @@ public final class Membership implements Protocol<MembershipMessage> {
    * If it is in fact running, or held the last copy of something, promises may break. To declare
    * several nodes, tell the same node about all of them.
    *
-   * @return completes once the node is out of the view. Fails if it is no member, or is in reach
+   * @return completes once the node is out of the view. Fails if it is no member, or stays in reach
    */
   public CompletableFuture<Void> declareDown(String name) {
     return asStep(() -> declarations.declare(name));
@@ -150,7 +150,6 @@ public final class Membership implements Protocol<MembershipMessage> {
   public void onPeerUp(Member peer) {
     peers.add(peer);
     if (isActive()) {
-      declarations.review();
       gossip.tell(peer);
     }
   }
@@ -210,6 +209,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     host.schedule(TICK, this::tick);
     roster.forgetStaleReports();
     ledger.retrySaving();
+    declarations.review();
     gossip.report();
     peers.any().ifPresent(gossip::tell);
     if (ledger.released().keepers().contains(host.self().name())) {

@@ -26,7 +26,7 @@ public record MembershipSettings(
     }
     if (repairAfter.compareTo(Roster.ABSENT_AFTER) < 0) {
       throw new IllegalArgumentException(
-          "repairAfter must be at least %d s, or a mere hiccup would remove a node"
+          "the time until repair must be at least %d s, or a mere hiccup would remove a node"
               .formatted(Roster.ABSENT_AFTER.toSeconds()));
     }
     if (gathering.isNegative()) {

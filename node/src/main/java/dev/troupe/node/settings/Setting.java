@@ -16,6 +16,7 @@ public enum Setting {
   TLS_AUTHORITY("tls.authority"),
   FOUNDERS("founders"),
   SHARDS("shards"),
+  REPAIR_AFTER_S("repair-after-s"),
   WORKERS("workers"),
   MAILBOX_BUDGET_MB("mailbox-budget-mb"),
   INSECURE_PLAINTEXT("insecure-plaintext"),

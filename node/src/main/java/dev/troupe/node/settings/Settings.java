@@ -2,6 +2,7 @@ package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ public record Settings(
     Optional<Path> dataFolder,
     Optional<Network> network,
     Optional<Integer> shards,
+    Optional<Duration> repairAfter,
     Optional<Integer> workers,
     Optional<Long> mailboxBudgetBytes,
     boolean singleCopy) {
@@ -48,6 +50,7 @@ public record Settings(
         sheet.path(Setting.DATA),
         network(sheet),
         sheet.get(Setting.SHARDS, text -> number(text, 4_096)),
+        sheet.get(Setting.REPAIR_AFTER_S, text -> Duration.ofSeconds(number(text, 1 << 24))),
         sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
         sheet.get(Setting.MAILBOX_BUDGET_MB, text -> (long) number(text, 1 << 24) << 20),
         sheet.get(Setting.UNSAFE_SINGLE_COPY, Settings::flag).orElse(false));

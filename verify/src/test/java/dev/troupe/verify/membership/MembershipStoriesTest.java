@@ -207,8 +207,10 @@ class MembershipStoriesTest {
     form(3);
     CompletableFuture<Void> running = membership(simulation.machine(0)).declareDown("n1");
     CompletableFuture<Void> stranger = membership(simulation.machine(0)).declareDown("n7");
-    simulation.runFor(ofSeconds(1));
+    View before = view();
+    simulation.runFor(ofSeconds(5));
 
+    assertThat(view()).isEqualTo(before);
     assertThat(running.exceptionNow()).hasMessageContaining("is running");
     assertThat(stranger.exceptionNow()).hasMessageContaining("not a member");
   }
