@@ -5,32 +5,43 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.troupe.cluster.protocol.Host;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
  * The thread of one protocol, and the helpers for its blocking work. Steps and timers run in the
  * order in which they fell due, so a timeout never overtakes an answer that came in time. After one
  * has thrown, none runs.
+ *
+ * <p>Handing it a step takes no lock, since the network's thread and virtual ones both do that.
  */
 final class ProtocolThread {
   private static final int HELPERS = 8;
+  private static final long LONGEST_DELAY_NANOS = Long.MAX_VALUE / 2;
 
-  private final ScheduledThreadPoolExecutor steps;
+  private record Step(long due, long order, Runnable task) {}
+
+  private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+  private final NavigableSet<Step> timers =
+      new TreeSet<>(Comparator.comparingLong(Step::due).thenComparingLong(Step::order));
+  private final long origin = System.nanoTime();
+  private final Thread thread;
   private final ThreadPoolExecutor helpers;
   private final Consumer<Throwable> onFailure;
+  private long timersMade;
+  private volatile boolean sleeping;
   private volatile boolean stopped;
 
   ProtocolThread(String name, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    steps =
-        new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name(name).factory(), new DiscardPolicy());
-    steps.setRemoveOnCancelPolicy(true);
-    steps.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    thread = Thread.ofPlatform().daemon().name(name).unstarted(this::loop);
     // Platform threads, since storage blocks in native code. The protocol bounds the queue.
     helpers =
         new ThreadPoolExecutor(
@@ -40,21 +51,63 @@ final class ProtocolThread {
             SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name(name + "-helper-", 1).factory(),
-            new DiscardPolicy());
+            new ThreadPoolExecutor.DiscardPolicy());
     helpers.allowCoreThreadTimeOut(true);
   }
 
-  void execute(Runnable step) {
-    steps.execute(() -> run(step));
+  /** Until now, steps have only been queued. */
+  void start() {
+    thread.start();
   }
 
-  Host.Scheduled schedule(Duration delay, Runnable step) {
-    var future = steps.schedule(() -> run(step), NANOSECONDS.convert(delay), NANOSECONDS);
-    return () -> future.cancel(false);
+  /** Any thread. */
+  void execute(Runnable task) {
+    if (!stopped) {
+      steps.add(new Step(now(), 0, task));
+      if (sleeping) {
+        LockSupport.unpark(thread);
+      }
+    }
+  }
+
+  /** From a step, or before the start. */
+  Host.Scheduled schedule(Duration delay, Runnable task) {
+    requireOwnThread();
+    long nanos = Math.clamp(NANOSECONDS.convert(delay), 0, LONGEST_DELAY_NANOS);
+    var timer = new Step(now() + nanos, timersMade++, task);
+    timers.add(timer);
+    return () -> {
+      requireOwnThread();
+      timers.remove(timer);
+    };
+  }
+
+  private void requireOwnThread() {
+    if (Thread.currentThread() != thread && thread.isAlive()) {
+      throw new IllegalStateException("timers are for the steps of " + thread.getName());
+    }
   }
 
   void offload(Runnable work) {
     helpers.execute(() -> run(work));
+  }
+
+  private void loop() {
+    while (!stopped) {
+      Step step = steps.peek();
+      long timerDue = timers.isEmpty() ? Long.MAX_VALUE : timers.first().due();
+      if (step != null && step.due() <= timerDue) {
+        run(steps.remove().task());
+      } else if (timerDue <= now()) {
+        run(timers.removeFirst().task());
+      } else {
+        sleeping = true;
+        if (steps.isEmpty() && !Thread.interrupted()) {
+          LockSupport.parkNanos(timerDue - now());
+        }
+        sleeping = false;
+      }
+    }
   }
 
   private void run(Runnable task) {
@@ -69,15 +122,19 @@ final class ProtocolThread {
     }
   }
 
+  private long now() {
+    return System.nanoTime() - origin;
+  }
+
   /** Nothing more starts. What is running is not interrupted, since that would close its files. */
   void stop() {
     stopped = true;
-    steps.shutdown();
+    LockSupport.unpark(thread);
     helpers.shutdown();
   }
 
   boolean awaitStopped(Duration timeout) throws InterruptedException {
-    return steps.awaitTermination(timeout.toNanos(), NANOSECONDS)
+    return (!thread.isAlive() || thread.join(timeout))
         && helpers.awaitTermination(timeout.toNanos(), NANOSECONDS);
   }
 }

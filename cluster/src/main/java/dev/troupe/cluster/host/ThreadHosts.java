@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -32,8 +31,8 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   private final Consumer<Throwable> onFailure;
   private final long inboxLimit;
   private final Map<Integer, ThreadHost<?>> hosts = new ConcurrentHashMap<>();
-  private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final AtomicBoolean failed = new AtomicBoolean();
+  private volatile boolean started;
   private long newestView = Long.MIN_VALUE;
 
   /**
@@ -57,7 +56,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   @Override
   public <M, P extends Protocol<M>> P install(
       String name, Class<M> messages, Function<Host<M>, P> make) {
-    if (started.isDone() || hosts.containsKey(ThreadHost.tagOf(name))) {
+    if (started || hosts.containsKey(ThreadHost.tagOf(name))) {
       throw new IllegalStateException(
           "'" + name + "' must be installed before the start, and differ from the other protocols");
     }
@@ -68,12 +67,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
     var host = new ThreadHost<>(name, messages, streams, codec, thread, inboxLimit);
     hosts.put(ThreadHost.tagOf(name), host);
     // Queued first, so that it precedes whatever the protocol's constructor asks for.
-    thread.execute(
-        () -> {
-          if (started.join()) {
-            host.protocol().onStart();
-          }
-        });
+    thread.execute(() -> host.protocol().onStart());
     P protocol = make.apply(host);
     host.setProtocol(protocol);
     return protocol;
@@ -81,7 +75,8 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
 
   /** Lets the protocols run. */
   public void start() {
-    started.complete(true);
+    started = true;
+    hosts.values().forEach(host -> host.thread().start());
   }
 
   @Override
@@ -103,7 +98,6 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
 
   private void halt() {
     hosts.values().forEach(host -> host.thread().stop());
-    started.complete(false);
   }
 
   /**

@@ -48,8 +48,9 @@ final class Outbox {
   }
 
   private final Budget budget;
+  private final BriefLock lock = new BriefLock();
 
-  // Guarded by this.
+  // Guarded by the lock.
   private final byte[] header = new byte[FRAME_HEADER_BYTES];
   private Chunk filling = new Chunk(0, 0);
   private long allocated;
@@ -73,10 +74,19 @@ final class Outbox {
   }
 
   /** Returns false if closed. */
-  synchronized boolean append(int channel, byte[] bytes, int offset, int length) {
-    if (closed) {
-      return false;
+  boolean append(int channel, byte[] bytes, int offset, int length) {
+    lock.lock();
+    try {
+      if (!closed) {
+        write(channel, bytes, offset, length);
+      }
+      return !closed;
+    } finally {
+      lock.unlock();
     }
+  }
+
+  private void write(int channel, byte[] bytes, int offset, int length) {
     long start = written;
     long end = start + FRAME_HEADER_BYTES + length;
     if (end <= allocated) {
@@ -94,7 +104,6 @@ final class Outbox {
     frames++;
     newestFrame = start;
     written = end;
-    return true;
   }
 
   /** All chunks are made before any is linked, so running out of memory leaves no half frame. */
@@ -162,7 +171,7 @@ final class Outbox {
       while (oldest.end() < position) {
         oldest = oldest.following();
       }
-      releaseUpTo(oldest.start);
+      lock.run(() -> releaseUpTo(oldest.start));
     }
     if (taken <= position) {
       rewind();
@@ -170,7 +179,7 @@ final class Outbox {
     return progress;
   }
 
-  private synchronized void releaseUpTo(long position) {
+  private void releaseUpTo(long position) {
     if (position > released) {
       budget.release(position - released);
       released = position;
@@ -178,13 +187,16 @@ final class Outbox {
   }
 
   /** Refuses further frames and gives back its share of the budget. Any thread. */
-  synchronized void close() {
-    closed = true;
-    releaseUpTo(allocated);
+  void close() {
+    lock.run(
+        () -> {
+          closed = true;
+          releaseUpTo(allocated);
+        });
   }
 
-  /** Frees the memory of a closed outbox, to which senders may keep referring. */
-  synchronized void discard() {
+  /** Frees the memory after {@link #close}, since senders may keep referring to this. */
+  void discard() {
     filling = new Chunk(allocated, 0);
     oldest = filling;
     taking = filling;

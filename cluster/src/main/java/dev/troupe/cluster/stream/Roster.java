@@ -20,6 +20,7 @@ final class Roster implements OpenStream.Owner {
   private final StreamSettings settings;
   private final Network network;
   private final Budget budget;
+  private final BriefLock shedding = new BriefLock();
   private final Map<Channel, Function<Stream, Receiver>> servers = new EnumMap<>(Channel.class);
   private final Map<String, OpenStream> streams = new ConcurrentSkipListMap<>();
 
@@ -95,6 +96,10 @@ final class Roster implements OpenStream.Owner {
 
   @Override
   public void shed() {
+    shedding.run(this::endFullest);
+  }
+
+  private void endFullest() {
     OpenStream fullest = null;
     for (OpenStream stream : streams.values()) {
       if (stream.isOpen() && (fullest == null || stream.backlog() > fullest.backlog())) {
@@ -102,11 +107,9 @@ final class Roster implements OpenStream.Owner {
       }
     }
     // Another sender may have made room meanwhile.
-    synchronized (budget) {
-      if (fullest != null && budget.isExceeded()) {
-        String detail = "it was the fullest when more than %d bytes were waiting for all peers";
-        fullest.abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
-      }
+    if (fullest != null && budget.isExceeded()) {
+      String detail = "it was the fullest when more than %d bytes were waiting for all peers";
+      fullest.abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
     }
   }
 

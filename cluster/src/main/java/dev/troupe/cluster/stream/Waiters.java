@@ -1,12 +1,13 @@
 package dev.troupe.cluster.stream;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The senders that wait for one lane to clear. Thread-safe; tasks run outside its lock. */
+/** The senders that wait for one lane to clear. Thread-safe. */
 final class Waiters {
   private static final Logger LOG = LoggerFactory.getLogger(Waiters.class);
 
@@ -14,32 +15,36 @@ final class Waiters {
   private static final int LIMIT = 1 << 20;
 
   private final BooleanSupplier congested;
-  private List<Runnable> tasks = new ArrayList<>();
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger count = new AtomicInteger();
 
   Waiters(BooleanSupplier congested) {
     this.congested = congested;
   }
 
   void add(Runnable task) {
-    synchronized (this) {
-      if (congested.getAsBoolean() && tasks.size() < LIMIT) {
-        tasks.add(task);
-        return;
-      }
+    if (!congested.getAsBoolean() || count.get() >= LIMIT) {
+      task.run();
+      return;
     }
-    task.run();
+    Runnable entry = task::run; // Its own identity, even if one task waits twice.
+    count.incrementAndGet();
+    tasks.add(entry);
+    // The lane may have cleared, or the stream ended, just before the task was listed.
+    if (!congested.getAsBoolean() && tasks.remove(entry)) {
+      count.decrementAndGet();
+      task.run();
+    }
   }
 
+  /** Releases all together, so that the first to refill the lane cannot starve the others. */
   void releaseIfClear() {
-    List<Runnable> released;
-    synchronized (this) {
-      if (tasks.isEmpty() || congested.getAsBoolean()) {
-        return;
-      }
-      released = tasks;
-      tasks = new ArrayList<>();
+    if (count.get() == 0 || congested.getAsBoolean()) {
+      return;
     }
-    for (Runnable task : released) {
+    Runnable task;
+    for (int left = count.get(); left > 0 && (task = tasks.poll()) != null; left--) {
+      count.decrementAndGet();
       try {
         task.run();
       } catch (RuntimeException failure) {

@@ -1,0 +1,44 @@
+package dev.troupe.cluster.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class BriefLockTest {
+  private final BriefLock lock = new BriefLock();
+
+  @Test
+  void aPlatformThreadPassesAVirtualWaiterThatHasNoCarrier() throws InterruptedException {
+    var spinning = new AtomicBoolean(true);
+    var spinners = new AtomicInteger();
+    int carriers = Runtime.getRuntime().availableProcessors();
+    lock.lock();
+    Thread virtual = Thread.ofVirtual().start(() -> lock.run(() -> {}));
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> virtual.getState() != Thread.State.RUNNABLE);
+    Thread platform = Thread.ofPlatform().daemon().start(() -> lock.run(() -> {}));
+    try {
+      for (int index = 0; index < carriers; index++) {
+        Thread.startVirtualThread(
+            () -> {
+              spinners.incrementAndGet();
+              while (spinning.get()) {
+                Thread.onSpinWait();
+              }
+            });
+      }
+      await().until(() -> spinners.get() == carriers);
+
+      lock.unlock();
+
+      assertThat(platform.join(Duration.ofSeconds(10))).isTrue();
+    } finally {
+      spinning.set(false);
+    }
+  }
+}
