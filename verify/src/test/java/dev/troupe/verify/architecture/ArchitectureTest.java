@@ -1,0 +1,201 @@
+package dev.troupe.verify.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.io.IOException;
+import java.lang.module.ModuleDescriptor;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The rules that keep the code base in shape. */
+class ArchitectureTest {
+  private static final List<String> MODULES =
+      List.of(
+          "process",
+          "cluster",
+          "state",
+          "names",
+          "node",
+          "testkit",
+          "tidewire",
+          "benchmarks",
+          "verify");
+
+  /** What the simulator runs, and so must be able to replay. */
+  private static final String[] PROTOCOLS = {
+    "dev.troupe.cluster.consensus",
+    "dev.troupe.cluster.membership",
+    "dev.troupe.cluster.placement",
+    "dev.troupe.cluster.protocol",
+    "dev.troupe.cluster.stream",
+    "dev.troupe.cluster.view",
+    "dev.troupe.names.directory",
+    "dev.troupe.names.keeping",
+    "dev.troupe.names.lock",
+    "dev.troupe.names.protocol",
+    "dev.troupe.names.wire",
+    "dev.troupe.state.fact",
+    "dev.troupe.state.gateway",
+    "dev.troupe.state.message",
+    "dev.troupe.state.peer",
+    "dev.troupe.state.protocol",
+    "dev.troupe.state.read",
+    "dev.troupe.state.repair",
+    "dev.troupe.state.replica",
+    "dev.troupe.state.store",
+    "dev.troupe.state.write",
+    "dev.troupe.verify.simulation"
+  };
+
+  private static final Pattern OUTSIDE_WORLD =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.lang\\.(Strict)?Math\\.random\\(.*",
+              "java\\.util\\.UUID\\.randomUUID\\(.*",
+              "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+              "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
+              "java\\.lang\\.Thread\\..*",
+              "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
+              "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security)\\..*",
+              "(io\\.netty|org\\.rocksdb)\\..*"));
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .importPaths(
+              MODULES.stream().map(ArchitectureTest::classesOf).filter(Files::exists).toList());
+
+  @Test
+  void aModuleUsesOnlyThoseBeforeIt() {
+    for (int i = 0; i < MODULES.size() - 1; i++) {
+      var later = MODULES.subList(i + 1, MODULES.size()).stream().map(ArchitectureTest::packagesOf);
+      noClasses()
+          .that()
+          .resideInAPackage(packagesOf(MODULES.get(i)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(later.toArray(String[]::new))
+          .allowEmptyShould(true)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("dev.troupe.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void nothingIsCalledUtil() {
+    noClasses()
+        .should()
+        .resideInAnyPackage("..util..", "..utils..", "..common..", "..misc..")
+        .orShould()
+        .haveNameMatching(".*(Utils?|Helpers?)")
+        .check(CLASSES);
+  }
+
+  /** Tidewire is granted nothing of its own, so it sees what any application does. */
+  @Test
+  void aModuleUsesOnlyWhatIsExportedToIt() throws IOException {
+    for (String user : MODULES.subList(0, MODULES.indexOf("tidewire") + 1)) {
+      noClasses()
+          .that()
+          .resideInAPackage(packagesOf(user))
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage("dev.troupe..")
+                  .and(DescribedPredicate.not(resideInAnyPackage(packagesOpenTo(user)))))
+          .allowEmptyShould(true)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void protocolsUseNoClockThreadChanceOrInputAndOutput() {
+    List<String> offences =
+        CLASSES.stream()
+            .filter(resideInAnyPackage(PROTOCOLS))
+            .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+            .filter(call -> OUTSIDE_WORLD.matcher(call.getTarget().getFullName()).matches())
+            .map(call -> call.getDescription())
+            .toList();
+
+    assertThat(offences).isEmpty();
+  }
+
+  /**
+   * Loading a class first initializes those of its interfaces that have default methods. If their
+   * constants are read from that class, they stay null; from two threads, it can deadlock.
+   */
+  @Test
+  void noInterfaceWithDefaultMethodsTakesAConstantFromItsImplementation() {
+    assertThat(CLASSES.stream().filter(ArchitectureTest::isInitializedInACycle)).isEmpty();
+  }
+
+  @Test
+  void filesAreShortAndEveryPackageSaysWhatItIsFor() throws IOException {
+    for (String module : MODULES) {
+      Path sources = Path.of("..", module, "src/main/java/dev");
+      if (Files.exists(sources)) {
+        try (var files = Files.walk(sources)) {
+          for (Path file : files.filter(path -> path.toString().endsWith(".java")).toList()) {
+            assertThat(Files.readAllLines(file).size())
+                .as("lines of " + file)
+                .isLessThanOrEqualTo(500);
+            assertThat(file.resolveSibling("package-info.java")).exists();
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isInitializedInACycle(JavaClass type) {
+    boolean hasDefaults =
+        type.getMethods().stream()
+            .map(method -> method.getModifiers())
+            .anyMatch(
+                it -> !it.contains(JavaModifier.ABSTRACT) && !it.contains(JavaModifier.STATIC));
+    return type.isInterface()
+        && hasDefaults
+        && type.getStaticInitializer().stream()
+            .flatMap(initializer -> initializer.getAccessesFromSelf().stream())
+            .anyMatch(access -> type.getAllSubclasses().contains(access.getTargetOwner()));
+  }
+
+  private static String[] packagesOpenTo(String user) throws IOException {
+    var open = new ArrayList<>(List.of(packagesOf(user)));
+    for (String module : MODULES.subList(0, MODULES.indexOf(user))) {
+      try (var bytes = Files.newInputStream(classesOf(module).resolve("module-info.class"))) {
+        ModuleDescriptor.read(bytes).exports().stream()
+            .filter(it -> !it.isQualified() || it.targets().contains("dev.troupe." + user))
+            .forEach(it -> open.add(it.source()));
+      }
+    }
+    return open.toArray(String[]::new);
+  }
+
+  private static String packagesOf(String module) {
+    return "dev.troupe." + module + "..";
+  }
+
+  private static Path classesOf(String module) {
+    return Path.of("..", module, "target/classes");
+  }
+}
