@@ -13,6 +13,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.state.WriteFailedException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -56,6 +57,21 @@ class NodeTest {
       assertThat(echo.<String>ask(Ping::new, PATIENCE).join()).isEqualTo("pong");
     }
     awaitNoThreadsBut(before);
+  }
+
+  @Test
+  void aNodeOnItsOwnAcknowledgesWritesOnlyIfToldToSettleForOneDisk() {
+    try (Node careful = start(Node.builder()).awaitReady(PATIENCE)) {
+      assertThatThrownBy(() -> careful.state().counter("hits").add(1).join())
+          .hasCauseInstanceOf(WriteFailedException.class);
+    }
+    NodeBuilder developing = Node.builder().dataFolder(folder).unsafeSingleCopy();
+    try (Node node = start(developing).awaitReady(PATIENCE)) {
+      node.state().set("names", String.class).add("ada").join();
+    }
+    Node again = start(developing).awaitReady(PATIENCE);
+
+    assertThat(again.state().set("names", String.class).read().join()).containsExactly("ada");
   }
 
   @Test

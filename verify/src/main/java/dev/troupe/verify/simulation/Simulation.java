@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * var cut = simulation.network().isolate(simulation.machine(0));
  * simulation.runFor(Duration.ofSeconds(10));
  * cut.heal();
+ * scenario.onHealed();
  * simulation.runUntilPasses(Duration.ofSeconds(5), scenario::checkProgress);
  * }
  */

@@ -70,7 +70,7 @@ class ArchitectureTest {
               "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
               "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
               "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
-              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\(.*",
+              "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\((?!.*Executor).*",
               "java\\.lang\\.Thread\\..*",
               "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
               "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security)\\..*",
