@@ -3,6 +3,7 @@ package dev.troupe.verify.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /** Decides which packets get through, and how long they take. */
 public final class Network {
@@ -17,6 +18,13 @@ public final class Network {
     long on(Machine from, Machine to);
   }
 
+  private record Cut(long since, BiPredicate<Machine, Machine> blocks) implements Effect {
+    @Override
+    public long on(Machine from, Machine to) {
+      return blocks.test(from, to) ? LOST : 0;
+    }
+  }
+
   static final long LOST = -1;
 
   private final Simulation simulation;
@@ -28,27 +36,26 @@ public final class Network {
 
   /** Drops all packets between different sides. A machine on no side reaches all. */
   public Damage cut(List<List<Machine>> sides) {
-    return damage(
+    return block(
         "cut " + sides,
         (from, to) -> {
           int sender = sideOf(from, sides);
           int receiver = sideOf(to, sides);
-          return sender >= 0 && receiver >= 0 && sender != receiver ? LOST : 0;
+          return sender >= 0 && receiver >= 0 && sender != receiver;
         });
   }
 
   /** Drops all packets between these machines and the others, also those that join later. */
   public Damage isolate(Machine... machines) {
     var side = List.of(machines);
-    return damage(
-        "isolation of " + side, (from, to) -> side.contains(from) != side.contains(to) ? LOST : 0);
+    return block("isolation of " + side, (from, to) -> side.contains(from) != side.contains(to));
   }
 
   /** Drops what {@code senders} send to {@code receivers}, but not the other way. */
   public Damage cutOneWay(List<Machine> senders, List<Machine> receivers) {
-    return damage(
+    return block(
         "cut from " + senders + " to " + receivers,
-        (from, to) -> senders.contains(from) && receivers.contains(to) ? LOST : 0);
+        (from, to) -> senders.contains(from) && receivers.contains(to));
   }
 
   /** Drops a share of all packets. */
@@ -79,6 +86,20 @@ public final class Network {
     return effects.isEmpty();
   }
 
+  /**
+   * When the oldest cut began that now parts two machines in either direction; if none does, now.
+   */
+  public long connectedAt(Machine one, Machine other) {
+    long at = simulation.now();
+    for (Effect effect : effects) {
+      if (effect instanceof Cut(long since, var blocks)
+          && (blocks.test(one, other) || blocks.test(other, one))) {
+        at = Math.min(at, since);
+      }
+    }
+    return at;
+  }
+
   /** How long a packet sent now takes, in nanoseconds, or {@link #LOST}. */
   long transit(Machine from, Machine to) {
     long nanos = simulation.random().nextLong(50_000, 1_000_000);
@@ -90,6 +111,10 @@ public final class Network {
       nanos += more;
     }
     return nanos;
+  }
+
+  private Damage block(String what, BiPredicate<Machine, Machine> blocks) {
+    return damage(what, new Cut(simulation.now(), blocks));
   }
 
   private Damage damage(String what, Effect effect) {

@@ -30,7 +30,7 @@ public final class SimulatedNode implements Hosts {
   private final Map<Class<?>, Object> parts = new HashMap<>();
   private @Nullable View view;
   private boolean running = true;
-  private long pausedSince;
+  private long stillSince;
   private long pausedUntil;
 
   SimulatedNode(Simulation simulation, Machine machine) {
@@ -121,15 +121,15 @@ public final class SimulatedNode implements Hosts {
     return pauseLeft() > 0;
   }
 
-  /** The latest true time at which it was not paused. */
+  /** The latest true time at which it was running, and not paused. */
   public long awakeAt() {
-    return isPaused() ? pausedSince : simulation.now();
+    return isPaused() || !running ? stillSince : simulation.now();
   }
 
   /** Runs none of its steps for a while. Its clock goes on. */
   public void pause(Duration duration) {
     simulation.fault("pause", this + " for " + duration.toMillis() + " ms");
-    pausedSince = awakeAt();
+    stillSince = awakeAt();
     pausedUntil = Math.max(pausedUntil, simulation.now() + duration.toNanos());
   }
 
@@ -143,6 +143,7 @@ public final class SimulatedNode implements Hosts {
   }
 
   void stop(boolean closingConnections) {
+    stillSince = awakeAt();
     running = false;
     if (closingConnections) {
       tcp.resetAll();

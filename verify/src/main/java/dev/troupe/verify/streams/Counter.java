@@ -20,7 +20,7 @@ import java.util.Map;
 /**
  * Counts to each peer, and checks the peers' counts. Within one stream a lane's counts have no gap
  * and no repeat; what arrives on one stream was all sent on one; and a node learns within 5 s that
- * its peer has died, or has ended their stream.
+ * its peer has died, stands still, is cut off either way, or has ended their stream.
  */
 final class Counter implements Protocol<Counter.Count> {
   private static final long SIGNAL_WITHIN = Duration.ofSeconds(5).toNanos();
@@ -117,6 +117,10 @@ final class Counter implements Protocol<Counter.Count> {
   @Override
   public void onPeerDown(NodeId peer) {
     End end = endOf(peer);
+    // The last moment at which the two ends match must not fall between two checks.
+    if (end.peer.isRunning()) {
+      end.peer.part(Counter.class).checkEndsAreSeen();
+    }
     ends.remove(peer);
     newestEnded.merge(peer, end.peersNumber, Math::max);
   }
@@ -145,7 +149,8 @@ final class Counter implements Protocol<Counter.Count> {
       if (node.isPaused()) {
         end.excusedAt = simulation.now();
       } else if (isMatched(end)) {
-        end.excusedAt = Math.max(end.excusedAt, end.peer.awakeAt());
+        long connectedAt = simulation.network().connectedAt(node.machine(), end.peer.machine());
+        end.excusedAt = Math.max(end.excusedAt, Math.min(connectedAt, end.peer.awakeAt()));
       }
       check(
           simulation.now() - end.excusedAt < SIGNAL_WITHIN,
@@ -157,9 +162,7 @@ final class Counter implements Protocol<Counter.Count> {
 
   private boolean isMatched(End end) {
     End other = end.peer.part(Counter.class).ends.get(node.id());
-    return end.peer.isRunning()
-        && other != null
-        && (end.peersNumber < 0 || end.peersNumber == other.number);
+    return other != null && (end.peersNumber < 0 || end.peersNumber == other.number);
   }
 
   boolean hasHeardOnEveryLane(NodeId peer, long since) {

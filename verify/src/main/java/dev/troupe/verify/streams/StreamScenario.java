@@ -9,6 +9,7 @@ import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.simulation.ViewOracle;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -37,8 +38,9 @@ public final class StreamScenario implements Scenario {
 
   @Override
   public void startLoad() {
+    // Stuck messages end a stream too, so only a quiet cluster shows whether the pings do.
     simulation.every(
-        Duration.ofMillis(20),
+        Duration.ofMillis(simulation.pick(List.of(20, 20, 1_000))),
         () -> {
           if (!simulation.nodes().isEmpty()) {
             simulation.pick(simulation.nodes()).part(Counter.class).sendSome();
