@@ -42,6 +42,7 @@ final class OpenStream implements Stream {
   private final @Nullable Receiver[] receivers = new Receiver[Channel.values().length];
   private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
   private final Pacer pacer;
+  private final Pings pings;
 
   private Carrier carrier;
   private boolean finished;
@@ -63,6 +64,7 @@ final class OpenStream implements Stream {
     this.owner = owner;
     pacer = new Pacer(network, this::bytesPassed, this::flushIfNeeded);
     answeredAt = network.nanoTime();
+    pings = new Pings(answeredAt);
     for (Lane lane : LANES) {
       int index = lane.ordinal();
       outboxes[index] = new Outbox(budget);
@@ -204,6 +206,7 @@ final class OpenStream implements Stream {
     }
     if (status.echo() > peersEcho) {
       peersEcho = status.echo();
+      pings.onEcho(peersEcho);
       answeredAt = heardAt;
     }
     for (int lane = 0; lane < outboxes.length; lane++) {
@@ -288,6 +291,7 @@ final class OpenStream implements Stream {
     carrier.flush();
     unacknowledgedBytes = 0;
     sentAt = network.nanoTime();
+    pings.onSent(stamp, sentAt);
   }
 
   void tick(long now) {
@@ -310,6 +314,8 @@ final class OpenStream implements Stream {
     if (now - answeredAt > Timing.PATIENCE) {
       long millis = (now - answeredAt) / Timing.MILLISECOND;
       finish(new Ending(Cause.SILENT, "no answer for " + millis + " ms"));
+    } else if (pings.isStale(now)) {
+      finish(new Ending(Cause.SILENT, "no ping of the last 4.5 s was answered"));
     }
   }
 

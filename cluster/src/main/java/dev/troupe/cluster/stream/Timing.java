@@ -16,6 +16,9 @@ final class Timing {
   /** A stream ends after this long without an answer, or without progress on a lane. */
   static final long PATIENCE = 3_000 * MILLISECOND;
 
+  /** An answer that was held up restarts that wait, but not this one, which runs from its ping. */
+  static final long STALENESS = 4_500 * MILLISECOND;
+
   /** A live frame may wait this long behind others: it may be a signal that is due within 5 s. */
   static final long QUEUEING = 4_000 * MILLISECOND;
 

@@ -77,6 +77,19 @@ class HostilePeerTest {
     assertThat(node.recorder.all().getFirst().ending().detail()).contains("the limit is");
   }
 
+  /** A signal may be stuck behind such an answer, and its watcher must still hear within 5 s. */
+  @Test
+  void anAnswerThatWasHeldUpDoesNotStartTheWaitAnew() {
+    var peer = new Peer().say(greeting(1, 1));
+    var end = node.recorder.all().getFirst();
+
+    world.run(2_800);
+    peer.say(WireFormat.encode(new Control.Status(1, 1, new long[3])));
+    world.run(2_000);
+
+    assertThat(end.ending().cause()).isEqualTo(Cause.SILENT);
+  }
+
   @Test
   void aPeerThatAnswersPingsButAcknowledgesNothingLosesItsStream() {
     var peer = new Peer().say(greeting(1, 1));

@@ -1,0 +1,37 @@
+package dev.troupe.cluster.stream;
+
+import java.util.ArrayDeque;
+
+/**
+ * When the pings were sent that a peer has yet to answer. An answer shows that the peer was in
+ * reach after its ping left, and says nothing about the moment of its own arrival.
+ *
+ * <p>One ping in each tick is remembered, and a stream ends before a hundred are waiting.
+ */
+final class Pings {
+  private record Ping(long stamp, long sentAt) {}
+
+  private final ArrayDeque<Ping> unanswered = new ArrayDeque<>();
+  private long inReachAt;
+
+  Pings(long now) {
+    inReachAt = now;
+  }
+
+  void onSent(long stamp, long now) {
+    if (unanswered.isEmpty() || now - unanswered.getLast().sentAt >= Timing.TICK) {
+      unanswered.add(new Ping(stamp, now));
+    }
+  }
+
+  void onEcho(long stamp) {
+    while (!unanswered.isEmpty() && unanswered.getFirst().stamp <= stamp) {
+      inReachAt = unanswered.removeFirst().sentAt;
+    }
+  }
+
+  /** Whether all that the peer has said may be too old to vouch for its processes. */
+  boolean isStale(long now) {
+    return now - inReachAt > Timing.STALENESS;
+  }
+}

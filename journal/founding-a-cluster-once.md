@@ -1,0 +1,27 @@
+# Founding a cluster once
+
+**Problem.** A node with an empty disk cannot tell a new cluster from one that it has forgotten. If blank nodes found a
+cluster by themselves, three replaced disks on the wrong side of a cut make a second cluster, which grants the same names.
+
+These were weighed by reasoning; there was nothing to measure.
+
+| Option | Against it |
+| --- | --- |
+| A setting, "found once N blank nodes meet" | It stays in the file, and is still there when the disks are lost |
+| A command sent to running nodes | The first start needs an admin endpoint, credentials and a second step |
+| A mark in the data folder, removed once the node is a member | The folder must be prepared before the first start |
+
+`bin/troupe init` writes the mark: the right to found is lost with the disk, which is exactly when it becomes dangerous. The
+setting `founders` remains for places where nobody can prepare a volume, with a warning. Copying a node's folder from `init`'s
+output a second time brings the mark back; the documentation says so, and nothing prevents it.
+
+Two more mistakes are refused at start, since both would look like lost data: `seeds` without an `address` (the node would run
+alone), and a data folder that belongs to another node or cluster.
+
+## Stopping
+A node may be told to stop by one of its own processes or protocols, which stopping must wait for. So a thread of its own does
+all the stopping, and everyone else only asks. A failed node ends the JVM by default. That is rude for a library, but a JVM
+that lingers with a dead node looks healthy to whatever would restart it.
+
+The folder's lock is a POSIX lock, which a process loses when it closes *any* channel to the file. A second node in the same
+JVM would release the first one's lock merely by trying, so the JVM keeps its own list and asks that first.
