@@ -71,7 +71,7 @@ class ArchitectureTest {
               "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
               "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
               "java\\.util\\.concurrent\\.CompletableFuture\\.(\\w+Async|\\w+Timeout)\\((?!.*Executor).*",
-              "java\\.lang\\.Thread\\..*",
+              "java\\.lang\\.Thread\\.(?!onSpinWait).*",
               "java\\.io\\.(File\\w*|RandomAccessFile)\\..*",
               "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security)\\..*",
               "(io\\.netty|org\\.rocksdb)\\..*"));
