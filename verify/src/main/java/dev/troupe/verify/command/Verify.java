@@ -1,5 +1,6 @@
 package dev.troupe.verify.command;
 
+import dev.troupe.verify.state.real.CheckState;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -9,7 +10,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    subcommands = {Simulate.class})
+    subcommands = {Simulate.class, CheckState.class})
 public final class Verify {
   @Option(
       names = {"-h", "--help"},
