@@ -91,10 +91,15 @@ public final class LocalNode {
 
   /** Starts the same command again, after the JVM has ended. */
   public synchronized Jvm restart(Disk disk) {
-    requireStopped();
     if (command == null) {
       throw new IllegalStateException(this + " has never started");
     }
+    return start(command, disk);
+  }
+
+  /** Like {@link #restart}, with any command. */
+  public synchronized Jvm start(JavaCommand command, Disk disk) {
+    requireStopped();
     switch (disk) {
       case KEPT -> {}
       case OLD -> {
@@ -168,6 +173,13 @@ public final class LocalNode {
         resume();
       }
     }
+  }
+
+  /** Frees the space of its data folder and the backup, after the JVM has ended. The log stays. */
+  public synchronized void deleteDisks() {
+    requireStopped();
+    Folders.delete(dataFolder());
+    Folders.delete(backup());
   }
 
   private Path backup() {

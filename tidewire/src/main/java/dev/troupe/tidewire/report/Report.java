@@ -163,6 +163,11 @@ public final class Report {
             sum(Result.Sample.class, last -> last.state().writesAcknowledged()))
         .put("joins_and_leaves", count(Count.CHANGES))
         .put("write_p99_ms", p99(run.whole, EnumSet.of(Series.WRITE)));
+    if (run.whole.mostResidentMb() > run.workload.memoryMibPerNode().orElse(Integer.MAX_VALUE)) {
+      violations.add(
+          "A node took more than 'memory_mib_per_node': %.0f MiB"
+              .formatted(run.whole.mostResidentMb()));
+    }
     if (!run.workload.events(Event.NameRace.class).isEmpty()) {
       json.put("names_won", count(Count.HOLDS));
     }
@@ -182,6 +187,10 @@ public final class Report {
     EnumSet.allOf(Timing.class).forEach(timing -> json.putNull(fields.get(timing)));
     json.put("merge_bytes", sum(Result.Sample.class, last -> last.state().mergeBytes()))
         .put("written_bytes", sum(Result.Sample.class, last -> last.state().writtenBytes()));
+    run.lastOfEach(Result.Drained.class).stream()
+        .mapToDouble(Result.Drained::seconds)
+        .max()
+        .ifPresent(seconds -> json.put("drain_s", round(seconds)));
     ArrayNode faults = json.putArray("faults");
     for (Event fault : run.workload.events(Event.Fault.class)) {
       ObjectNode entry = faults.addObject().put("kind", fault.kind()).put("at_s", fault.at());

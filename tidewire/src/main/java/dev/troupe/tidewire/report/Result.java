@@ -5,6 +5,7 @@ import dev.troupe.tidewire.witness.Breaks;
 import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -25,8 +26,9 @@ public sealed interface Result {
   /** The first line. */
   record Started(int node, String workload, boolean separateClocks) implements Result {}
 
-  /** The node's share of the world is up. A node that starts in mid-run never says so. */
-  record Ready(double setupSeconds, long processes, long liveHeapBytes) implements Result {}
+  /** All nodes are set up, and begin at {@code start}. One that starts in mid-run never says so. */
+  record Ready(Instant start, double setupSeconds, long processes, long liveHeapBytes)
+      implements Result {}
 
   /**
    * What happened in the second that begins at {@code second}.
@@ -77,7 +79,10 @@ public sealed interface Result {
   /** The node has lost its connection to another. */
   record NodeDown(double at, int node) implements Result {}
 
-  /** The last line of a node that was not killed. */
+  /** The last line of a node that has left the cluster, so long after it began to. */
+  record Drained(double seconds) implements Result {}
+
+  /** The last line of a node that ran to the end. */
   record Finished(long processes, long liveHeapBytes, List<String> violations) implements Result {}
 
   /** This result as one line of JSON. */

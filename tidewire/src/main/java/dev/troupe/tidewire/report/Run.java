@@ -5,7 +5,6 @@ import dev.troupe.tidewire.audit.Circumstances;
 import dev.troupe.tidewire.audit.Explanations;
 import dev.troupe.tidewire.audit.Findings;
 import dev.troupe.tidewire.witness.Latencies.Series;
-import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
@@ -20,7 +19,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the nodes of a run have written, added up and audited. */
@@ -85,17 +83,8 @@ final class Run {
 
   /** The nodes that should have run to the end, but did not. */
   List<Integer> missingNodes() {
-    Set<Integer> gone = new HashSet<>();
-    for (Event.Fault fault : workload.events(Event.Fault.class)) {
-      if (fault instanceof Event.Kill kill && kill.restartAfter().isPresent()) {
-        kill.nodes().forEach(gone::remove);
-      } else if (fault instanceof Event.Kill || fault instanceof Event.Drain) {
-        gone.addAll(fault.nodes());
-      }
-    }
-    return IntStream.range(0, workload.nodesEver())
-        .filter(node -> !gone.contains(node) && !circumstances.finished().contains(node))
-        .boxed()
+    return workload.survivors().stream()
+        .filter(node -> !circumstances.finished().contains(node))
         .toList();
   }
 

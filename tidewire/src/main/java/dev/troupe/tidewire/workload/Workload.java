@@ -2,6 +2,9 @@ package dev.troupe.tidewire.workload;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * One run, as {@code workloads/README.md} defines it. All times of a run are seconds from the end
@@ -76,6 +79,19 @@ public record Workload(
   /** When the traffic and the last fault are both over. */
   public double end() {
     return events(Event.Fault.class).stream().mapToDouble(Event::until).reduce(duration, Math::max);
+  }
+
+  /** The nodes that run at the end, in order. */
+  public SortedSet<Integer> survivors() {
+    SortedSet<Integer> running = new TreeSet<>(IntStream.range(0, nodesEver()).boxed().toList());
+    for (Event.Fault fault : events(Event.Fault.class)) {
+      if (fault instanceof Event.Kill kill && kill.restartAfter().isPresent()) {
+        running.addAll(kill.nodes());
+      } else if (fault instanceof Event.Kill || fault instanceof Event.Drain) {
+        fault.nodes().forEach(running::remove);
+      }
+    }
+    return running;
   }
 
   /** The events of one kind, in order of time. */

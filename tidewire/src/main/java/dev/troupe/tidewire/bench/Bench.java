@@ -1,0 +1,183 @@
+package dev.troupe.tidewire.bench;
+
+import dev.troupe.testkit.cluster.JavaCommand;
+import dev.troupe.testkit.cluster.Jvm;
+import dev.troupe.testkit.cluster.LocalCluster;
+import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.tidewire.load.Certificates;
+import dev.troupe.tidewire.load.RunClock;
+import dev.troupe.tidewire.report.Report;
+import dev.troupe.tidewire.report.Result;
+import dev.troupe.tidewire.report.Totals;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Popularity;
+import dev.troupe.tidewire.workload.Workload;
+import dev.troupe.tidewire.workload.WorkloadFile;
+import dev.troupe.tidewire.workload.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs a workload on this machine.
+ *
+ * @param folder gets the logs, the results and the report; the nodes' data is deleted afterwards
+ * @param nodeMain the class that runs the command {@code node}
+ * @param jvmOptions for the nodes, after the defaults; {@code {node}} stands for a node's name
+ */
+public record Bench(
+    WorkloadFile file,
+    Path folder,
+    Machine machine,
+    Class<?> nodeMain,
+    List<String> jvmOptions,
+    Consumer<String> progress) {
+  private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
+  private static final Duration POLL = Duration.ofMillis(50);
+
+  /** Seconds for the nodes to settle and finish, after which they are killed. */
+  private static final double END_PATIENCE = 180;
+
+  /** Returns the report. If the run could not even be set up, it throws instead. */
+  public Report run() throws IOException, InterruptedException {
+    Workload workload = file.workload();
+    var _ = new Popularity(new World(workload)); // Refuses a rate that the rooms cannot carry.
+    Files.createDirectories(folder);
+    Files.writeString(folder.resolve("workload.json"), file.text());
+    Certificates.make(folder.resolve("certificates"));
+    if (machine.isCrowded(workload)) {
+      progress.accept(
+          "There are too few cores for each node to have its own: expect poor figures.");
+    }
+    boolean isolated = Faults.needNetwork(workload);
+    LocalCluster cluster = isolated ? LocalCluster.openIsolated(folder) : LocalCluster.open(folder);
+    try (cluster) {
+      Stream.generate(cluster::add).limit(workload.nodesEver()).forEach(_ -> {});
+      follow(cluster, workload, setUp(cluster, workload));
+    } finally {
+      cluster.nodes().forEach(LocalNode::deleteDisks);
+    }
+    progress.accept("Auditing the ledgers ...");
+    return Report.of(List.of(folder.resolve("results")), Duration.ZERO);
+  }
+
+  private Instant setUp(LocalCluster cluster, Workload workload) {
+    progress.accept("Setting up %d nodes in %s ...".formatted(workload.nodes(), folder));
+    List<LocalNode> waiting = new ArrayList<>(cluster.nodes().subList(0, workload.nodes()));
+    waiting.forEach(node -> node.start(command(cluster, node, List.of())));
+    Instant deadline = Instant.now().plus(SET_UP_PATIENCE);
+    while (Instant.now().isBefore(deadline)) {
+      for (LocalNode node : waiting) {
+        Jvm jvm = node.jvm();
+        // A dead node has no more lines, and then receive() throws with the end of its log.
+        Optional<String> line = jvm.isAlive() ? jvm.poll(POLL) : Optional.of(jvm.receive(POLL));
+        if (line.flatMap(Bench::parse).orElse(null) instanceof Result.Ready ready) {
+          progress.accept(
+              "Set up after %.1f s. Time counts from the end of the warm-up."
+                  .formatted(ready.setupSeconds()));
+          return ready.start();
+        }
+      }
+    }
+    throw new IllegalStateException(
+        "The nodes were not set up within " + SET_UP_PATIENCE + ". See the logs in " + folder);
+  }
+
+  private void follow(LocalCluster cluster, Workload workload, Instant start)
+      throws InterruptedException {
+    RunClock clock = new RunClock();
+    clock.set(start, workload.warmup());
+    Faults.Starter starter =
+        (node, disk) ->
+            node.start(command(cluster, node, List.of("--start", start.toString())), disk);
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      List<Future<Event>> faults =
+          new Faults(cluster, clock, starter, progress)
+              .tasks(workload).stream().map(threads::submit).toList();
+      for (int second = (int) -Math.ceil(workload.warmup());
+          second < workload.end() + END_PATIENCE;
+          second++) {
+        clock.sleepUntil(second + 1.3);
+        showProgress(cluster, workload, second);
+        if (areOver(faults)
+            && workload.survivors().stream().map(cluster::node).noneMatch(LocalNode::isAlive)) {
+          return;
+        }
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private void showProgress(LocalCluster cluster, Workload workload, int second) {
+    Totals totals = new Totals();
+    for (LocalNode node : cluster.nodes().stream().filter(LocalNode::isAlive).toList()) {
+      for (Optional<String> line; (line = node.jvm().poll(Duration.ZERO)).isPresent(); ) {
+        if (parse(line.get()).orElse(null) instanceof Result.Sample sample) {
+          totals.add(sample);
+        }
+      }
+    }
+    if (second < workload.duration()) {
+      progress.accept("%6d s %s".formatted(second, totals.describe()));
+    } else if (second < workload.duration() + 1) {
+      progress.accept("Waiting for the last deliveries ...");
+    }
+  }
+
+  private JavaCommand command(LocalCluster cluster, LocalNode node, List<String> more) {
+    Workload workload = file.workload();
+    List<String> arguments =
+        new ArrayList<>(List.of("node", folder.resolve("workload.json").toString(), "--one-clock"));
+    arguments.add("--index=" + node.index());
+    arguments.add(
+        "--addresses="
+            + cluster.nodes().stream().map(LocalNode::address).collect(Collectors.joining(",")));
+    arguments.add("--certificates=" + folder.resolve("certificates"));
+    arguments.add("--data=" + node.dataFolder());
+    arguments.add("--out=" + folder.resolve("results"));
+    arguments.addAll(more);
+    List<String> options =
+        new ArrayList<>(
+            List.of("-XX:+ExitOnOutOfMemoryError", "-Xmx" + machine.heapMib(workload) + "m"));
+    if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:+UseG1GC"); // On one core the JVM would choose the serial collector.
+    }
+    jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
+    return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
+        .withJvmOptions(options.toArray(String[]::new))
+        .onCpus(machine.cpusOf(node.index(), workload));
+  }
+
+  private static boolean areOver(List<Future<Event>> faults) throws InterruptedException {
+    for (Future<Event> fault : faults.stream().filter(Future::isDone).toList()) {
+      try {
+        fault.get();
+      } catch (ExecutionException failure) {
+        throw new IllegalStateException(
+            "A fault could not be done: " + failure.getCause(), failure);
+      }
+    }
+    return faults.stream().allMatch(Future::isDone);
+  }
+
+  /** A profiler or a logger may print lines of its own. */
+  private static Optional<Result> parse(String line) {
+    return line.startsWith("{\"line\"") && line.endsWith("}")
+        ? Optional.of(Result.parse(line))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.troupe.tidewire.bench;
+
+import dev.troupe.testkit.cluster.Damage;
+import dev.troupe.testkit.cluster.LocalCluster;
+import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.tidewire.load.RunClock;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
+
+/** Does a workload's faults to a cluster. Each runs by itself, so they may overlap. */
+final class Faults {
+  /** Starts a node in mid-run. */
+  interface Starter {
+    void start(LocalNode node, LocalNode.Disk disk);
+  }
+
+  private final LocalCluster cluster;
+  private final RunClock clock;
+  private final Starter starter;
+  private final Consumer<String> progress;
+  private final AtomicIntegerArray pauses;
+
+  Faults(LocalCluster cluster, RunClock clock, Starter starter, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.clock = clock;
+    this.starter = starter;
+    this.progress = progress;
+    this.pauses = new AtomicIntegerArray(cluster.nodes().size());
+  }
+
+  /** Whether packets must be dropped or connections reset, which takes a private network. */
+  static boolean needNetwork(Workload workload) {
+    return workload.events().stream()
+        .anyMatch(
+            event ->
+                event instanceof Event.Partition
+                    || event instanceof Event.Reset
+                    || (event instanceof Event.Kill kill && kill.silent()));
+  }
+
+  /** One task for each fault, which returns when that is over. */
+  List<Callable<Event>> tasks(Workload workload) {
+    List<Callable<Event>> tasks = new ArrayList<>();
+    for (Event.Fault fault : workload.events(Event.Fault.class)) {
+      tasks.add(
+          () -> {
+            inflict(fault);
+            return fault;
+          });
+    }
+    return tasks;
+  }
+
+  private void inflict(Event.Fault fault) throws InterruptedException {
+    List<LocalNode> nodes = nodes(fault.nodes());
+    if (fault instanceof Event.Kill kill && kill.disk() == Event.Disk.OLD) {
+      clock.sleepUntil(Math.min(0, fault.at() - 1));
+      nodes.forEach(LocalNode::backUpDisk);
+    }
+    clock.sleepUntil(fault.at());
+    switch (fault) {
+      case Event.Kill kill -> kill(kill, nodes);
+      case Event.Pause pause -> pause(pause, nodes);
+      case Event.Partition partition -> cut(partition);
+      case Event.Reset _ -> {
+        nodes.forEach(cluster::resetConnections);
+        announce("reset the connections of " + nodes);
+      }
+      case Event.Join(double _, int first, int count) -> {
+        List<LocalNode> joining = cluster.nodes().subList(first, first + count);
+        joining.forEach(node -> starter.start(node, LocalNode.Disk.KEPT));
+        announce("started " + joining);
+      }
+      case Event.Drain _ -> announce(nodes + " begin to drain"); // They do that by themselves.
+    }
+  }
+
+  private void kill(Event.Kill kill, List<LocalNode> nodes) throws InterruptedException {
+    nodes.parallelStream().forEach(kill.silent() ? LocalNode::killSilently : LocalNode::kill);
+    announce("killed " + nodes);
+    if (kill.restartAfter().isPresent()) {
+      clock.sleepUntil(kill.until());
+      nodes.forEach(node -> starter.start(node, LocalNode.Disk.valueOf(kill.disk().name())));
+      announce("restarted " + nodes);
+    }
+  }
+
+  private void pause(Event.Pause pause, List<LocalNode> nodes) throws InterruptedException {
+    for (LocalNode node : nodes) {
+      pauses.incrementAndGet(node.index());
+      node.pause();
+    }
+    announce("paused " + nodes);
+    clock.sleepUntil(pause.until());
+    nodes.stream()
+        .filter(node -> pauses.decrementAndGet(node.index()) == 0)
+        .forEach(LocalNode::resume);
+    announce("resumed " + nodes);
+  }
+
+  private void cut(Event.Partition partition) throws InterruptedException {
+    List<List<LocalNode>> sides = partition.sides().stream().map(this::nodes).toList();
+    try (Damage _ = partition.oneWay() ? cluster.cutOneWay(sides) : cluster.cut(sides)) {
+      announce("cut " + sides);
+      clock.sleepUntil(partition.until());
+    }
+    announce("healed " + sides);
+  }
+
+  private List<LocalNode> nodes(List<Integer> numbers) {
+    return numbers.stream().map(cluster::node).toList();
+  }
+
+  private void announce(String what) {
+    progress.accept("%6.2f s  %s".formatted(clock.seconds(), what));
+  }
+}

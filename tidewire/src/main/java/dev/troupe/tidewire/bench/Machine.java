@@ -1,0 +1,77 @@
+package dev.troupe.tidewire.bench;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.troupe.tidewire.workload.Workload;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Shares this machine's cores and memory among the nodes.
+ *
+ * @param cpus empty if nodes cannot be pinned
+ */
+public record Machine(List<Integer> cpus) {
+  /** The rest is for RocksDB, direct buffers and the JVM itself. */
+  private static final double HEAP_SHARE = 0.6;
+
+  /** A workload that names no figure gets no more heap than this, however large the machine. */
+  private static final long DEFAULT_HEAP_MIB = 4096;
+
+  /** The cores that this process may use. */
+  public static Machine available() throws IOException {
+    Path status = Path.of("/proc/self/status");
+    return (Files.exists(status) ? Files.readAllLines(status) : List.<String>of())
+        .stream()
+            .filter(line -> line.startsWith("Cpus_allowed_list:"))
+            .map(line -> of(line.substring(line.indexOf(':') + 1).strip()))
+            .findAny()
+            .orElse(new Machine(List.of()));
+  }
+
+  /** The cores in a list such as {@code 0-3,8}. */
+  public static Machine of(String list) {
+    List<Integer> cpus = new ArrayList<>();
+    if (list.matches("\\d{1,4}(-\\d{1,4})?(,\\d{1,4}(-\\d{1,4})?)*")) {
+      for (String part : list.split(",")) {
+        String[] ends = part.split("-");
+        IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+            .forEach(cpus::add);
+      }
+    }
+    if (cpus.isEmpty()) {
+      throw new IllegalArgumentException("'" + list + "' is not a list of cores such as 0-3,8");
+    }
+    return new Machine(List.copyOf(cpus));
+  }
+
+  /** Whether some nodes have to share cores. */
+  boolean isCrowded(Workload workload) {
+    return workload.coresPerNode().orElse(1) * workload.nodesEver() > cpus.size();
+  }
+
+  /** With less than a core each and no figure in the workload, all nodes share all cores. */
+  String cpusOf(int node, Workload workload) {
+    int even = cpus.size() / workload.nodesEver();
+    int cores =
+        Math.min(cpus.size(), workload.coresPerNode().orElse(even == 0 ? cpus.size() : even));
+    return IntStream.range(node * cores, (node + 1) * cores)
+        .mapToObj(index -> cpus.get(index % cpus.size()).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  long heapMib(Workload workload) {
+    if (workload.memoryMibPerNode().isPresent()) {
+      return Math.round(workload.memoryMibPerNode().getAsInt() * HEAP_SHARE);
+    }
+    long total =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.min(
+        DEFAULT_HEAP_MIB, Math.round((total >> 20) * HEAP_SHARE / workload.nodesEver()));
+  }
+}

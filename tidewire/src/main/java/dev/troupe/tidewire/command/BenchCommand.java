@@ -1,0 +1,67 @@
+package dev.troupe.tidewire.command;
+
+import dev.troupe.tidewire.bench.Bench;
+import dev.troupe.tidewire.bench.Machine;
+import dev.troupe.tidewire.workload.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    description =
+        "Runs a workload on this machine, checks every delivery, and prints the report last.")
+final class BenchCommand implements Callable<Integer> {
+  @Mixin final WorkloadOptions workload = new WorkloadOptions();
+  @Mixin final Console console = new Console();
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description = "The cores for the nodes, such as 0-11. Default: all.")
+  @Nullable String cpus;
+
+  @Option(
+      names = "--out",
+      paramLabel = "FOLDER",
+      description =
+          "A new or empty folder for the report, the page and the logs. Default: a temporary one.")
+  @Nullable Path out;
+
+  @Option(
+      names = {"-J", "--jvm-option"},
+      paramLabel = "OPTION",
+      description =
+          "For each node's JVM, such as -J-XX:+UseZGC. {node} stands for the node's name.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WorkloadFile file = workload.read();
+    file.workload();
+    Machine machine = cpus == null ? Machine.available() : Machine.of(cpus);
+    Path folder = folder();
+    Bench bench = new Bench(file, folder, machine, Tidewire.class, jvmOptions, console::progress);
+    return console.conclude(bench.run(), folder);
+  }
+
+  private Path folder() throws IOException {
+    if (out == null) {
+      return Files.createTempDirectory("tidewire-");
+    }
+    try (Stream<Path> files = Files.list(Files.createDirectories(out))) {
+      if (files.findAny().isPresent()) {
+        throw new IllegalArgumentException(out + " is not empty. Choose another folder for --out");
+      }
+    }
+    return out.toAbsolutePath();
+  }
+}

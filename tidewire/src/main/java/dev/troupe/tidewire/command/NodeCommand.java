@@ -1,0 +1,92 @@
+package dev.troupe.tidewire.command;
+
+import dev.troupe.tidewire.load.LoadedNode;
+import dev.troupe.tidewire.load.NodePlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Runs one node of a benchmark on separate machines.",
+    sortOptions = false)
+final class NodeCommand implements Callable<Integer> {
+  @Mixin final WorkloadOptions workload = new WorkloadOptions();
+
+  @Option(
+      names = "--index",
+      required = true,
+      paramLabel = "N",
+      description = "This node's number, from 0.")
+  int index;
+
+  @Option(
+      names = "--addresses",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Of all nodes in order, also those that join later.")
+  List<String> addresses = new ArrayList<>();
+
+  @Option(
+      names = "--start",
+      paramLabel = "TIME",
+      description =
+          "When the warm-up begins, in Unix seconds or as 2030-01-31T12:00:00Z. A node that is"
+              + " started after that restarts or joins. Default: once all nodes are set up.")
+  @Nullable String start;
+
+  @Option(
+      names = "--certificates",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "From the command 'certificates'.")
+  Path certificates = Path.of("");
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The node's disk: empty at the start of a run.")
+  Path data = Path.of("");
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "Gets this node's result file and ledger.")
+  Path out = Path.of("");
+
+  @Option(
+      names = "--collect",
+      description = "At the end, send all files to the first surviving node's --out.")
+  boolean collect;
+
+  @Option(
+      names = "--one-clock",
+      description = "All nodes are on one machine, so time every delivery.")
+  boolean oneClock;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Instant at = start == null ? null : parse(start);
+    LoadedNode.run(
+        new NodePlan(
+            workload.read(), index, addresses, at, certificates, data, out, oneClock, collect),
+        System.out);
+    // An orderly exit would hand all processes over, to nodes that are exiting too.
+    Runtime.getRuntime().halt(0);
+    return 0;
+  }
+
+  private static Instant parse(String time) {
+    return time.matches("\\d+") ? Instant.ofEpochSecond(Long.parseLong(time)) : Instant.parse(time);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.troupe.tidewire.command;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code bin/tidewire}. The status is 1 for a run that failed its checks, and 2 for any error. */
+@Command(
+    name = "tidewire",
+    description = "A chat service on Troupe, and its benchmark.",
+    subcommands = {
+      BenchCommand.class,
+      CertificatesCommand.class,
+      NodeCommand.class,
+      MergeCommand.class
+    })
+public final class Tidewire {
+  private static final int ERROR = 2;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  private Tidewire() {}
+
+  /** Runs a command, and exits. */
+  public static void main(String[] arguments) {
+    System.getProperties()
+        .putIfAbsent("logback.configurationFile", "dev/troupe/tidewire/command/logback.xml");
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Tidewire())
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              if (failure.getCause() != null || failure.getMessage() == null) {
+                failure.printStackTrace(command.getErr());
+              }
+              boolean ours = failure instanceof RuntimeException && failure.getMessage() != null;
+              command.getErr().println("tidewire: " + (ours ? failure.getMessage() : failure));
+              return ERROR;
+            });
+  }
+}

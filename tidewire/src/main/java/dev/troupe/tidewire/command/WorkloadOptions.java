@@ -1,0 +1,29 @@
+package dev.troupe.tidewire.command;
+
+import dev.troupe.tidewire.workload.WorkloadFile;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A workload file, and the fields that are often changed between runs. */
+final class WorkloadOptions {
+  @Parameters(paramLabel = "FILE", description = "A workload; see workloads/README.md.")
+  Path path = Path.of("");
+
+  @Option(names = "--rate", paramLabel = "N", description = "Replaces messages_per_node_s.")
+  @Nullable Double rate;
+
+  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Replaces warmup_s.")
+  @Nullable Double warmup;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Replaces duration_s.")
+  @Nullable Double duration;
+
+  WorkloadFile read() {
+    WorkloadFile file = WorkloadFile.read(path);
+    file = rate == null ? file : file.with("messages_per_node_s", rate);
+    file = warmup == null ? file : file.with("warmup_s", warmup);
+    return duration == null ? file : file.with("duration_s", duration);
+  }
+}

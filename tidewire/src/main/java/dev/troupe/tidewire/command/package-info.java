@@ -1,0 +1,2 @@
+/** The command line of {@code bin/tidewire}. */
+package dev.troupe.tidewire.command;

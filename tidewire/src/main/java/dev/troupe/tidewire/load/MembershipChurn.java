@@ -1,0 +1,61 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.ledger.Entry.Answer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.random.RandomGenerator;
+
+/**
+ * Random members leave their rooms, and join them again about two seconds later. So sizes and rates
+ * stay those of the workload however long it runs, and at the end some are out for the audit to
+ * see.
+ */
+final class MembershipChurn {
+  private final Crowd crowd;
+  private final Posters posters;
+  private final RandomGenerator random;
+  private final double pool;
+
+  /** Memberships that are out, with no request under way. Each is here at most once. */
+  private final Queue<Integer> away = new ConcurrentLinkedQueue<>();
+
+  MembershipChurn(Crowd crowd, Posters posters, RandomGenerator random) {
+    this.crowd = crowd;
+    this.posters = posters;
+    this.random = random;
+    this.pool = Math.min(crowd.stage().workload().membershipChurn(), posters.share().size() / 10.0);
+  }
+
+  /** One join or one leave. */
+  void step() {
+    if (away.size() > pool) {
+      change(away.remove(), true);
+    } else if (posters.share().size() > 0) {
+      int membership = random.nextInt(posters.share().size());
+      if (!posters.isOut(membership)) {
+        change(membership, false);
+      }
+    }
+  }
+
+  private void change(int membership, boolean join) {
+    posters.setOut(membership, true);
+    Recorder member = crowd.sessionOf(posters.share().user(membership), random);
+    if (member == null) {
+      settle(membership, join, Answer.UNAVAILABLE);
+    } else {
+      crowd
+          .requests()
+          .change(member, posters.share().room(membership), join)
+          .thenAccept(answer -> settle(membership, join, answer));
+    }
+  }
+
+  private void settle(int membership, boolean join, Answer answer) {
+    if (join ? answer == Answer.ACCEPTED : answer.isRefusal()) {
+      posters.setOut(membership, false);
+    } else {
+      away.add(membership);
+    }
+  }
+}

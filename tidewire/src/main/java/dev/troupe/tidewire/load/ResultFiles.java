@@ -1,0 +1,55 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.ledger.LedgerWriter;
+import dev.troupe.tidewire.report.Result;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The result file and the ledger of this start of the node. Results are printed as well. */
+final class ResultFiles implements Consumer<Result> {
+  private static final int LEDGER_BUFFER_BYTES = 32 << 20;
+
+  private final Path folder;
+  private final String prefix;
+  private final Path results;
+  private final LedgerWriter ledger;
+  private final PrintStream out;
+
+  ResultFiles(Path folder, int index, PrintStream out) throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.prefix = Ids.node(index) + "-";
+    this.out = out;
+    String stem = prefix + System.currentTimeMillis();
+    results = folder.resolve(stem + Result.SUFFIX);
+    ledger = new LedgerWriter(folder.resolve(stem + Result.LEDGER_SUFFIX), LEDGER_BUFFER_BYTES);
+  }
+
+  LedgerWriter ledger() {
+    return ledger;
+  }
+
+  /** The files of all starts of this node. */
+  List<Path> all() throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+
+  @Override
+  public synchronized void accept(Result result) {
+    String line = result.toLine();
+    try {
+      Files.writeString(results, line + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write " + results, e);
+    }
+    out.println(line);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.state.StateMetrics;
+import dev.troupe.tidewire.report.Result;
+import dev.troupe.tidewire.witness.Latencies.Series;
+import dev.troupe.tidewire.witness.Witness;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Writes a {@link Result.Sample} each second, and the ledger more often than that. */
+final class Sampler {
+  private static final int FLUSHES_PER_SECOND = 10;
+  private static final double MB = 1 << 20;
+
+  private final Stage stage;
+  private final Requests requests;
+  private final Consumer<Result> results;
+  private Duration cpuSoFar = Duration.ZERO;
+  private StateMetrics afterWarmup;
+  private int second;
+  private volatile int lastBusySecond = Integer.MIN_VALUE;
+
+  Sampler(Stage stage, Requests requests, Consumer<Result> results) {
+    this.stage = stage;
+    this.requests = requests;
+    this.results = results;
+    this.afterWarmup = stage.node().state().metrics();
+  }
+
+  /** Collects all garbage, and returns what is left. */
+  static long liveHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  /** Runs until it is interrupted, and then takes a last sample. */
+  void run(double from) throws InterruptedException {
+    second = (int) Math.floor(from);
+    stage.clock().sleepUntil(from);
+    cpuSoFar = cpu();
+    try {
+      while (true) {
+        for (int flush = 1; flush <= FLUSHES_PER_SECOND; flush++) {
+          stage.clock().sleepUntil(second + (double) flush / FLUSHES_PER_SECOND);
+          stage.ledger().flush();
+        }
+        // After a pause, what has piled up belongs to the second in which it is handled.
+        second = Math.max(second, (int) Math.floor(stage.clock().seconds()) - 1);
+        sample();
+      }
+    } finally {
+      sample();
+    }
+  }
+
+  /** Whether a whole second has passed without a delivery. */
+  boolean isQuiet() {
+    return stage.clock().seconds() > lastBusySecond + 2.2;
+  }
+
+  private void sample() {
+    Witness witness = stage.witness();
+    Map<Series, String> latencies = new EnumMap<>(Series.class);
+    witness
+        .latencies()
+        .drain()
+        .forEach((series, each) -> latencies.put(series, Result.Sample.encode(each)));
+    long untimed = witness.drainUntimed();
+    if (!latencies.isEmpty() || untimed > 0) {
+      lastBusySecond = second;
+    }
+    results.accept(
+        new Result.Sample(
+            second,
+            latencies,
+            untimed,
+            witness.drainLocalHops(),
+            witness.drainCrossingHops(),
+            requests.drainFailedPosts(),
+            usage(),
+            witness.breaks().totals(),
+            stateTotals()));
+    second++;
+  }
+
+  private Result.StateTotals stateTotals() {
+    StateMetrics now = stage.node().state().metrics();
+    if (second < 0) {
+      afterWarmup = now;
+    }
+    return new Result.StateTotals(
+        now.writesAcknowledged() - afterWarmup.writesAcknowledged(),
+        now.writtenBytes() - afterWarmup.writtenBytes(),
+        now.repairBytes() - afterWarmup.repairBytes());
+  }
+
+  private Result.Usage usage() {
+    Duration before = cpuSoFar;
+    cpuSoFar = cpu();
+    long heap = 0;
+    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      boolean young = pool.getName().contains("Eden") || pool.getName().contains("Young");
+      MemoryUsage usage = young ? pool.getCollectionUsage() : pool.getUsage();
+      heap += pool.getType() == MemoryType.HEAP && usage != null ? usage.getUsed() : 0;
+    }
+    return new Result.Usage(
+        cpuSoFar.minus(before).toNanos() / 1e9, residentBytes() / MB, heap / MB);
+  }
+
+  private static Duration cpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
+  private static long residentBytes() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status")).stream()
+          .filter(line -> line.startsWith("VmRSS:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .sum();
+    } catch (IOException _) {
+      return 0; // Not Linux.
+    }
+  }
+}

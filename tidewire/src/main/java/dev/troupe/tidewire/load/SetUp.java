@@ -1,0 +1,88 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.names.Placement;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.workload.Share;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds this node's share of the world, in step with the other nodes. */
+record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
+  private static final Logger LOG = LoggerFactory.getLogger(SetUp.class);
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final int ROOMS_PER_WRITE = 10_000;
+
+  /** Returns when every session here is live in all its rooms, and its presence is on disk. */
+  void run() throws InterruptedException {
+    barrier.pass("joined");
+    saveMemberships();
+    barrier.pass("memberships");
+    startRooms();
+    // A room that a user asks for first would start beside that user.
+    barrier.pass("rooms");
+    startUsers();
+    Crowd crowd = traffic.crowd();
+    crowd.admit(traffic.residents().users());
+    LOG.info("Sessions are open");
+    await("sessions to be live in all their rooms", crowd::isSettled);
+    await("presence to be saved", () -> stage.node().state().metrics().writesInFlight() == 0);
+    LOG.info("Sessions are live and present");
+  }
+
+  private void saveMemberships() throws InterruptedException {
+    Share share = traffic.residents().posters().share();
+    Map<Integer, List<String>> roomsOfUser = new HashMap<>();
+    for (int membership = 0; membership < share.size(); membership++) {
+      roomsOfUser
+          .computeIfAbsent(share.user(membership), _ -> new ArrayList<>())
+          .add(Ids.room(share.room(membership)));
+    }
+    Window window = new Window("Saving memberships");
+    for (var user : roomsOfUser.entrySet()) {
+      List<String> rooms = user.getValue();
+      for (int from = 0; from < rooms.size(); from += ROOMS_PER_WRITE) {
+        List<String> some = rooms.subList(from, Math.min(rooms.size(), from + ROOMS_PER_WRITE));
+        window.run(
+            () -> stage.chat().roomsOf(Ids.user(user.getKey())).addAll(some).retrying(PATIENCE));
+      }
+    }
+    window.finish();
+    LOG.info("{} memberships are saved", share.size());
+  }
+
+  private void startRooms() throws InterruptedException {
+    Chat chat = stage.chat();
+    Window window = new Window("Starting rooms");
+    for (int room = stage.index();
+        room < stage.workload().rooms();
+        room += stage.workload().nodes()) {
+      String name = Ids.room(room);
+      window.run(() -> chat.room(name).start(Placement.NEAR_CALLER));
+    }
+    window.finish();
+    LOG.info("Rooms are running");
+  }
+
+  private void startUsers() throws InterruptedException {
+    Window window = new Window("Starting users");
+    for (int user : traffic.residents().users()) {
+      window.run(() -> stage.chat().user(Ids.user(user)).start(Placement.NEAR_CALLER));
+    }
+    window.finish();
+    LOG.info("Users are running");
+  }
+
+  private void await(String what, BooleanSupplier condition) throws InterruptedException {
+    if (!RunClock.await(condition, PATIENCE)) {
+      throw new IllegalStateException(
+          "Waited %s for %s: %d sessions have not signed in, and %d rooms of sessions are not live"
+              .formatted(PATIENCE, what, traffic.crowd().signingIn(), stage.witness().waiting()));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.troupe.tidewire.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.tidewire.audit.Findings.Count;
+import dev.troupe.tidewire.audit.Findings.Timing;
+import dev.troupe.tidewire.audit.Story.Verdict;
+import dev.troupe.tidewire.ledger.Cause;
+import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.workload.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FaultCheckTest {
+  private static final String CUT =
+      "{'at_s': 10, 'kind': 'partition', 'sides': [[0], [1, 2]], 'for_s': 20}";
+
+  private final Path folder;
+
+  FaultCheckTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @Test
+  void aLossThatIsSignalledInTimeIsNotLostAndIsTimed() throws IOException {
+    Story story = interrupted(CUT, 13);
+    Verdict verdict = story.verdict(folder);
+    assertThat(verdict.complaints()).isEmpty();
+    assertThat(verdict.findings().count(Count.SIGNALLED)).isEqualTo(2);
+    Event cut = story.world.workload().events().getFirst();
+    assertThat(verdict.findings().timing(cut, Timing.LAST_SIGNAL)).contains(3.0);
+    assertThat(verdict.findings().timing(cut, Timing.RECOVERY)).contains(21.0);
+  }
+
+  @Test
+  void aSignalAfterFiveSecondsIsTooLate() throws IOException {
+    assertOnlyComplaint(interrupted(CUT, 15.2), "P2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "{'at_s': 10, 'kind': 'reset', 'nodes': [0]}",
+        "{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 1.5}",
+        "{'at_s': 10, 'kind': 'pause', 'nodes': [2], 'for_s': 9}",
+        "{'at_s': 14, 'kind': 'pause', 'nodes': [0], 'for_s': 9}",
+        "{'at_s': 0, 'kind': 'pause', 'nodes': [0], 'for_s': 2}",
+        "{'at_s': 10, 'kind': 'crash', 'role': 'room', 'per_node_s': 1, 'for_s': 9}"
+      })
+  void aSignalIsNoFreePass(String event) throws IOException {
+    assertOnlyComplaint(interrupted(event, 13), "explains the signal NO_CONNECTION");
+  }
+
+  @Test
+  void aPostMayBeUnconfirmedOnlyForAReason() throws IOException {
+    Story story = served(CUT);
+    story.at(9.5);
+    story.post(Answer.UNCONFIRMED, Cause.TIMEOUT);
+    story.at(60);
+    story.post(Answer.UNCONFIRMED, Cause.TIMEOUT);
+    assertOnlyComplaint(story, "explains a failed post (1 times");
+  }
+
+  @Test
+  void aRoomThatNeverComesBackIsCaught() throws IOException {
+    Story story = served(CUT);
+    story.at(13);
+    story.session.gap(0, Cause.NO_CONNECTION);
+    assertOnlyComplaint(story, "still not live");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACCEPTED, true, ''",
+    "ACCEPTED, false, a non-member is in a room",
+    "UNAVAILABLE, true, sessions are not all in its room",
+    "UNCONFIRMED, true, ''",
+    "UNCONFIRMED, false, ''"
+  })
+  void aLeaveTakesEffectAsItsAnswerSays(Answer answer, boolean left, String complaint)
+      throws IOException {
+    Story story = served("");
+    story.ledger.add(new Entry.Change(0, 0, false, story.now(), Answer.NONE));
+    story.ledger.add(new Entry.Change(0, 0, false, story.now(), answer));
+    if (left) {
+      story.session.left(0);
+    }
+    assertOnlyComplaint(story, complaint);
+  }
+
+  @Test
+  void aPostForANonMemberIsCaught() throws IOException {
+    Story story = served("");
+    story.session.said(1, 7, "ada", "", story.witness.stamp(0, false, 1, "ada", ""));
+    assertOnlyComplaint(story, "never in its room");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, ''", "199, P3"})
+  void twoHoldersOfOneNameAreCaught(long secondFrom, String complaint) throws IOException {
+    Story story = served("");
+    story.ledger.addAll(
+        List.of(new Entry.Hold(7, 1, secondFrom, 300), new Entry.Hold(7, 0, 100, 200)));
+    assertOnlyComplaint(story, complaint);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32.9, ''", "33.1, more than 3 s after a heal", "-1, never reached"})
+  void aWriteReachesEverySubscriberSoonAfterAHeal(double seen, String complaint)
+      throws IOException {
+    Story story = served(CUT);
+    story.ledger.add(new Entry.Probe(5, 1, 20_000_000, true));
+    story.ledger.add(new Entry.Probe(5, 1, 20_000_000, false));
+    story.ledger.add(new Entry.Probe(5, 2, 20_000_000, false));
+    if (seen > 0) {
+      story.ledger.add(new Entry.Probe(5, 0, Math.round(seen * 1e6), false));
+    }
+    assertOnlyComplaint(story, complaint);
+  }
+
+  private static Story served(String event) {
+    Story story = new Story(event);
+    story.deliver(story.post());
+    return story;
+  }
+
+  /** One post is missed before the signal, and one after it. */
+  private static Story interrupted(String event, double signalled) {
+    Story story = served(event);
+    story.at(10.1);
+    story.post();
+    story.at(signalled);
+    story.session.gap(0, Cause.NO_CONNECTION);
+    story.post();
+    story.at(31);
+    story.session.live(0);
+    story.deliver(story.post());
+    return story;
+  }
+
+  private void assertOnlyComplaint(Story story, String expected) throws IOException {
+    assertThat(story.verdict(folder).complaints())
+        .hasSize(expected.isEmpty() ? 0 : 1)
+        .allSatisfy(complaint -> assertThat(complaint).contains(expected));
+  }
+}
