@@ -1,5 +1,6 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -47,12 +48,12 @@ final class Standing {
   }
 
   CompletableFuture<Void> leave(View view) {
-    boolean hasHeir =
-        view.members().keySet().stream()
-            .anyMatch(name -> !name.equals(self.name()) && !view.leaving().contains(name));
-    if (!hasHeir && !wantsToLeave) {
+    int others = view.members().size() - view.leaving().size() - 1;
+    if (!wantsToLeave && others < Group.HOMES) {
       return CompletableFuture.failedFuture(
-          new IllegalStateException("no other node could take over; stop this one instead"));
+          new IllegalStateException(
+              "%s cannot leave: fewer than %d nodes would be left to hold the data. Add one first"
+                  .formatted(self.name(), Group.HOMES)));
     }
     wantsToLeave = true;
     return left;

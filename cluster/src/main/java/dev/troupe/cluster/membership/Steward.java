@@ -51,16 +51,19 @@ final class Steward {
     Set<String> leaving = new HashSet<>(view.leaving());
     List<Group> groups = place(view, conditions);
     members.keySet().removeAll(departed(current, conditions));
+    leaving.retainAll(members.keySet());
     for (Report report : roster.reports()) {
       Member member = report.member();
       if (mayJoin(report, view)) {
         members.put(member.name(), member);
         leaving.remove(member.name());
       } else if (report.stage() == Stage.LEAVING && member.equals(members.get(member.name()))) {
-        leaving.add(member.name());
+        // Several may ask at once, each believing that the others stay.
+        if (members.size() - leaving.size() > Group.HOMES) {
+          leaving.add(member.name());
+        }
       }
     }
-    leaving.retainAll(members.keySet());
     return new View(view.number() + 1, members, leaving, groups);
   }
 

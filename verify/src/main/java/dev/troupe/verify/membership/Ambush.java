@@ -15,8 +15,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Faults that are timed by writes to disk. Every delicate moment of membership lasts a few
- * milliseconds around one, and faults drawn at random times almost never hit it.
+ * Faults that are timed by writes to disk and by new views. Every delicate moment of membership
+ * lasts a few milliseconds around one, and faults drawn at random times almost never hit it.
  */
 final class Ambush {
   private final Simulation simulation;
@@ -63,6 +63,13 @@ final class Ambush {
         }
       }
     };
+  }
+
+  /** The first node has begun to use a view, which few disks may hold yet. */
+  void onNewView(Machine machine) {
+    if (random.nextDouble() < 2 * chance) {
+      simulation.after(Duration.ZERO, () -> strike(machine));
+    }
   }
 
   private void strike(Machine machine) {

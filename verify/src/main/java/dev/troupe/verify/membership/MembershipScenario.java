@@ -9,6 +9,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.Scenario;
@@ -130,16 +131,19 @@ public final class MembershipScenario implements Scenario {
   @Override
   public void drain(SimulatedNode node) {
     Machine machine = node.machine();
-    boolean isNeeded = simulation.machines().stream().filter(this::isStaying).count() <= 2;
-    if (isNeeded || node.view().isEmpty()) {
+    long staying = simulation.machines().stream().filter(this::isStaying).count();
+    boolean isSpare = staying > Group.HOMES;
+    // A node that is leaving would wait for ever if fewer than three others were left.
+    boolean canDie = isSpare || (staying == Group.HOMES && staying == simulation.machines().size());
+    if (node.view().isEmpty()) {
       return;
     }
-    if (simulation.random().nextInt(3) == 0 && mayLoseDisk(machine)) {
+    if (canDie && simulation.random().nextInt(3) == 0 && mayLoseDisk(machine)) {
       simulation.count("node destroyed");
       behind.remove(machine.name());
       destroyed.add(machine.name());
       machine.retire();
-    } else {
+    } else if (isSpare) {
       leave(node);
     }
   }
@@ -179,6 +183,7 @@ public final class MembershipScenario implements Scenario {
     if (view.number() > newest) {
       simulation.count(view.number() - newest < 500 ? "views" : "restarts of the cluster");
       destroyed.retainAll(view.members().keySet());
+      ambush.onNewView(node.machine());
     }
     history.used(node.id(), view);
     node.publish(view);

@@ -216,6 +216,26 @@ class MembershipStoriesTest {
   }
 
   @Test
+  void threeNodesStayHoweverManyAskToLeave() {
+    form(4);
+    List<CompletableFuture<Void>> leaves =
+        simulation.machines().stream().map(machine -> membership(machine).leave()).toList();
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(view().members()).hasSize(3);
+    assertThat(leaves).filteredOn(CompletableFuture::isDone).hasSize(1);
+  }
+
+  @Test
+  void oneOfOnlyThreeNodesIsToldWhyItCannotLeave() {
+    form(3);
+    CompletableFuture<Void> leave = membership(simulation.machine(1)).leave();
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(leave.exceptionNow()).hasMessageContaining("Add one first");
+  }
+
+  @Test
   void aFounderWithAnEmptyDiskFoundsNoSecondClusterWithNewcomers() {
     form(3);
     Machine founder = simulation.machine(0);
