@@ -85,7 +85,10 @@ public interface Node extends Processes, Names, AutoCloseable {
    */
   CompletableFuture<Void> drain();
 
-  /** Drains, then hands over its seats and data too and leaves for good. Close it afterwards. */
+  /**
+   * Drains, then hands over its seats and data too and leaves for good. Close it afterwards. Fails,
+   * having done nothing, if fewer than 3 nodes would stay.
+   */
   CompletableFuture<Void> leave();
 
   /**

@@ -103,7 +103,8 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> leave() {
-    return drain().thenCompose(_ -> parts.admission.membership.leave());
+    var membership = parts.admission.membership;
+    return membership.mayLeave().thenCompose(_ -> drain()).thenCompose(_ -> membership.leave());
   }
 
   @Override

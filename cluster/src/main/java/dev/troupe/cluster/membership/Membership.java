@@ -41,7 +41,7 @@ import java.util.function.Supplier;
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
  * Call} to all of them. So does the first.
  *
- * <p>{@link #init}, {@link #leave}, {@link #declareDown} and {@link #status} are thread-safe.
+ * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
 public final class Membership implements Protocol<MembershipMessage> {
   /** The name to install it under. */
@@ -107,6 +107,11 @@ public final class Membership implements Protocol<MembershipMessage> {
       throw new IllegalArgumentException("a cluster needs at least 1 node, not " + expectedNodes);
     }
     host.execute(() -> convener.expect(expectedNodes));
+  }
+
+  /** Fails as {@link #leave} would, but changes nothing. */
+  public CompletableFuture<Void> mayLeave() {
+    return asStep(() -> standing.mayLeave(ledger.released().view()));
   }
 
   /**

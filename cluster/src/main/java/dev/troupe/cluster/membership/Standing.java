@@ -47,7 +47,7 @@ final class Standing {
     return published;
   }
 
-  CompletableFuture<Void> leave(View view) {
+  CompletableFuture<Void> mayLeave(View view) {
     int others = view.members().size() - view.leaving().size() - 1;
     if (!wantsToLeave && others < Group.HOMES) {
       return CompletableFuture.failedFuture(
@@ -55,8 +55,16 @@ final class Standing {
               "%s cannot leave: fewer than %d nodes would be left to hold the data. Add one first"
                   .formatted(self.name(), Group.HOMES)));
     }
-    wantsToLeave = true;
-    return left;
+    return CompletableFuture.completedFuture(null);
+  }
+
+  CompletableFuture<Void> leave(View view) {
+    return mayLeave(view)
+        .thenCompose(
+            _ -> {
+              wantsToLeave = true;
+              return left;
+            });
   }
 
   void review(Ledger ledger) {
