@@ -42,6 +42,7 @@ public final class MembershipScenario implements Scenario {
 
   private final Simulation simulation;
   private final Setup setup;
+  private final Tenants tenants;
   private final Ambush ambush;
   private final ViewHistory history = new ViewHistory();
   private final Set<String> behind = new HashSet<>();
@@ -63,6 +64,12 @@ public final class MembershipScenario implements Scenario {
 
   /** With a given setup. */
   public MembershipScenario(Simulation simulation, Setup setup) {
+    this(simulation, setup, new Tenants() {});
+  }
+
+  /** Under other protocols, which install themselves before {@link #boot}. */
+  public MembershipScenario(Simulation simulation, Setup setup, Tenants tenants) {
+    this.tenants = tenants;
     this.simulation = simulation;
     this.setup = setup;
     ambush = new Ambush(simulation, this::mayLoseDisk);
@@ -93,7 +100,7 @@ public final class MembershipScenario implements Scenario {
                     ambush.diskOf(node),
                     settings,
                     view -> use(node, view, settled),
-                    settled::get,
+                    () -> Math.min(settled.get(), tenants.settledView(node)),
                     _ -> restart(node)));
     if (setup.allFound() || node.machine().index() == 0) {
       membership.init(founders);
@@ -121,7 +128,7 @@ public final class MembershipScenario implements Scenario {
     Set<String> lost = new HashSet<>(behind);
     lost.addAll(destroyed);
     lost.add(machine.name());
-    boolean bearable = lost.size() <= fewestVoters() / 2;
+    boolean bearable = lost.size() <= fewestVoters() / 2 && tenants.mayLoseDisk(machine);
     if (bearable) {
       behind.add(machine.name());
     }

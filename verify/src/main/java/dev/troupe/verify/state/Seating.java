@@ -6,6 +6,7 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.state.service.StateService;
+import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.time.Duration;
@@ -16,13 +17,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Stands in for membership, with the real placement. It is harsher than the real one: groups change
  * during any cut, soon after a node has stopped, and each node hears of a view late or never.
  */
-final class Seating {
+final class Seating implements Seats {
   private static final Duration LOST_AFTER = Duration.ofSeconds(6);
 
   private final Simulation simulation;
@@ -39,11 +41,13 @@ final class Seating {
     simulation.every(Duration.ofMillis(300), this::step);
   }
 
-  View view() {
+  @Override
+  public View view() {
     return view;
   }
 
-  void onBoot(SimulatedNode node) {
+  @Override
+  public void onBoot(SimulatedNode node) {
     members.put(node.id().name(), node.member());
     stoppedAt.remove(node.id().name());
     if (view.number() > 0) {
@@ -53,8 +57,25 @@ final class Seating {
     }
   }
 
-  void onCrash(SimulatedNode node) {
+  @Override
+  public void onCrash(SimulatedNode node) {
     stoppedAt.put(node.id().name(), simulation.now());
+  }
+
+  @Override
+  public void drain(SimulatedNode node, Predicate<Machine> mayLoseDisk) {
+    Machine machine = node.machine();
+    if (staying() <= Group.HOMES) {
+      return;
+    }
+    if (!leaving.contains(machine.name())
+        && simulation.random().nextBoolean()
+        && mayLoseDisk.test(machine)) {
+      simulation.count("node destroyed");
+      machine.retire();
+    } else {
+      leave(machine.name());
+    }
   }
 
   void leave(String name) {
@@ -68,8 +89,8 @@ final class Seating {
     return simulation.machines().stream().filter(m -> !leaving.contains(m.name())).count();
   }
 
-  /** Whether every machine runs with the newest view, and no seat has to move. */
-  boolean isSteady() {
+  @Override
+  public boolean isSteady() {
     return leaving.isEmpty()
         && members.size() == simulation.machines().size()
         && simulation.machines().stream()

@@ -12,17 +12,21 @@ import dev.troupe.verify.simulation.Simulation;
 
 /** Shared state on simulated nodes, with no load of its own. */
 public class StateCluster implements Scenario {
-  private static final int SHARDS = 8;
+  static final int SHARDS = 8;
 
   final Simulation simulation;
-  final Seating seating;
+  final Seats seats;
   private final int copies;
 
   /** Writes are acknowledged once they are on {@code copies} disks. */
   public StateCluster(Simulation simulation, int copies) {
+    this(simulation, copies, new Seating(simulation, SHARDS));
+  }
+
+  StateCluster(Simulation simulation, int copies, Seats seats) {
     this.simulation = simulation;
     this.copies = copies;
-    seating = new Seating(simulation, SHARDS);
+    this.seats = seats;
   }
 
   /** The state as a node sees it. */
@@ -35,18 +39,18 @@ public class StateCluster implements Scenario {
     var processes = node.attach(new StandIns(node.id()));
     var storage = SimulatedStorage.of(node.machine());
     node.attach(new StateService(node, storage, copies, simulation.codec(), processes));
-    seating.onBoot(node);
+    seats.onBoot(node);
   }
 
   @Override
   public void onCrash(SimulatedNode node) {
-    seating.onCrash(node);
+    seats.onCrash(node);
   }
 
   /** Demands that every fact is at home, and every home answers. */
   @Override
   public void checkProgress() {
-    check(seating.isSteady(), "seats have yet to settle in %s", seating.view());
+    check(seats.isSteady(), "seats have yet to settle in %s", seats.view());
     for (SimulatedNode node : simulation.nodes()) {
       StateMetrics metrics = state(node).metrics();
       check(isAtRest(metrics), "%s is not at rest: %s", node, metrics);

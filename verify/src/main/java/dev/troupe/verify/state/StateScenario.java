@@ -39,7 +39,12 @@ public final class StateScenario extends StateCluster {
 
   /** With another number of copies, to show that the checks can fail. */
   public StateScenario(Simulation simulation, int copies) {
-    super(simulation, copies);
+    this(simulation, copies, new Seating(simulation, SHARDS));
+  }
+
+  /** With views from elsewhere. */
+  public StateScenario(Simulation simulation, int copies, Seats seats) {
+    super(simulation, copies, seats);
     clients = new Clients(simulation);
     sets = new SetWorkload(clients, () -> lostDisks);
     workloads =
@@ -79,7 +84,7 @@ public final class StateScenario extends StateCluster {
     boolean atRest =
         simulation.network().isHealthy()
             && simulation.machines().stream().allMatch(this::isAtRest)
-            && seating.isSteady();
+            && seats.isSteady();
     if (!atRest) {
       restlessAt = simulation.now();
     } else if (simulation.now() - restlessAt > CALM.toNanos()) {
@@ -122,18 +127,7 @@ public final class StateScenario extends StateCluster {
 
   @Override
   public void drain(SimulatedNode node) {
-    Machine machine = node.machine();
-    if (seating.staying() <= Group.HOMES) {
-      return;
-    }
-    if (!seating.view().leaving().contains(machine.name())
-        && simulation.random().nextBoolean()
-        && mayLoseDisk(machine)) {
-      simulation.count("node destroyed");
-      machine.retire();
-    } else {
-      seating.leave(machine.name());
-    }
+    seats.drain(node, this::mayLoseDisk);
   }
 
   @Override
