@@ -10,7 +10,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    subcommands = {Simulate.class, CheckState.class})
+    subcommands = {Simulate.class, DrillNames.class, CheckState.class})
 public final class Verify {
   @Option(
       names = {"-h", "--help"},

@@ -73,7 +73,10 @@ public final class RaceDrill {
     check(count(during.and(reign -> minority.contains(reign.node()))) == 0, "the minority held a name");
     check(count(during.and(reign -> reign.from() > cutAt)) > 0, "the majority registered nothing");
     check(events.of("refused").stream().anyMatch(event -> minority.contains(event.node()) && event.time() > cutAt), "the minority never said that it had no majority");
-    check(count(reign -> reign.end().equals("NAME_LOST") && Set.of("n2", "n3").contains(reign.node())) == 0, "a holder died that never lost its majority");
+    for (Reign reign : reigns()) {
+      boolean keptItsMajority = Set.of("n2", "n3").contains(reign.node());
+      check(!(keptItsMajority && reign.end().equals("NAME_LOST")), "%s died with a majority in reach; the cut was at %d", reign, cutAt);
+    }
     check(count(reign -> reign.end().equals("NAME_LOST") && reign.until() > healedAt) == 0, "the heal ended a holder");
   }
 
