@@ -39,7 +39,8 @@ final class Round {
       int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
       Node node = new Node(name, zone, conditions.isLive(name), conditions.isStaying(view, name));
       nodes.put(name, node);
-      if (node.live && node.staying) {
+      // A seat raises the majority at once, so it must not go to a node that cannot serve yet.
+      if (node.staying && conditions.hasSettled(name, 1)) {
         candidates.add(node);
       }
     }

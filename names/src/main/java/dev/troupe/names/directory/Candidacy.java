@@ -36,7 +36,7 @@ final class Candidacy {
     directory.holder.release(resident.hold(), Parting.WITHDRAW);
     resident.hold = null;
     all.onDecided(this);
-    new Lookup(directory.site, resident.name(), false, this::onSighting).start();
+    lookForWinner();
   }
 
   /** There will be no more tries. */
@@ -49,9 +49,19 @@ final class Candidacy {
     return resident.candidacy != this;
   }
 
+  private void lookForWinner() {
+    new Lookup(directory.site, resident.name(), false, this::onSighting).start();
+  }
+
   private void onSighting(Sighting sighting) {
-    if (!isOver()) {
-      resident.onRival(sighting);
+    if (isOver()) {
+      return;
+    }
+    resident.onRival(sighting);
+    if (sighting instanceof Sighting.Busy && !isOver()) {
+      // To claim again would only take seats that the winner is waiting for.
+      directory.site.retry(failures++, this::lookForWinner);
+    } else {
       retry();
     }
   }

@@ -121,8 +121,10 @@ public final class Directory {
       return Plain.NO;
     }
     if (resident.candidacy != null) {
-      // A sender may as well wait for a kept process here. A rival must not: both would give way.
-      return caching && Keys.isKept(name) ? Plain.BUSY : Plain.NO;
+      // A sender may as well wait for a kept process here. A rival must not, unless this claim has
+      // its majority, or both would give way.
+      boolean winning = resident.hold != null && resident.hold.isValid(site.now());
+      return winning || (caching && Keys.isKept(name)) ? Plain.BUSY : Plain.NO;
     }
     Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.NO;
     if (caching && answer instanceof Answer.Here) {

@@ -1,7 +1,5 @@
 package dev.troupe.names.lock;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One claim of a name, and the lock if it wins. A node has at most one per name at a time. */
@@ -21,12 +19,6 @@ public final class Hold {
 
     /** The hold is no longer valid. Whatever acts under the name must be dead on return. */
     void onLost();
-  }
-
-  /** What is known of a claim that is still undecided. */
-  static final class Ballot {
-    final List<Seat> refusals = new ArrayList<>(0);
-    int known;
   }
 
   final Owner owner;

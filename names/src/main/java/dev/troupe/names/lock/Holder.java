@@ -113,19 +113,21 @@ public final class Holder {
   }
 
   private void review(Hold hold) {
-    Hold.Ballot ballot = hold.ballot;
     if (hold.isReleased()) {
       return;
     }
+    Ballot ballot = hold.ballot;
+    long now = site.now();
     if (ballot == null) {
       boundValidityBy(hold);
-    } else if (hold.isValid(site.now())) {
+    } else if (!hold.shard.hasMajorityWithout(ballot.refusals)) {
+      hold.owner.onRefused();
+    } else if (hold.isValid(now)
+        && (hold.shard.isGrantedByAllThatAnswer(hold) || ballot.hasWaitedEnough(now))) {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
       hold.owner.onWon(ballot.known >= hold.shard.group().majority());
-    } else if (!hold.shard.hasMajorityWithout(ballot.refusals)) {
-      hold.owner.onRefused();
     }
   }
 

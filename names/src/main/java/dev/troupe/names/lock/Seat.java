@@ -21,6 +21,11 @@ final class Seat {
     return leavesAt == NEVER;
   }
 
+  /** Whether it votes, and has not gone silent. */
+  boolean isAnswering(long now) {
+    return votes() && lease.silence(now) < Terms.UNRESPONSIVE;
+  }
+
   /** Holds may count on a former seat for one more term, so it keeps its grants for that long. */
   void setVoting(boolean voting, long now) {
     leavesAt = voting ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);

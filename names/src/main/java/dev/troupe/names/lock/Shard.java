@@ -18,16 +18,12 @@ final class Shard {
     void onAnswer(Hold hold);
   }
 
-  private record Refusal(Hold hold, Seat seat) {}
-
   private final Site site;
   private final int number;
   private final Listener listener;
   private final List<Hold> holds = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
   private final List<Backing> backings = new ArrayList<>();
-  private final List<Refusal> refusals = new ArrayList<>();
-  private long nextInsistence;
 
   Shard(Site site, int number, Listener listener) {
     this.site = site;
@@ -50,7 +46,7 @@ final class Shard {
       if (lease != null && seats.stream().noneMatch(seat -> seat.lease == lease)) {
         var seat = new Seat(lease);
         seats.add(seat);
-        holds.forEach(hold -> claim(hold, seat));
+        holds.forEach(hold -> claim(hold, seat, 0));
       }
     }
   }
@@ -60,11 +56,21 @@ final class Shard {
     long now = site.now();
     int hopes = 0;
     for (Seat seat : seats) {
-      if (seat.votes() && seat.lease.silence(now) < Terms.UNRESPONSIVE && !refused.contains(seat)) {
+      if (seat.isAnswering(now) && !refused.contains(seat)) {
         hopes++;
       }
     }
     return hopes >= group().majority();
+  }
+
+  boolean isGrantedByAllThatAnswer(Hold hold) {
+    long now = site.now();
+    for (Seat seat : seats) {
+      if (seat.isAnswering(now) && !hold.backing.seats.contains(seat)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void add(Hold hold) {
@@ -72,7 +78,7 @@ final class Shard {
     holds.add(hold);
     for (Seat seat : seats) {
       if (seat.votes()) {
-        claim(hold, seat);
+        claim(hold, seat, 0);
       }
     }
   }
@@ -97,7 +103,6 @@ final class Shard {
   /** Recounts the leases, reports the holds that are lost, and tells how long the rest are safe. */
   long tick(long now) {
     vacateFormerSeats(now);
-    insist(now);
     boolean anyInvalid = false;
     long safeUntil = Long.MAX_VALUE;
     for (Backing backing : backings) {
@@ -118,50 +123,42 @@ final class Shard {
   }
 
   /** The answer is bound to this hold and this seat, so it cannot count for a later claim. */
-  private void claim(Hold hold, Seat seat) {
+  private void claim(Hold hold, Seat seat, int failures) {
     site.ask(
         seat.lease.replica,
         new Question.Claim(seat.lease.number, hold.owner.name()),
-        answer -> onAnswer(hold, seat, answer));
+        answer -> {
+          if (!hold.isReleased() && seat.isInUse() && !(seat.votes() && count(hold, seat, answer))) {
+            insist(hold, seat, failures);
+          }
+        });
   }
 
-  private void onAnswer(Hold hold, Seat seat, Answer answer) {
-    if (hold.isReleased() || !seat.isInUse() || !seat.votes()) {
-      refusals.add(new Refusal(hold, seat));
-      return;
-    }
-    Hold.Ballot ballot = hold.ballot;
-    if (answer == Plain.YES || answer == Plain.KNOWN) {
+  /** Returns whether the answer was a grant. */
+  private boolean count(Hold hold, Seat seat, Answer answer) {
+    boolean granted = answer == Plain.YES || answer == Plain.KNOWN;
+    if (granted) {
       long now = site.now();
-      List<Seat> granted =
-          seatsOf(hold, old -> old.node().equals(seat.node()) || isSpent(old, now));
-      granted.add(seat);
-      back(hold, granted);
-      if (ballot != null) {
-        ballot.refusals.remove(seat);
-        ballot.known += answer == Plain.KNOWN ? 1 : 0;
-      }
-    } else {
-      refusals.add(new Refusal(hold, seat));
-      if (ballot != null) {
-        ballot.refusals.add(seat);
-      }
+      List<Seat> backers = seatsOf(hold, old -> old.node().equals(seat.node()) || isSpent(old, now));
+      backers.add(seat);
+      back(hold, backers);
+    }
+    if (hold.ballot != null) {
+      hold.ballot.count(seat, granted, answer == Plain.KNOWN);
     }
     listener.onAnswer(hold);
+    return granted;
   }
 
   /** A winner goes on claiming every seat, so that it survives the loss of any two. */
-  private void insist(long now) {
-    if (now < nextInsistence || refusals.isEmpty()) {
-      return;
-    }
-    nextInsistence = now + Terms.BETWEEN_RENEWALS;
-    for (Refusal refusal : refusals) {
-      if (!refusal.hold().isReleased() && refusal.seat().isInUse()) {
-        claim(refusal.hold(), refusal.seat());
-      }
-    }
-    refusals.clear();
+  private void insist(Hold hold, Seat seat, int failures) {
+    site.retry(
+        failures,
+        () -> {
+          if (!hold.isReleased() && seat.isInUse()) {
+            claim(hold, seat, failures + 1);
+          }
+        });
   }
 
   private void vacateFormerSeats(long now) {

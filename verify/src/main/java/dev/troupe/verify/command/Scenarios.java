@@ -1,5 +1,6 @@
 package dev.troupe.verify.command;
 
+import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.membership.MembershipScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
@@ -18,6 +19,7 @@ final class Scenarios {
     all.put("streams", StreamScenario::new);
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
+    all.put("names", NamesScenario::new);
     return all;
   }
 }

@@ -51,7 +51,7 @@ final class FlakyLedger implements Ledger {
       simulation.after(delay, () -> outcome.complete(result));
     } else {
       if (simulation.random().nextBoolean()) {
-        operation.get();
+        var _ = operation.get();
       }
       simulation.after(delay, () -> outcome.completeExceptionally(new IllegalStateException()));
     }

@@ -1,0 +1,16 @@
+package dev.troupe.verify.names.drills;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scaled down; {@code bin/verify names} runs it at full size. */
+class RaceDrillTest {
+  @TempDir Path folder;
+
+  @Test
+  void neitherAPauseNorAPartitionGivesANameTwoHolders() {
+    IO.println(RaceDrill.run(folder, 100, Duration.ofSeconds(7)));
+  }
+}

@@ -1,0 +1,16 @@
+package dev.troupe.verify.names.drills;
+
+import java.nio.file.Path;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Scaled down; {@code bin/verify names} runs it at full size. */
+class RestartDrillTest {
+  @TempDir Path folder;
+
+  @Test
+  void keptProcessesOutliveARollingRestartAJoinAndTheLossOfEveryNode() {
+    IO.println(RestartDrill.run(folder, 400));
+  }
+}
