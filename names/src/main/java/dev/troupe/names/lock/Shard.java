@@ -128,7 +128,9 @@ final class Shard {
         seat.lease.replica,
         new Question.Claim(seat.lease.number, hold.owner.name()),
         answer -> {
-          if (!hold.isReleased() && seat.isInUse() && !(seat.votes() && count(hold, seat, answer))) {
+          if (!hold.isReleased()
+              && seat.isInUse()
+              && !(seat.votes() && count(hold, seat, answer))) {
             insist(hold, seat, failures);
           }
         });
@@ -139,7 +141,8 @@ final class Shard {
     boolean granted = answer == Plain.YES || answer == Plain.KNOWN;
     if (granted) {
       long now = site.now();
-      List<Seat> backers = seatsOf(hold, old -> old.node().equals(seat.node()) || isSpent(old, now));
+      List<Seat> backers =
+          seatsOf(hold, old -> old.node().equals(seat.node()) || isSpent(old, now));
       backers.add(seat);
       back(hold, backers);
     }

@@ -1,7 +1,7 @@
 package dev.troupe.verify.command;
 
-import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.membership.MembershipScenario;
+import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.state.StateScenario;

@@ -49,7 +49,9 @@ final class Herd {
             KIND,
             OPTIONS,
             (name, hold) -> {
-              var puppet = new Puppet(stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
+              var puppet =
+                  new Puppet(
+                      stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
               puppet.begin(hold);
               simulation.count("kept processes spawned");
               return puppet;
@@ -94,7 +96,8 @@ final class Herd {
 
   private void startOne(NamesProtocol protocol) {
     String name = Keys.kept(KIND, Integer.toString(ids++));
-    Placement placement = simulation.pick(List.of(Placement.NEAR_CALLER, Placement.BY_LOAD, Placement.on("n1")));
+    Placement placement =
+        simulation.pick(List.of(Placement.NEAR_CALLER, Placement.BY_LOAD, Placement.on("n1")));
     protocol.seeker.start(
         name,
         placement,

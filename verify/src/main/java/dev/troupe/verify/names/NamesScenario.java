@@ -121,7 +121,8 @@ public final class NamesScenario implements Scenario {
   @Override
   public void checkProgress() {
     // A process that comes back by mistake needs time to do so.
-    check(simulation.now() - healedAt > Duration.ofSeconds(12).toNanos(), "it is too early to tell");
+    check(
+        simulation.now() - healedAt > Duration.ofSeconds(12).toNanos(), "it is too early to tell");
     race.checkEveryNameWasWonSince(healedAt);
     herd.checkAllAreAsTheyShouldBe();
   }

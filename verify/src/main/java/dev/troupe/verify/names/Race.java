@@ -99,7 +99,8 @@ final class Race {
     void apply() {
       unanswered.add(this);
       protocol.registrar.register(name, this);
-      protocol.site.after(TO_ANSWER, () -> protocol.site.after(Duration.ofMillis(100), this::checkAnswered));
+      protocol.site.after(
+          TO_ANSWER, () -> protocol.site.after(Duration.ofMillis(100), this::checkAnswered));
     }
 
     @Override
@@ -107,7 +108,8 @@ final class Race {
       answered("names held");
       begin(hold);
       lastWon.put(name, simulation.now());
-      protocol.directory.fence(name, number(), token -> token.ifPresent(it -> stage.onToken(this, it)));
+      protocol.directory.fence(
+          name, number(), token -> token.ifPresent(it -> stage.onToken(this, it)));
       boolean lasts = !brief && simulation.random().nextInt(4) == 0;
       long millis = simulation.random().nextLong(lasts ? 30_000 : 1_000);
       protocol.site.after(Duration.ofMillis(millis), this::end);

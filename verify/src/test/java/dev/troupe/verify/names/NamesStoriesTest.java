@@ -23,7 +23,8 @@ class NamesStoriesTest {
 
               // In the very middle of a race, when grants are split between rivals.
               long held = count(simulation, "names held");
-              simulation.runUntil(Duration.ofSeconds(30), () -> count(simulation, "names held") > held);
+              simulation.runUntil(
+                  Duration.ofSeconds(30), () -> count(simulation, "names held") > held);
               victims.forEach(Machine::crash);
               simulation.runFor(Duration.ofSeconds(4));
 

@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One of five nodes dies silently, and perhaps a second while it takes over the first one's
- * processes. Each has {@code named} kept processes and twice as many others, and a fifth of the kept
- * ones are monitored from another node.
+ * processes. Each has {@code named} kept processes and twice as many others, and a fifth of the
+ * kept ones are monitored from another node.
  */
 public final class DeathDrill {
   private static final int NODES = 5;
@@ -49,7 +49,9 @@ public final class DeathDrill {
       starts.add(cluster.node(i).submit("start %d %d".formatted(i * named, (i + 1) * named)));
     }
     starts.forEach(CompletableFuture::join);
-    String report = "%,d started and saved on each node in %.2f s".formatted(named, secondsSince(begin, System.nanoTime()));
+    String report =
+        "%,d started and saved on each node in %.2f s"
+            .formatted(named, secondsSince(begin, System.nanoTime()));
     for (int i = 0; i < NODES; i++) {
       String ids = i * named + " " + (i * named + named / WATCHED_ONE_IN);
       RealNode watcher = cluster.node((i + 2) % NODES);
@@ -97,7 +99,8 @@ public final class DeathDrill {
   private void awaitAllRunning(long since, int lost) {
     Events.await(
         () -> {
-          int running = cluster.living().stream().mapToInt(node -> Integer.parseInt(node.ask("count"))).sum();
+          int running =
+              cluster.living().stream().mapToInt(node -> Integer.parseInt(node.ask("count"))).sum();
           check(running == NODES * named, "%d run, not %d", running, NODES * named);
           check(startsSince(since).size() >= lost, "starts are missing");
         });
@@ -116,7 +119,9 @@ public final class DeathDrill {
       check(dead.contains(down.words().getFirst()), "a living node was suspected: %s", down);
     }
     for (RealNode node : cluster.living()) {
-      boolean tookShare = events.of("started").stream().anyMatch(e -> e.time() > since && e.node().equals(node.name()));
+      boolean tookShare =
+          events.of("started").stream()
+              .anyMatch(e -> e.time() > since && e.node().equals(node.name()));
       check(tookShare, "%s took no share", node);
     }
   }

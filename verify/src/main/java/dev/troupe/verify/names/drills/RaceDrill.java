@@ -25,7 +25,13 @@ public final class RaceDrill {
   private record Reign(String name, String node, long from, long until, long token, String end) {
     static Reign of(Event event) {
       List<String> words = event.words();
-      return new Reign(words.get(0), event.node(), event.number(1), event.number(2), event.number(3), words.get(4));
+      return new Reign(
+          words.get(0),
+          event.node(),
+          event.number(1),
+          event.number(2),
+          event.number(3),
+          words.get(4));
     }
   }
 
@@ -56,7 +62,9 @@ public final class RaceDrill {
     long resumed = System.nanoTime();
     node.machine().resume();
     awaitEveryNodeWinsAfter(resumed);
-    check(count(reign -> reign.node().equals(node.name()) && reign.end().equals("NAME_LOST")) > 0, "the pause met no holder");
+    check(
+        count(reign -> reign.node().equals(node.name()) && reign.end().equals("NAME_LOST")) > 0,
+        "the pause met no holder");
   }
 
   private void cut(Duration time) {
@@ -70,19 +78,35 @@ public final class RaceDrill {
     }
     awaitEveryNodeWinsAfter(healedAt);
     Predicate<Reign> during = reign -> reign.until() > cutAt + LEASE && reign.from() < healedAt;
-    check(count(during.and(reign -> minority.contains(reign.node()))) == 0, "the minority held a name");
+    check(
+        count(during.and(reign -> minority.contains(reign.node()))) == 0,
+        "the minority held a name");
     check(count(during.and(reign -> reign.from() > cutAt)) > 0, "the majority registered nothing");
-    check(events.of("refused").stream().anyMatch(event -> minority.contains(event.node()) && event.time() > cutAt), "the minority never said that it had no majority");
+    check(
+        events.of("refused").stream()
+            .anyMatch(event -> minority.contains(event.node()) && event.time() > cutAt),
+        "the minority never said that it had no majority");
     for (Reign reign : reigns()) {
       boolean keptItsMajority = Set.of("n2", "n3").contains(reign.node());
-      check(!(keptItsMajority && reign.end().equals("NAME_LOST")), "%s died with a majority in reach; the cut was at %d", reign, cutAt);
+      check(
+          !(keptItsMajority && reign.end().equals("NAME_LOST")),
+          "%s died with a majority in reach; the cut was at %d",
+          reign,
+          cutAt);
     }
-    check(count(reign -> reign.end().equals("NAME_LOST") && reign.until() > healedAt) == 0, "the heal ended a holder");
+    check(
+        count(reign -> reign.end().equals("NAME_LOST") && reign.until() > healedAt) == 0,
+        "the heal ended a holder");
   }
 
   private void awaitEveryNodeWinsAfter(long time) {
     for (RealNode node : cluster.nodes()) {
-      Events.await(() -> check(count(reign -> reign.from() > time && reign.node().equals(node.name())) > 0, "%s wins nothing", node));
+      Events.await(
+          () ->
+              check(
+                  count(reign -> reign.from() > time && reign.node().equals(node.name())) > 0,
+                  "%s wins nothing",
+                  node));
     }
   }
 
@@ -92,14 +116,22 @@ public final class RaceDrill {
       Reign last = null;
       long token = -1;
       for (Reign next : ofName.stream().sorted(Comparator.comparingLong(Reign::from)).toList()) {
-        check(last == null || last.until() < next.from(), "two holders: %s and %s", String.valueOf(last), next);
+        check(
+            last == null || last.until() < next.from(),
+            "two holders: %s and %s",
+            String.valueOf(last),
+            next);
         check(next.token() < 0 || next.token() > token, "%s follows the token %d", next, token);
         token = Math.max(token, next.token());
         last = next;
       }
     }
     return "%,d reigns without overlap, %,d with rising tokens; %d ended by name_lost; %d refusals"
-        .formatted(all.size(), count(reign -> reign.token() >= 0), count(reign -> reign.end().equals("NAME_LOST")), events.of("refused").size());
+        .formatted(
+            all.size(),
+            count(reign -> reign.token() >= 0),
+            count(reign -> reign.end().equals("NAME_LOST")),
+            events.of("refused").size());
   }
 
   private long count(Predicate<Reign> condition) {

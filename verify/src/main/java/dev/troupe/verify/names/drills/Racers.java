@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps trying to register the same names as every other node. Each reign is reported as {@code
- * reign NAME FROM UNTIL TOKEN REASON}, by a clock that all JVMs of a machine share; each refusal for
- * want of a majority as {@code refused NAME}.
+ * reign NAME FROM UNTIL TOKEN REASON}, by a clock that all JVMs of a machine share; each refusal
+ * for want of a majority as {@code refused NAME}.
  */
 final class Racers implements NodeProgram {
   private static final long NO_TOKEN = -1;
@@ -57,7 +57,8 @@ final class Racers implements NodeProgram {
       pid.send("act");
       long token = name.fencingToken(pid).exceptionally(_ -> NO_TOKEN).join();
       var random = ThreadLocalRandom.current();
-      actor.stopAt = from + Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 6000 : 1000)).toNanos();
+      actor.stopAt =
+          from + Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 6000 : 1000)).toNanos();
       Reason reason = end.join();
       long until = Math.max(from, actor.lastEffect.get());
       console.report("reign %s %d %d %d %s".formatted(name.text(), from, until, token, reason));

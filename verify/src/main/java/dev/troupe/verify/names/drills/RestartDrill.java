@@ -66,7 +66,8 @@ public final class RestartDrill {
 
   private String join() {
     RealNode joiner = cluster.join().awaitReady();
-    Events.await(() -> check(count(joiner) >= rooms / (NODES + 1) - NODES, "the joiner has no share"));
+    Events.await(
+        () -> check(count(joiner) >= rooms / (NODES + 1) - NODES, "the joiner has no share"));
     awaitRunning(rooms);
     return "the joiner took %,d of %,d".formatted(count(joiner), rooms);
   }
@@ -76,7 +77,8 @@ public final class RestartDrill {
     Events.await(
         () -> {
           cluster.node(0).ask("tally 0 " + TALKED_TO);
-          Map<List<String>, List<Event>> runs = events.of("heard").stream().collect(groupingBy(event -> event.words().subList(0, 2)));
+          Map<List<String>, List<Event>> runs =
+              events.of("heard").stream().collect(groupingBy(event -> event.words().subList(0, 2)));
           for (int room = 0; room < TALKED_TO; room++) {
             for (String talker : said.keySet()) {
               checkRuns(room, talker, runs.getOrDefault(List.of("" + room, talker), List.of()));
@@ -89,7 +91,8 @@ public final class RestartDrill {
 
   private void checkRuns(int room, String talker, List<Event> runs) {
     long heard = 0;
-    for (Event run : runs.stream().sorted(Comparator.comparingLong(run -> run.number(4))).toList()) {
+    for (Event run :
+        runs.stream().sorted(Comparator.comparingLong(run -> run.number(4))).toList()) {
       check(run.number(2) == heard + 1, "after %d came %s", heard, run);
       heard = run.number(3);
     }
@@ -102,7 +105,8 @@ public final class RestartDrill {
     cluster.nodes().forEach(node -> node.machine().kill());
     long begin = System.nanoTime();
     cluster.nodes().forEach(node -> node.restart(Disk.KEPT));
-    Set<String> owed = IntStream.range(0, rooms - STOPPED).mapToObj(Integer::toString).collect(Collectors.toSet());
+    Set<String> owed =
+        IntStream.range(0, rooms - STOPPED).mapToObj(Integer::toString).collect(Collectors.toSet());
     Events.await(() -> check(startedSince(begin).containsAll(owed), "some have not come back"));
     double seconds = (System.nanoTime() - begin) / 1e9;
     awaitRunning(owed.size());
@@ -112,7 +116,10 @@ public final class RestartDrill {
   }
 
   private Set<String> startedSince(long time) {
-    return events.of("started").stream().filter(event -> event.time() > time).flatMap(event -> event.words().stream()).collect(Collectors.toSet());
+    return events.of("started").stream()
+        .filter(event -> event.time() > time)
+        .flatMap(event -> event.words().stream())
+        .collect(Collectors.toSet());
   }
 
   private void hush(RealNode node) {

@@ -61,15 +61,21 @@ final class Rooms implements NodeProgram {
     Pid<NodeEvent> lookout = node.spawn((_, event) -> report(event, console));
     node.cluster().subscribe(lookout, Function.identity());
     KeepAlive<Request> rooms =
-        node.keepAlive("room", id -> new Room(id, console), KeepAliveOptions.DEFAULT.withOwner(owner));
+        node.keepAlive(
+            "room", id -> new Room(id, console), KeepAliveOptions.DEFAULT.withOwner(owner));
     Thread.ofPlatform().daemon().start(() -> reportStarts(console));
 
     console.on("count", _ -> rooms.localCount());
-    console.on("start", ids -> all(range(rooms, ids).map(room -> room.start(Placement.NEAR_CALLER))));
+    console.on(
+        "start", ids -> all(range(rooms, ids).map(room -> room.start(Placement.NEAR_CALLER))));
     console.on("stop", ids -> all(range(rooms, ids).map(Kept::stop)));
     console.on("tally", ids -> all(range(rooms, ids).map(room -> room.ask(Tally::new, PATIENCE))));
-    console.on("watch", ids -> range(rooms, ids).map(room -> node.spawn(new Watcher(room))).toList().size());
-    console.on("talk", ids -> node.spawn(Script.<String>of(self -> talk(self, range(rooms, ids).toList()))));
+    console.on(
+        "watch",
+        ids -> range(rooms, ids).map(room -> node.spawn(new Watcher(room))).toList().size());
+    console.on(
+        "talk",
+        ids -> node.spawn(Script.<String>of(self -> talk(self, range(rooms, ids).toList()))));
     console.on(
         "hush",
         _ -> {
@@ -180,7 +186,9 @@ final class Rooms implements NodeProgram {
     private void report() {
       runs.forEach(
           (talker, run) ->
-              console.report("heard %s %s %d %d %d".formatted(id, talker, run.first(), run.last(), System.nanoTime())));
+              console.report(
+                  "heard %s %s %d %d %d"
+                      .formatted(id, talker, run.first(), run.last(), System.nanoTime())));
       runs.clear();
     }
   }

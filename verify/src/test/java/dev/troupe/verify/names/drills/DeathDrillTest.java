@@ -1,7 +1,6 @@
 package dev.troupe.verify.names.drills;
 
 import java.nio.file.Path;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
