@@ -105,6 +105,33 @@ class HostilePeerTest {
   }
 
   @Test
+  void aPeerThatTalksButDoesNotHearLosesItsStream() {
+    var peer = new Peer().say(greeting(1, 1));
+
+    for (int stamp = 1; stamp <= 12; stamp++) {
+      peer.say(WireFormat.encode(new Control.Status(stamp, 1, new long[3])));
+      world.run(260);
+    }
+
+    assertThat(node.recorder.all().getFirst().ending().cause()).isEqualTo(Cause.SILENT);
+  }
+
+  @Test
+  void anAttachmentThatWasOvertakenDisturbsNothing() {
+    var leader = new Member(new NodeId("leader", 7), PEER.address(), "zone");
+    byte[] hello =
+        join(WireFormat.PREAMBLE, WireFormat.encode(new Control.Hello(1, 1, "test", leader)));
+    var slow = new Peer().say(hello);
+    var fast = new Peer().say(hello);
+
+    fast.say(WireFormat.encode(new Control.Attach(1, 2)));
+    slow.say(WireFormat.encode(new Control.Attach(1, 1)));
+
+    assertThat(slow.closed).isTrue();
+    assertThat(fast.closed).isFalse();
+  }
+
+  @Test
   void noDamageToAConversationEscapesAsAnException() {
     byte[] frame = ByteBuffer.allocate(6).putInt(1).array();
     byte[] conversation =
