@@ -115,7 +115,7 @@ final class OpenStream implements Stream {
 
   @Override
   public boolean isCongested(Lane lane) {
-    return backlog(lane) > budget.mark();
+    return backlog(lane) > Math.min(budget.mark(), progress[lane.ordinal()].mark());
   }
 
   @Override

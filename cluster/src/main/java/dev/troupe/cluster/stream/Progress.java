@@ -14,6 +14,8 @@ final class Progress {
   static final long SMALLEST_WINDOW_BYTES = 32 << 10;
 
   private static final long PERIOD = 250 * Timing.MILLISECOND;
+  private static final long LOWEST_MARK_BYTES = 1 << 20;
+  private static final int WINDOWS_TO_THE_MARK = 4;
 
   /** At this time, a frame was waiting for all bytes below this position. */
   private record Waiting(long since, long position) {}
@@ -27,6 +29,7 @@ final class Progress {
   private long bytesInLastPeriod;
   private long positionAtTick;
   private long movedAt;
+  private volatile long mark = LOWEST_MARK_BYTES;
 
   Progress(Lane lane, Outbox outbox, long now) {
     this.outbox = outbox;
@@ -42,6 +45,11 @@ final class Progress {
     return Math.clamp(recent, SMALLEST_WINDOW_BYTES, largestWindow);
   }
 
+  /** A backlog that drains well before {@link #isLate}, for senders to stay under. Any thread. */
+  long mark() {
+    return mark;
+  }
+
   void tick(long now) {
     long position = outbox.acknowledged();
     if (now - periodStart >= PERIOD) {
@@ -50,6 +58,7 @@ final class Progress {
       positionAtPeriodStart = position;
       periodStart = now;
     }
+    mark = Math.max(LOWEST_MARK_BYTES, WINDOWS_TO_THE_MARK * window());
     if (position != positionAtTick || outbox.backlog() == 0) {
       positionAtTick = position;
       movedAt = now;

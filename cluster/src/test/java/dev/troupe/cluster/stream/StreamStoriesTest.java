@@ -290,6 +290,21 @@ class StreamStoriesTest {
   }
 
   @Test
+  void sendersWhoHoldBackKeepTheirStreamOnASlowLink() {
+    world.bytesPerSecond = 400_000;
+    End end = near.to(far);
+
+    for (int round = 0; round < 100; round++) {
+      while (!end.stream().isCongested(LIVE) && end.stream().isOpen()) {
+        end.send(LIVE, 10_000);
+      }
+      world.run(100);
+    }
+
+    assertThat(end.hasEnded()).isFalse();
+  }
+
+  @Test
   void sendersWhoDoNotHoldBackLoseTheStreamAtItsBudget() {
     End end = near.to(far);
     while (end.send(LIVE, 1 << 20)) {
