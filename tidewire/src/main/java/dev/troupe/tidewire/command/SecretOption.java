@@ -1,0 +1,18 @@
+package dev.troupe.tidewire.command;
+
+import dev.troupe.tidewire.gateway.Tokens;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The secret that signs tokens. */
+final class SecretOption {
+  @Option(
+      names = "--secret",
+      paramLabel = "FILE",
+      description = "Signs tokens, and is the same on every node. Default: ${DEFAULT-VALUE}.")
+  Path file = Path.of("tidewire.secret");
+
+  Tokens tokens() {
+    return Tokens.fromFile(file);
+  }
+}

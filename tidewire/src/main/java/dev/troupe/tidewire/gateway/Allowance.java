@@ -1,0 +1,36 @@
+package dev.troupe.tidewire.gateway;
+
+/**
+ * A token bucket that can be overdrawn. A client that is a little too fast is told so, and only one
+ * that takes no notice is a flood.
+ */
+final class Allowance {
+  private static final int SECONDS_SAVED_UP = 4;
+  private static final int BYTES_PER_FRAME = 1024;
+
+  private final double perNanosecond;
+  private final double most;
+  private double balance;
+  private long countedAt;
+
+  Allowance(int framesPerSecond, long now) {
+    perNanosecond = framesPerSecond / 1e9;
+    most = (double) framesPerSecond * SECONDS_SAVED_UP;
+    balance = most;
+    countedAt = now;
+  }
+
+  void spend(int bytes, long now) {
+    balance = Math.min(most, balance + (now - countedAt) * perNanosecond);
+    balance -= 1 + bytes / BYTES_PER_FRAME;
+    countedAt = now;
+  }
+
+  boolean isOverdrawn() {
+    return balance < 0;
+  }
+
+  boolean isFlooded() {
+    return balance < -most;
+  }
+}

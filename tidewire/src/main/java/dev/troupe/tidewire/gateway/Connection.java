@@ -1,0 +1,112 @@
+package dev.troupe.tidewire.gateway;
+
+import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Chat;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Signs one client in, and then passes its requests to its session. */
+final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** What all connections share. */
+  record Service(Node node, Chat chat, Tokens tokens, Roster roster) {}
+
+  private final Service service;
+  private final Outbox outbox;
+  private final Allowance allowance;
+  private @Nullable SocketClient client;
+
+  Connection(Service service, Outbox outbox, Allowance allowance) {
+    this.service = service;
+    this.outbox = outbox;
+    this.allowance = allowance;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (!(frame instanceof TextWebSocketFrame)) {
+      outbox.close(Farewell.NOT_TEXT);
+    }
+    if (outbox.isClosing()) {
+      return;
+    }
+    OptionalLong id = OptionalLong.empty();
+    try {
+      Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
+      id = message.id();
+      if (client == null) {
+        signIn(context.channel(), message.token());
+      } else if (allowance.isOverdrawn()) {
+        outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
+      } else if (!client.pass(message.request(service.node().nanoTime()))) {
+        outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
+      }
+    } catch (Inbound.Invalid mistake) {
+      outbox.send(Outbound.error(id, "invalid", String.valueOf(mistake.getMessage())));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (client != null) {
+      client.end();
+      service.roster().signOut(client.user());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure instanceof DecoderException) {
+      outbox.close(isTooBig(failure) ? Farewell.TOO_BIG : Farewell.BAD_FRAME);
+      outbox.stopListening();
+      return;
+    }
+    if (!(failure instanceof IOException)) {
+      LOG.warn("Closing the connection from {}", context.channel().remoteAddress(), failure);
+    }
+    context.close();
+  }
+
+  private void signIn(Channel channel, String token) {
+    String user = service.tokens().userOf(token).orElse(null);
+    if (user == null) {
+      outbox.close(Farewell.BAD_TOKEN);
+    } else if (!service.node().isReady() || service.roster().isFull()) {
+      outbox.close(Farewell.TRY_ELSEWHERE);
+    } else if (!service.roster().signIn(channel, user)) {
+      outbox.close(Farewell.TOO_MANY_CONNECTIONS);
+    } else {
+      client = new SocketClient(user, service.node(), outbox);
+      var unused =
+          service
+              .chat()
+              .open(client)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      outbox.close(Farewell.TRY_ELSEWHERE);
+                    }
+                  });
+    }
+  }
+
+  private static boolean isTooBig(Throwable failure) {
+    return failure instanceof TooLongFrameException
+        || (failure instanceof CorruptedWebSocketFrameException corrupt
+            && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Answers the one HTTP request that a connection may make. */
+final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final WebSocketDecoderConfig FRAMES =
+      WebSocketDecoderConfig.newBuilder()
+          .maxFramePayloadLength(Limits.MAX_MESSAGE_BYTES)
+          .closeOnProtocolViolation(false)
+          .build();
+
+  private final BooleanSupplier ready;
+  private final Consumer<ChannelPipeline> onUpgrade;
+
+  Handshake(BooleanSupplier ready, Consumer<ChannelPipeline> onUpgrade) {
+    this.ready = ready;
+    this.onUpgrade = onUpgrade;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (request.decoderResult().isFailure()) {
+      answer(context, HttpResponseStatus.BAD_REQUEST, "That is not HTTP.");
+    } else if (path.equals(Gateway.PATH)) {
+      upgrade(context, request);
+    } else if (!path.equals("/ready")) {
+      answer(context, HttpResponseStatus.NOT_FOUND, "Open a WebSocket to " + Gateway.PATH);
+    } else if (ready.getAsBoolean()) {
+      answer(context, HttpResponseStatus.OK, "Ready.");
+    } else {
+      answer(context, HttpResponseStatus.SERVICE_UNAVAILABLE, "Not ready.");
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof Farewell) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+
+  /** Any origin may connect: it is the token that signs in, and no browser adds that by itself. */
+  private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
+    try {
+      new WebSocketServerHandshaker13(Gateway.PATH, null, FRAMES)
+          .handshake(context.channel(), request)
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    } catch (WebSocketHandshakeException _) {
+      answer(context, HttpResponseStatus.BAD_REQUEST, "This path takes only WebSockets.");
+      return;
+    }
+    onUpgrade.accept(context.pipeline());
+    context.pipeline().remove(this);
+  }
+
+  private static void answer(ChannelHandlerContext context, HttpResponseStatus status, String text) {
+    var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status);
+    int length = response.content().writeCharSequence(text + "\n", UTF_8);
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, "text/plain")
+        .set(HttpHeaderNames.CONNECTION, "close")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, length);
+    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.troupe.tidewire.gateway;
+
+import java.time.Duration;
+
+/**
+ * What one client may take of a node.
+ *
+ * @param framesPerSecond in the long run; a frame counts once more for each KiB that it holds
+ * @param signInWithin from the moment that it connects
+ * @param maxSilence after half of this it is pinged
+ * @param maxUnread bytes that may wait for one client, beyond what the kernel holds
+ * @param maxUnreadOfAll past this, clients are allowed next to nothing unread
+ */
+public record Limits(
+    int framesPerSecond,
+    Duration signInWithin,
+    Duration maxSilence,
+    long maxUnread,
+    long maxUnreadOfAll) {
+  /** As {@code docs/protocol.md} lists them. */
+  public static final Limits DEFAULT =
+      new Limits(
+          50,
+          Duration.ofSeconds(10),
+          Duration.ofSeconds(60),
+          1 << 20,
+          Runtime.getRuntime().maxMemory() / 8);
+
+  static final int MAX_MESSAGE_BYTES = 16 << 10;
+  static final int MAX_STRANGERS = 2000;
+  static final int MAX_CONNECTIONS = 250_000;
+  static final int MAX_CONNECTIONS_OF_USER = 32;
+
+  /** Checks the rate, which an operator may set. */
+  public Limits {
+    if (framesPerSecond < 10) {
+      throw new IllegalArgumentException("Allow at least 10 frames a second");
+    }
+  }
+
+  /** With another rate. */
+  public Limits withFramesPerSecond(int rate) {
+    return new Limits(rate, signInWithin, maxSilence, maxUnread, maxUnreadOfAll);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.troupe.tidewire.gateway;
+
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice;
+import java.util.Locale;
+import java.util.OptionalLong;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The messages for a client, as JSON. */
+final class Outbound {
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  private Outbound() {}
+
+  static byte[] notice(Notice notice, String self, String node) {
+    return JSON.writeValueAsBytes(
+        switch (notice) {
+          case Notice.Said said ->
+              typed("post")
+                  .put("room", said.room())
+                  .put("number", said.number())
+                  .put("author", said.author())
+                  .put("text", said.text());
+          case Notice.SignedIn(var rooms) ->
+              typed("signed_in").put("user", self).put("node", node).putPOJO("rooms", rooms);
+          case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
+          case Notice.Live(var room) -> typed("live").put("room", room);
+          case Notice.Gap(var room, var reason) ->
+              typed("gap").put("room", room).put("reason", word(reason));
+          case Notice.Left(var room) -> typed("left").put("room", room);
+          case Notice.Online(var user, int sessions) ->
+              typed("presence").put("user", user).put("sessions", sessions);
+          case Notice.Answer answer -> answer(answer).put("id", answer.tag());
+        });
+  }
+
+  static byte[] error(OptionalLong id, String reason, String message) {
+    ObjectNode error = typed("error").put("reason", reason).put("message", message);
+    id.ifPresent(value -> error.put("id", value));
+    return JSON.writeValueAsBytes(error);
+  }
+
+  private static ObjectNode answer(Notice.Answer answer) {
+    return switch (answer) {
+      case Notice.Accepted(_, long number) -> typed("accepted").put("number", number);
+      case Notice.Done _ -> typed("done");
+      case Notice.Members(_, var users, int total) ->
+          typed("members").putPOJO("users", users).put("total", total);
+      case Notice.Refused(_, var why) -> typed("refused").put("reason", lowerCase(why));
+      case Notice.Unconfirmed(_, var reason) -> typed("unconfirmed").put("reason", word(reason));
+    };
+  }
+
+  /** One word, since the details of a crash are not for clients. */
+  private static String word(Reason reason) {
+    return switch (reason) {
+      case Reason.Standard standard -> lowerCase(standard);
+      case Reason.Shutdown _ -> "shutdown";
+      case Reason.Failed _, Reason.Crashed _ -> "crashed";
+    };
+  }
+
+  private static String lowerCase(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static ObjectNode typed(String type) {
+    return JSON.createObjectNode().put("type", type);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.troupe.tidewire.gateway;
+
+import dev.troupe.node.Node;
+import dev.troupe.node.NodeBuilder;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.Chat;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+
+/** One whole node of the service. */
+public record Server(Node node, Chat chat, Gateway gateway) implements AutoCloseable {
+  private static final RestartLimit RESTARTS = new RestartLimit(5, Duration.ofSeconds(10));
+
+  /** Starts it, without waiting for the cluster. */
+  public static Server start(
+      NodeBuilder settings, Tokens tokens, InetSocketAddress address, Limits limits) {
+    Node node = settings.messages(Chat.MESSAGES.toArray(Class<?>[]::new)).start();
+    try {
+      var chat = new Chat(node, RESTARTS);
+      return new Server(node, chat, new Gateway(node, chat, tokens, address, limits));
+    } catch (RuntimeException failure) {
+      node.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+    node.close();
+  }
+}

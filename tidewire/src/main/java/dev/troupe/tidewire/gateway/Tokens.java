@@ -1,0 +1,97 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.troupe.tidewire.chat.Chat;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Optional;
+
+/** Signs and checks the tokens that clients sign in with: JWTs under HS256 and a shared secret. */
+public final class Tokens {
+  private static final int MIN_SECRET_BYTES = 32;
+  private static final String ADVICE = "Make one with: head -c 32 /dev/urandom | base64 > ";
+
+  private final byte[] secret;
+
+  private Tokens(byte[] secret) {
+    this.secret = secret;
+  }
+
+  /**
+   * The secret is the file's text, without the white space around it.
+   *
+   * @throws IllegalArgumentException if it cannot be read, or is too short
+   */
+  public static Tokens fromFile(Path file) {
+    byte[] secret;
+    try {
+      secret = Files.readString(file).strip().getBytes(UTF_8);
+    } catch (IOException _) {
+      throw new IllegalArgumentException("Cannot read a secret from " + file + ". " + ADVICE + file);
+    }
+    if (secret.length < MIN_SECRET_BYTES) {
+      throw new IllegalArgumentException(
+          "A secret has at least " + MIN_SECRET_BYTES + " characters. " + ADVICE + file);
+    }
+    return new Tokens(secret);
+  }
+
+  /**
+   * A token with which to sign in as {@code user}, for so long.
+   *
+   * @throws IllegalArgumentException unless the user {@link Chat#isName is a name}
+   */
+  public String sign(String user, Duration life) {
+    if (!isName(user)) {
+      throw new IllegalArgumentException(
+          "A name has 1 to " + Chat.MAX_NAME_LENGTH + " characters and no control characters");
+    }
+    var expiry = Date.from(Instant.now().plus(life));
+    var claims = new JWTClaimsSet.Builder().subject(user).expirationTime(expiry).build();
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+    try {
+      token.sign(new MACSigner(secret));
+    } catch (JOSEException failure) {
+      throw new IllegalStateException("Cannot sign a token", failure);
+    }
+    return token.serialize();
+  }
+
+  /** Whose token it is, if it is ours and is valid now. */
+  Optional<String> userOf(String text) {
+    try {
+      SignedJWT token = SignedJWT.parse(text);
+      if (!token.verify(new MACVerifier(secret))) {
+        return Optional.empty();
+      }
+      JWTClaimsSet claims = token.getJWTClaimsSet();
+      return Optional.ofNullable(claims.getSubject()).filter(user -> isName(user) && isDue(claims));
+    } catch (ParseException | JOSEException | RuntimeException _) {
+      return Optional.empty(); // The parser has more than one way to say that it is no token.
+    }
+  }
+
+  private static boolean isName(String user) {
+    return Chat.isName(user) && Inbound.isUnicode(user);
+  }
+
+  private static boolean isDue(JWTClaimsSet claims) {
+    var now = new Date();
+    Date from = claims.getNotBeforeTime();
+    Date until = claims.getExpirationTime();
+    return (from == null || !now.before(from)) && until != null && now.before(until);
+  }
+}
