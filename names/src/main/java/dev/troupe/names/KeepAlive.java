@@ -1,5 +1,8 @@
 package dev.troupe.names;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** A kind of process of which the cluster runs at most one per id. */
 public interface KeepAlive<M> {
   /** The kind as it was declared. */
@@ -14,4 +17,7 @@ public interface KeepAlive<M> {
 
   /** How many run on this node. */
   int localCount();
+
+  /** The ids of up to {@code limit} that run on this node. It may visit every name held here. */
+  CompletableFuture<List<String>> localIds(int limit);
 }

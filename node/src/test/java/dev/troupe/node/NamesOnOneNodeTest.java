@@ -169,6 +169,17 @@ class NamesOnOneNodeTest {
   }
 
   @Test
+  void aKindListsTheIdsThatRunHere() {
+    var notebooks = node.keepAlive("listed", _ -> new Notebook());
+    node.keepAlive("unlisted", _ -> new Notebook()).get("d").start().join();
+    List.of("a", "b/1", "c").forEach(id -> notebooks.get(id).start().join());
+    notebooks.get("c").stop().join();
+
+    assertThat(notebooks.localIds(10).join()).containsExactlyInAnyOrder("a", "b/1");
+    assertThat(notebooks.localIds(1).join()).hasSize(1);
+  }
+
+  @Test
   void aCrashIsRestartedAndWhoeverSawItReachesTheSuccessor() {
     var options = KeepAliveOptions.DEFAULT.withRestartLimit(new RestartLimit(1000, PATIENCE));
     Kept<Request> notebook = node.keepAlive("phoenix", _ -> new Notebook(), options).get("a");

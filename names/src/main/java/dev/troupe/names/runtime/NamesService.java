@@ -25,7 +25,9 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import dev.troupe.names.keeping.Keeper;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,7 +103,7 @@ public final class NamesService implements Names, AutoCloseable {
             KeptRun.factory(desk, factory, spawning),
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));
-    return new Declared<>(kind, local, finder, router.routes(kind));
+    return new Declared<>(kind, local, desk, protocol.keeper, finder, router.routes(kind));
   }
 
   @Override
@@ -197,7 +199,7 @@ public final class NamesService implements Names, AutoCloseable {
     }
   }
 
-  private record Declared<M>(String kind, Kind local, Finder finder, Routes routes)
+  private record Declared<M>(String kind, Kind local, Desk desk, Keeper keeper, Finder finder, Routes routes)
       implements KeepAlive<M> {
     @Override
     public Kept<M> get(String id) {
@@ -207,6 +209,12 @@ public final class NamesService implements Names, AutoCloseable {
     @Override
     public int localCount() {
       return local.running();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> localIds(int limit) {
+      int most = Math.max(0, limit);
+      return desk.request(request -> request.succeed(keeper.runningIds(local, most)));
     }
   }
 }
