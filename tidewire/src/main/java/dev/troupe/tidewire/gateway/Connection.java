@@ -85,7 +85,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     String user = service.tokens().userOf(token).orElse(null);
     if (user == null) {
       outbox.close(Farewell.BAD_TOKEN);
-    } else if (!service.node().isReady() || service.roster().isFull()) {
+    } else if (!service.node().isReady() || service.roster().signedIn() >= Limits.MAX_CONNECTIONS) {
       outbox.close(Farewell.TRY_ELSEWHERE);
     } else if (!service.roster().signIn(channel, user)) {
       outbox.close(Farewell.TOO_MANY_CONNECTIONS);

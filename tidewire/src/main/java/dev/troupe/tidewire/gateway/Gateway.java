@@ -68,9 +68,9 @@ public final class Gateway implements AutoCloseable {
     return uri;
   }
 
-  /** How many connections each user has to this node. */
-  public Map<String, Integer> connectionsOfUsers() {
-    return service.roster().connectionsOfUsers();
+  /** How many clients are signed in. */
+  public int clientCount() {
+    return service.roster().signedIn();
   }
 
   /** Stops listening, and tells every client to go elsewhere. */

@@ -46,11 +46,7 @@ final class Roster {
     signedIn--;
   }
 
-  synchronized boolean isFull() {
-    return signedIn >= Limits.MAX_CONNECTIONS;
-  }
-
-  synchronized Map<String, Integer> connectionsOfUsers() {
-    return Map.copyOf(connectionsOfUser);
+  synchronized int signedIn() {
+    return signedIn;
   }
 }

@@ -1,0 +1,21 @@
+// Whatever a user has written reaches the page through here, as text and never as HTML.
+import {hueOf} from "./picture.js";
+
+export const find = selector => document.querySelector(selector);
+
+export function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), {className});
+  made.append(...children);
+  return made;
+}
+
+export function tinted(made, name) {
+  made.style.setProperty("--hue", hueOf(name));
+  return made;
+}
+
+export const avatar = name => tinted(element("span", "avatar", [...name][0].toUpperCase()), name);
+
+export const now = timeStyle => element("time", "", new Date().toLocaleTimeString([], {timeStyle}));
+
+export const secondsSince = start => `${((performance.now() - start) / 1000).toFixed(1)} s`;
