@@ -114,7 +114,11 @@ public final class Keeper {
   }
 
   public List<String> runningIds(Kind kind, int limit) {
-    return wards(kind).filter(Ward::isRunning).limit(limit).map(ward -> Keys.id(ward.name())).toList();
+    return wards(kind)
+        .filter(Ward::isRunning)
+        .limit(limit)
+        .map(ward -> Keys.id(ward.name()))
+        .toList();
   }
 
   Collection<Kind> kinds() {

@@ -9,6 +9,7 @@ import dev.troupe.names.Name;
 import dev.troupe.names.Names;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Keeper;
 import dev.troupe.names.keeping.Kind;
 import dev.troupe.names.keeping.Ledger;
 import dev.troupe.names.protocol.NamesProtocol;
@@ -27,7 +28,6 @@ import dev.troupe.state.State;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import dev.troupe.names.keeping.Keeper;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -199,7 +199,8 @@ public final class NamesService implements Names, AutoCloseable {
     }
   }
 
-  private record Declared<M>(String kind, Kind local, Desk desk, Keeper keeper, Finder finder, Routes routes)
+  private record Declared<M>(
+      String kind, Kind local, Desk desk, Keeper keeper, Finder finder, Routes routes)
       implements KeepAlive<M> {
     @Override
     public Kept<M> get(String id) {

@@ -17,6 +17,10 @@ final class Console {
     command.commandLine().getErr().println(line);
   }
 
+  void result(String line) {
+    command.commandLine().getOut().println(line);
+  }
+
   /** Saves and prints a report, and returns the exit status. */
   int conclude(Report report, Path folder) throws IOException {
     Path page = report.writeTo(folder);

@@ -10,6 +10,9 @@ import picocli.CommandLine.ScopeType;
     name = "tidewire",
     description = "A chat service on Troupe, and its benchmark.",
     subcommands = {
+      DemoCommand.class,
+      ServeCommand.class,
+      TokenCommand.class,
       BenchCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,

@@ -38,7 +38,8 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
     this.onPost = onPost;
   }
 
-  void connect(HttpClient http, NodeReport node, Tokens tokens, String name) throws InterruptedException {
+  void connect(HttpClient http, NodeReport node, Tokens tokens, String name)
+      throws InterruptedException {
     await(http.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(node.gateway(), this));
     send(Map.of("type", "sign_in", "token", tokens.sign(name, Duration.ofMinutes(5))));
   }

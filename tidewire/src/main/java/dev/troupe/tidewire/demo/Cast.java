@@ -27,7 +27,8 @@ final class Cast implements AutoCloseable {
   private final Script script;
   private final Fleet fleet;
   private final Tokens tokens;
-  private final HttpClient http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<String> speakers;
   private final Map<String, Bot> bots = new ConcurrentHashMap<>();
@@ -46,7 +47,8 @@ final class Cast implements AutoCloseable {
             .flatMap(List::stream)
             .map(Line::speaker)
             .collect(Collectors.toUnmodifiableSet());
-    speakers.forEach(name -> repeat(() -> visit(name, script.rooms(), ChronoUnit.YEARS.getDuration())));
+    speakers.forEach(
+        name -> repeat(() -> visit(name, script.rooms(), ChronoUnit.YEARS.getDuration())));
     LISTENERS.forEach(name -> repeat(() -> comeAndGo(name)));
     script.conversations().forEach((room, lines) -> repeat(() -> play(room, lines)));
   }

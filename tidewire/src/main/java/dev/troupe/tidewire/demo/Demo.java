@@ -2,7 +2,6 @@ package dev.troupe.tidewire.demo;
 
 import dev.troupe.tidewire.gateway.Tokens;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

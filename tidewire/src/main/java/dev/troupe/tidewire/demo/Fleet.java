@@ -87,7 +87,8 @@ final class Fleet implements AutoCloseable {
             .filter(candidate -> isFree(machine.host(), candidate))
             .findFirst()
             .orElseThrow(() -> new IllegalStateException("No free port near " + machine.address()));
-    return new Plan(machine.name(), new Address(machine.host(), port), "demo", machine.dataFolder());
+    return new Plan(
+        machine.name(), new Address(machine.host(), port), "demo", machine.dataFolder());
   }
 
   private static boolean isFree(String host, int port) {

@@ -30,7 +30,8 @@ final class Site implements AutoCloseable {
   private static final Pattern LOOPBACK = Pattern.compile("(127\\.0\\.0\\.1|localhost)(:\\d+)?");
   private static final Pattern FILE = Pattern.compile("/[a-z]+\\.(html|css|js|svg)");
   private static final Map<String, String> TYPES =
-      Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
   private static final String POLICY =
       "default-src 'self'; connect-src 'self' ws://127.0.0.1:*; frame-ancestors 'none'";
   private static final int MAX_BODY_BYTES = 4096;
@@ -121,7 +122,8 @@ final class Site implements AutoCloseable {
 
   private Reply post(String path, JsonNode body) {
     return switch (path) {
-      case "/api/ticket" -> ticket(tokens.sign(body.path("user").asString(), Duration.ofMinutes(5)));
+      case "/api/ticket" ->
+          ticket(tokens.sign(body.path("user").asString(), Duration.ofMinutes(5)));
       case "/api/kill" -> act(body, NodeProcess::kill);
       case "/api/start" -> act(body, NodeProcess::start);
       default -> Reply.error(404, "No such action");

@@ -25,7 +25,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves one node's chat to WebSocket clients. */
@@ -112,7 +111,8 @@ public final class Gateway implements AutoCloseable {
     var deadline =
         channel
             .eventLoop()
-            .schedule(() -> dismissStranger(channel), limits.signInWithin().toMillis(), MILLISECONDS);
+            .schedule(
+                () -> dismissStranger(channel), limits.signInWithin().toMillis(), MILLISECONDS);
     channel
         .closeFuture()
         .addListener(

@@ -76,7 +76,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.pipeline().remove(this);
   }
 
-  private static void answer(ChannelHandlerContext context, HttpResponseStatus status, String text) {
+  private static void answer(
+      ChannelHandlerContext context, HttpResponseStatus status, String text) {
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status);
     int length = response.content().writeCharSequence(text + "\n", UTF_8);
     response

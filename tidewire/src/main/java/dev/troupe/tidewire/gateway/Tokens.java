@@ -40,7 +40,8 @@ public final class Tokens {
     try {
       secret = Files.readString(file).strip().getBytes(UTF_8);
     } catch (IOException _) {
-      throw new IllegalArgumentException("Cannot read a secret from " + file + ". " + ADVICE + file);
+      throw new IllegalArgumentException(
+          "Cannot read a secret from " + file + ". " + ADVICE + file);
     }
     if (secret.length < MIN_SECRET_BYTES) {
       throw new IllegalArgumentException(
