@@ -43,6 +43,7 @@ final class Assembly {
 
     var hosts =
         new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
+    lifetime.own(hosts);
     int copies = settings.singleCopy() ? 1 : Group.HOMES;
     state =
         lifetime.own(
@@ -52,11 +53,12 @@ final class Assembly {
     names =
         lifetime.own(
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
-    lifetime.own(hosts);
     admission =
         new Admission(settings, hosts, folder, this::settledView, names.whenServing(), lifetime);
 
-    // Owned again, to close first: processes end while their signals can still leave the node.
+    // Owned again, to close sooner: protocols before their storage, and before them processes,
+    // whose signals must still be able to leave the node.
+    lifetime.own(hosts);
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
     lifetime.own(names::beginClosing);

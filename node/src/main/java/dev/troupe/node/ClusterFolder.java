@@ -63,7 +63,8 @@ public final class ClusterFolder {
         }
       }
     } catch (IOException failure) {
-      throw new UncheckedIOException("Cannot make a cluster: " + failure.getMessage(), failure);
+      throw new UncheckedIOException(
+          "Cannot make a cluster: " + DataFolder.explain(failure), failure);
     }
     return cluster;
   }
@@ -95,7 +96,7 @@ public final class ClusterFolder {
               + line(Setting.TLS_AUTHORITY, authority.getFileName()));
     } catch (IOException failure) {
       throw new UncheckedIOException(
-          "Cannot add " + node.name + ": " + failure.getMessage(), failure);
+          "Cannot add " + node.name + ": " + DataFolder.explain(failure), failure);
     }
   }
 

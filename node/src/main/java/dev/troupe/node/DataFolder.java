@@ -8,6 +8,7 @@ import dev.troupe.cluster.host.FileDisk;
 import dev.troupe.cluster.protocol.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -50,6 +51,11 @@ final class DataFolder implements AutoCloseable {
   /** One that is deleted when it is closed. */
   static DataFolder temporary() throws IOException {
     return new DataFolder(Files.createTempDirectory("troupe-"), true);
+  }
+
+  /** The system's own exceptions often have no more than a path for a message. */
+  static String explain(IOException failure) {
+    return failure instanceof FileSystemException ? failure.toString() : "" + failure.getMessage();
   }
 
   static boolean isClaimed(Path folder) {

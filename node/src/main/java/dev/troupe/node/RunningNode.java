@@ -51,9 +51,8 @@ final class RunningNode implements Node {
       return node;
     } catch (IOException failure) {
       lifetime.closeParts();
-      // The message of a subclass is often no more than a path.
-      String why = failure.getClass() == IOException.class ? failure.getMessage() : "" + failure;
-      throw new NodeFailedException("Node " + settings.name() + " cannot start: " + why, failure);
+      throw new NodeFailedException(
+          "Node " + settings.name() + " cannot start: " + DataFolder.explain(failure), failure);
     } catch (RuntimeException | Error failure) {
       lifetime.closeParts();
       throw failure;

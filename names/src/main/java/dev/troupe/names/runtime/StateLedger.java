@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** The ledger as one shared set for each shard. */
-record StateLedger(State state) implements Ledger {
+public record StateLedger(State state) implements Ledger {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int PAGE = 2048;
 

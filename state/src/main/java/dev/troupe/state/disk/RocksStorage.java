@@ -45,7 +45,7 @@ public final class RocksStorage implements Storage, Table {
     }
     try {
       Files.createDirectories(directory);
-      RocksDB.loadLibrary();
+      RocksLibrary.load();
       database = openDatabase();
       return this;
     } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {

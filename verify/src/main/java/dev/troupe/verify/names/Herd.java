@@ -43,7 +43,7 @@ final class Herd {
   }
 
   void declareOn(SimulatedNode node) {
-    NamesProtocol protocol = NamesScenario.protocolOf(node);
+    NamesProtocol protocol = NamesLoad.protocolOf(node);
     var kind =
         new Kind(
             KIND,
@@ -88,7 +88,7 @@ final class Herd {
         meanGap,
         () -> {
           if (!quiet && !simulation.nodes().isEmpty()) {
-            NamesProtocol protocol = NamesScenario.protocolOf(simulation.pick(simulation.nodes()));
+            NamesProtocol protocol = NamesLoad.protocolOf(simulation.pick(simulation.nodes()));
             protocol.site.soon(() -> action.accept(protocol));
           }
         });

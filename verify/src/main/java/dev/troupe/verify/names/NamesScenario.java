@@ -1,16 +1,11 @@
 package dev.troupe.verify.names;
 
-import static dev.troupe.verify.simulation.Violation.check;
-
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.View;
-import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.verify.simulation.Machine;
-import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.time.Duration;
@@ -23,42 +18,27 @@ import java.util.Set;
  * allow. No name may ever have two holders that could act. After healing, every name must be won
  * again, and exactly the kept processes that should run must run.
  */
-public final class NamesScenario implements Scenario {
+public final class NamesScenario extends NamesLoad {
   private static final int SHARDS = 4;
 
   private final Simulation simulation;
   private final Duration repairAfter;
-  private final FlakyLedger ledger;
-  private final Stage stage;
-  private final Race race;
-  private final Herd herd;
   private final Set<String> leaving = new HashSet<>();
   private int founders;
   private long newestView;
-  private long healedAt;
 
   /** A scenario for one simulation. */
   public NamesScenario(Simulation simulation) {
+    var ledger = new FlakyLedger(simulation);
+    super(simulation, _ -> ledger);
     this.simulation = simulation;
     repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 5, 20)));
-    ledger = new FlakyLedger(simulation);
-    stage = new Stage(simulation);
-    race = new Race(simulation, stage);
-    herd = new Herd(simulation, stage);
-  }
-
-  static NamesProtocol protocolOf(SimulatedNode node) {
-    return node.part(NamesProtocol.class);
   }
 
   @Override
   public void boot(SimulatedNode node) {
     founders = founders == 0 ? simulation.machines().size() : founders;
-    NamesProtocol names =
-        node.install(
-            NamesProtocol.NAME,
-            NamesMessage.class,
-            host -> new NamesProtocol(host, ledger, (_, _, then) -> then.run()));
+    super.boot(node);
     List<Address> seeds = simulation.machines().stream().limit(3).map(Machine::address).toList();
     var settings = MembershipSettings.of(seeds).withShards(SHARDS).withRepairAfter(repairAfter);
     node.install(
@@ -70,26 +50,9 @@ public final class NamesScenario implements Scenario {
                     node.disk(),
                     settings,
                     view -> publish(node, view),
-                    names.replica::settledView,
+                    protocolOf(node).replica::settledView,
                     _ -> restart(node)))
         .init(founders);
-    herd.declareOn(node);
-  }
-
-  @Override
-  public void startLoad() {
-    race.start(Duration.ofMillis(simulation.pick(List.of(50, 200))));
-    herd.start();
-  }
-
-  @Override
-  public void onCrash(SimulatedNode node) {
-    stage.onCrash(node);
-  }
-
-  @Override
-  public void checkSafety() {
-    stage.checkOneHolderEach();
   }
 
   /** Names keep nothing on a disk, and membership is tried with lost disks by itself. */
@@ -107,24 +70,8 @@ public final class NamesScenario implements Scenario {
   }
 
   @Override
-  public void onHealed() {
-    healedAt = simulation.now();
-    race.hurry();
-    herd.quieten();
-  }
-
-  @Override
   public Duration patience() {
     return Duration.ofSeconds(60);
-  }
-
-  @Override
-  public void checkProgress() {
-    // A process that comes back by mistake needs time to do so.
-    check(
-        simulation.now() - healedAt > Duration.ofSeconds(12).toNanos(), "it is too early to tell");
-    race.checkEveryNameWasWonSince(healedAt);
-    herd.checkAllAreAsTheyShouldBe();
   }
 
   private void publish(SimulatedNode node, View view) {

@@ -67,7 +67,7 @@ final class Race {
       return;
     }
     String name = simulation.pick(NAMES);
-    var protocol = NamesScenario.protocolOf(simulation.pick(simulation.nodes()));
+    var protocol = NamesLoad.protocolOf(simulation.pick(simulation.nodes()));
     protocol.site.soon(
         () -> {
           List<Puppet> before = stage.holders(name).stream().filter(Puppet::mayAct).toList();

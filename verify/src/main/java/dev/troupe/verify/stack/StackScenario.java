@@ -4,9 +4,11 @@ import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.runtime.StateLedger;
 import dev.troupe.state.service.StateService;
 import dev.troupe.verify.membership.MembershipScenario;
 import dev.troupe.verify.membership.Tenants;
+import dev.troupe.verify.names.NamesLoad;
 import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.SimulatedNode;
@@ -40,7 +42,8 @@ public final class StackScenario implements Scenario {
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
     state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
-    layers = List.of(state, membership);
+    var names = new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node)));
+    layers = List.of(state, names, membership);
   }
 
   @Override
@@ -95,7 +98,9 @@ public final class StackScenario implements Scenario {
   private final class UpperLayers implements Tenants {
     @Override
     public long settledView(SimulatedNode node) {
-      return node.part(StateService.class).settledView();
+      return Math.min(
+          node.part(StateService.class).settledView(),
+          NamesLoad.protocolOf(node).replica.settledView());
     }
 
     @Override

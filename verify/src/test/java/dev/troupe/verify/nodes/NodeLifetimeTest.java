@@ -19,6 +19,7 @@ class NodeLifetimeTest {
     public void start(Node node, Console console) {
       var root = node.supervise(SupervisorSpec.of("top", Strategy.ONE_FOR_ONE));
       node.whenDown(root.pid()).thenAccept(reason -> console.report("root ended: " + reason));
+      console.on("read", _ -> node.state().flag("any").read());
       console.on(
           "kill-root",
           _ -> {
@@ -49,6 +50,16 @@ class NodeLifetimeTest {
       node.restart(Disk.KEPT).awaitReady();
       assertThat(cluster.join().awaitReady().ask("members")).isEqualTo("n0 n1 n2 n3");
     }
+  }
+
+  @Test
+  void aKilledNodeLeavesNothingInTheTemporaryFolder(@TempDir Path temporary) {
+    try (var cluster =
+        RealCluster.start(folder, 1, Mortal.class, "-Djava.io.tmpdir=" + temporary)) {
+      cluster.node(0).ask("read");
+    }
+
+    assertThat(temporary).isEmptyDirectory();
   }
 
   @Test
