@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
-/** Two processes play ping-pong for 3 seconds, after as long a warm-up. */
+/** Two processes play ping-pong for 3 seconds, after a warm-up. */
 final class RoundTrip {
   static final Factory<String, Ping> ECHO = new Factory<>("echo", String.class, Ping.class);
 
@@ -28,12 +28,13 @@ final class RoundTrip {
     private final Pid<Ping> echo;
     private final CompletableFuture<Histogram> result;
     private final Histogram nanos = new Histogram(3);
-    private final long measuredFrom = System.nanoTime() + PERIOD_NANOS;
+    private final long measuredFrom;
     private long sentAt = System.nanoTime();
     private long sequence;
 
-    Client(Pid<Ping> echo, CompletableFuture<Histogram> result) {
+    Client(Pid<Ping> echo, long warmUpNanos, CompletableFuture<Histogram> result) {
       this.echo = echo;
+      this.measuredFrom = System.nanoTime() + warmUpNanos;
       this.result = result;
     }
 
@@ -63,13 +64,14 @@ final class RoundTrip {
 
   static Map<String, Number> local(String key) throws Exception {
     try (Engine engine = Engine.start(EngineSettings.named("micro"))) {
-      return play(key, engine, engine.spawn(echo()));
+      return play(key, engine, engine.spawn(echo()), PERIOD_NANOS);
     }
   }
 
   static Map<String, Number> remote(String key) throws Exception {
     try (TwoNodes nodes = new TwoNodes()) {
-      return play(key, nodes.near, nodes.startFar(ECHO));
+      // At a few thousand trips a second, the JIT needs longer to see enough of them.
+      return play(key, nodes.near, nodes.startFar(ECHO), 5 * PERIOD_NANOS);
     }
   }
 
@@ -77,10 +79,10 @@ final class RoundTrip {
     return (_, ping) -> ping.replyTo().send(new Pong(ping.sequence(), ping.text()));
   }
 
-  private static Map<String, Number> play(String key, Processes processes, Pid<Ping> echo)
-      throws Exception {
+  private static Map<String, Number> play(
+      String key, Processes processes, Pid<Ping> echo, long warmUpNanos) throws Exception {
     var result = new CompletableFuture<Histogram>();
-    processes.spawn(new Client(echo, result));
+    processes.spawn(new Client(echo, warmUpNanos, result));
     Histogram nanos = result.get(1, TimeUnit.MINUTES);
     return Map.of(
         key,
