@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -12,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  * which the stream's order puts in place before the process's first step.
  */
 sealed interface Birth {
-  /** To a node's {@link Nursery}. The process is dropped unless it is begun within the timeout. */
+  /**
+   * To a node's {@link Nursery}. The process is dropped unless it is begun within the timeout.
+   *
+   * @param argument encoded apart, so that a node without the factory or its types can still say so
+   */
   record Prepare(
       String factory,
-      Object argument,
+      Bytes argument,
       @Nullable Pid<?> parent,
       @Nullable MailboxLimit mailbox,
       Duration timeout,

@@ -21,6 +21,9 @@ final class Credits {
   /** How long a question may stay unanswered before offers stop waiting for it. */
   private static final long ANSWER_NANOS = 100_000_000;
 
+  /** An answer may be used up by what was sent since the question, or by other senders. */
+  private static final int MAX_WAITS = 3;
+
   private static final class Account {
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
@@ -80,23 +83,28 @@ final class Credits {
    * waits for the answer that is under way.
    */
   boolean spend(long receiver, int weight) {
-    while (true) {
+    for (int waits = 0; ; waits++) {
       Account account;
+      Control.Room before;
       Wait answer;
       synchronized (this) {
         account = open(receiver);
         if (closed || account.spend(weight)) {
           return true;
         }
-        if (account.isFull() || account.overdue) {
+        if (account.isFull() || account.overdue || waits == MAX_WAITS) {
           return false;
         }
+        before = account.granted;
         answer = new Wait();
         account.waiting.add(answer);
       }
       answer.await(ANSWER_NANOS);
       synchronized (this) {
-        account.overdue |= account.waiting.remove(answer);
+        if (account.granted == before) {
+          account.overdue = true;
+          account.wake();
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Output;
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
@@ -86,7 +87,12 @@ final class Envelope {
   }
 
   private void put(Codec codec, Object value) {
-    codec.encode(value, out.clear().writeInt(0));
+    try {
+      codec.encode(value, out.clear().writeInt(0));
+    } catch (InvalidMessageException refused) {
+      out.clear();
+      throw refused;
+    }
     out.overwriteInt(0, out.size() - Integer.BYTES);
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.cluster.remote;
 
-import dev.troupe.cluster.Factory;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
@@ -19,18 +19,15 @@ final class Nursery {
   private static final Logger LOG = LoggerFactory.getLogger(Nursery.class);
 
   private final Engine engine;
-  private final Map<String, Function<Object, Behavior<?>>> factories = new ConcurrentHashMap<>();
+  private final Map<String, Function<Bytes, Behavior<?>>> factories = new ConcurrentHashMap<>();
 
   Nursery(Engine engine) {
     this.engine = engine;
   }
 
-  <A> void define(Factory<A, ?> factory, Function<A, ? extends Behavior<?>> make) {
-    Function<Object, Behavior<?>> checked =
-        argument -> make.apply(factory.argument().cast(argument));
-    if (factories.putIfAbsent(factory.name(), checked) != null) {
-      throw new IllegalStateException(
-          "A factory named '" + factory.name() + "' is defined already");
+  void define(String name, Function<Bytes, Behavior<?>> factory) {
+    if (factories.putIfAbsent(name, factory) != null) {
+      throw new IllegalStateException("A factory named '" + name + "' is defined already");
     }
   }
 
@@ -53,7 +50,7 @@ final class Nursery {
 
     @Override
     public void onStart(Context<Birth.Begin> self) {
-      Function<Object, Behavior<?>> factory = factories.get(request.factory());
+      Function<Bytes, Behavior<?>> factory = factories.get(request.factory());
       if (factory == null) {
         String problem = "%s has no factory named '%s'; define it there";
         refuse(self, new Reason.Failed(problem.formatted(engine.id().name(), request.factory())));

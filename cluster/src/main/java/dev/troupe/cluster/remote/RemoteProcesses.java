@@ -9,6 +9,7 @@ import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Context;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.NodeId;
@@ -87,12 +88,14 @@ public final class RemoteProcesses implements Cluster {
   @Override
   public <A, M> void define(Factory<A, M> factory, Function<A, ? extends Behavior<M>> make) {
     register(factory.argument(), factory.messages());
-    nursery.define(factory, make);
+    nursery.define(
+        factory.name(),
+        argument -> make.apply(peers.codec.decode(argument.toArray(), factory.argument())));
   }
 
   @Override
   public <A, M> Pid<M> start(String node, Factory<A, M> factory, A argument, Duration timeout) {
-    return starting(node, factory, timeout).run(null, argument, SpawnOptions.DEFAULT);
+    return starting(node, factory, argument, timeout).run(null, SpawnOptions.DEFAULT);
   }
 
   @Override
@@ -103,20 +106,21 @@ public final class RemoteProcesses implements Cluster {
       A argument,
       SpawnOptions options,
       Duration timeout) {
-    return starting(node, factory, timeout).run(self, argument, options);
+    return starting(node, factory, argument, timeout).run(self, options);
   }
 
   @Override
   public <A, M> CompletableFuture<Pid<M>> launch(
       String node, Factory<A, M> factory, A argument, Duration timeout) {
-    Messages.weigh(argument);
-    RemoteStart<A, M> start = starting(node, factory, timeout);
-    return CompletableFuture.supplyAsync(
-        () -> start.run(null, argument, SpawnOptions.DEFAULT), peers.engine);
+    RemoteStart<M> start = starting(node, factory, argument, timeout);
+    return CompletableFuture.supplyAsync(() -> start.run(null, SpawnOptions.DEFAULT), peers.engine);
   }
 
-  private <A, M> RemoteStart<A, M> starting(String node, Factory<A, M> factory, Duration timeout) {
+  private <A, M> RemoteStart<M> starting(
+      String node, Factory<A, M> factory, A argument, Duration timeout) {
     register(factory.argument(), factory.messages());
-    return new RemoteStart<>(peers, node, factory, timeout);
+    Messages.weigh(argument);
+    return new RemoteStart<>(
+        peers, node, factory, Bytes.copyOf(peers.codec.encode(argument)), timeout);
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.Factory;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
@@ -14,24 +15,26 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's side of one {@link Birth}. It blocks. */
-final class RemoteStart<A, M> {
+final class RemoteStart<M> {
   private final Peers peers;
   private final String node;
-  private final Factory<A, M> factory;
+  private final Factory<?, M> factory;
+  private final Bytes argument;
   private final Duration timeout;
   private final long began;
 
-  RemoteStart(Peers peers, String node, Factory<A, M> factory, Duration timeout) {
+  RemoteStart(Peers peers, String node, Factory<?, M> factory, Bytes argument, Duration timeout) {
     this.peers = peers;
     this.node = node;
     this.factory = factory;
+    this.argument = argument;
     this.timeout = timeout;
     this.began = peers.engine.nanoTime();
   }
 
   /** {@code self} may be null if the options ask for no link or monitor. */
   @SuppressWarnings("unchecked") // The factory's name stands for its types on every node.
-  Pid<M> run(@Nullable Context<?> self, A argument, SpawnOptions options) {
+  Pid<M> run(@Nullable Context<?> self, SpawnOptions options) {
     if (options.name() != null) {
       throw new IllegalArgumentException(
           "A local name belongs to this node; let the new process register one on its own");

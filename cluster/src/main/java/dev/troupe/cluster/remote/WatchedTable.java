@@ -75,17 +75,13 @@ final class WatchedTable {
     return signals;
   }
 
-  /**
-   * The signals for a message lost between two processes. Where either the watcher or the local
-   * process is unknown, they may be the same, so the watch fires.
-   */
+  /** The signals for a message lost between two processes. An unknown sender, 0, may be anyone. */
   List<Runnable> onLoss(long local, long target) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.get(target);
     if (entry != null) {
       for (Watch watch : Watch.listOf(entry.first)) {
-        Pid<?> owner = watch.owner();
-        if (local == 0 || owner == null || owner.number() == local) {
+        if (local == 0 || watch.mayBeFor(local)) {
           signals.add(entry.takeSignal(watch, Reason.NO_CONNECTION));
         }
       }

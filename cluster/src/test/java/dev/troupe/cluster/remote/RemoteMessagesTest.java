@@ -117,6 +117,14 @@ class RemoteMessagesTest extends TwoNodes {
   }
 
   @Test
+  void anUnreadableReplyFailsItsCallAtOnce() {
+    Pid<Pid<Object>> replier = a.engine.spawn((_, replyTo) -> replyTo.send(new Novelty()));
+    var call =
+        bob.submit(_ -> b.see(replier).<Object>call(replyTo -> replyTo, FakeNetwork.PATIENCE));
+    assertThatThrownBy(() -> network.await(call)).hasMessageContaining("NO_CONNECTION");
+  }
+
+  @Test
   void aDamagedFrameIsRefusedOrTakenButBreaksNothing() {
     ann.run(self -> self.link(ann.see(bob)));
     ann.run(self -> self.monitor(ann.see(bob)));

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RemoteStartTest extends TwoNodes {
+  record Unheard() {}
+
   record Plan(String act, Pid<Object> audience) {}
 
   private static final Factory<Plan, Object> ACTOR =
@@ -89,8 +91,9 @@ class RemoteStartTest extends TwoNodes {
     assertFails(start("a", "refuse"), "why");
     assertFails(start("b", "unmakeable"), "no such act");
     assertFails(start("nowhere", "live"), "NO_CONNECTION");
-    var unknown = new Factory<>("unknown", String.class, String.class);
-    assertFails(a.cluster.launch("b", unknown, "", TIMEOUT), "b has no factory named 'unknown'");
+    var unknown = new Factory<>("unknown", Unheard.class, String.class);
+    assertFails(
+        a.cluster.launch("b", unknown, new Unheard(), TIMEOUT), "b has no factory named 'unknown'");
   }
 
   @Test

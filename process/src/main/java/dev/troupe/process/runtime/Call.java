@@ -34,8 +34,8 @@ final class Call<R> extends Phantom<R> {
         }
 
         @Override
-        public @Nullable Pid<?> owner() {
-          return caller;
+        public boolean mayBeFor(long number) {
+          return number == number() || (caller != null && number == caller.number);
         }
 
         @Override

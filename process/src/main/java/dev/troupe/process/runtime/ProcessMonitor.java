@@ -46,8 +46,8 @@ final class ProcessMonitor extends Watch implements Monitor {
   }
 
   @Override
-  public Pid<?> owner() {
-    return watcher;
+  public boolean mayBeFor(long number) {
+    return number == watcher.number;
   }
 
   @Override

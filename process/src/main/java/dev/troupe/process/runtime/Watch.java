@@ -24,9 +24,9 @@ public abstract class Watch extends Tie {
    */
   public abstract void fire(Pid<?> pid, Reason reason);
 
-  /** The process on whose behalf this watches, if that is known. */
-  public @Nullable Pid<?> owner() {
-    return null;
+  /** Whether this may be watching for the local pid with this number: true unless known not to. */
+  public boolean mayBeFor(long number) {
+    return true;
   }
 
   /** The watches of a list, which stays as it is. */

@@ -146,11 +146,14 @@ class RemoteFaultsTest {
     order(0, "crowd", "crowd", "n1", CROWD);
     awaitAtLeast(0, "crowd", "watching", CROWD);
     assertUndisturbed(victims, 0, 1);
+    order(0, "pair", "meanwhile", "n2");
     long diedAt = System.currentTimeMillis();
     try (Damage _ = cluster.network().isolate(n(1))) {
       n(1).kill();
       assertSignalled(0, "crowd", CROWD, diedAt, 4_000);
       assertSignalled(0, victims, PAIRS, diedAt, 4_000);
+      assertUndisturbed("meanwhile", 0, 2);
+      System.out.println("Bystanders' longest silence: " + get(0, "meanwhile", "longestSilence"));
     } finally {
       cluster.node(1).restart(LocalNode.Disk.KEPT);
     }
