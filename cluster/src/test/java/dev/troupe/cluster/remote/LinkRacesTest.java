@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.process.runtime.AnyPid;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,27 @@ class LinkRacesTest extends TwoNodes {
       network.await(both);
       agreedLink(ann, bob, "in round " + round);
     }
+  }
+
+  /** A process changes its own end and then tells the session; here frames come in between. */
+  @Test
+  void framesInTheMiddleOfALinkOrUnlinkLeaveNoHalfLink() {
+    AnyPid<Object> local = AnyPid.of(ann.pid);
+    AnyPid<Object> remote = AnyPid.of(ann.see(bob));
+
+    local.linkFrom(remote);
+    bob.run(self -> self.link(bob.see(ann)));
+    bob.run(self -> self.unlink(bob.see(ann)));
+    network.settle();
+    remote.linkFrom(local);
+    assertThat(agreedLink(ann, bob, "after the link")).isTrue();
+
+    local.unlinkFrom(remote);
+    bob.run(self -> self.unlink(bob.see(ann)));
+    bob.run(self -> self.link(bob.see(ann)));
+    network.settle();
+    remote.unlinkFrom(local);
+    assertThat(agreedLink(ann, bob, "after the unlink")).isFalse();
   }
 
   private void take(int step, Puppet near, Puppet far) {
