@@ -2,8 +2,8 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class LinkTable {
   private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId) {}
 
   private final Consumer<Control> out;
-  private final Map<Pair, End> ends = new HashMap<>();
+  private final Map<Pair, End> ends = new LinkedHashMap<>();
   private long lastUnlinkId;
 
   LinkTable(Consumer<Control> out) {

@@ -4,8 +4,8 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Watch;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -39,7 +39,7 @@ final class WatchedTable {
 
   private final Consumer<Control> out;
   private final Later later;
-  private final Map<Long, Entry> entries = new HashMap<>();
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
   private List<Entry> lingering = new ArrayList<>();
 
   WatchedTable(Consumer<Control> out, Later later) {
