@@ -52,6 +52,7 @@ public record Change(Bytes bytes) {
       writeAll(out, next.outgoing(), voter -> writeId(out, voter));
       writeMembers(out, base.view().members(), next.view().members());
       writeAll(out, next.view().leaving(), out::writeUTF);
+      writeAll(out, next.view().declared(), out::writeUTF);
       writeGroups(out, base.view().groups(), next.view());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -85,9 +86,10 @@ public record Change(Bytes bytes) {
       List<NodeId> outgoing = readAll(in, () -> readId(in));
       Map<String, Member> members = readMembers(in, base.view().members());
       Set<String> leaving = Set.copyOf(readAll(in, in::readUTF));
+      Set<String> declared = Set.copyOf(readAll(in, in::readUTF));
       List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
       return new Agreement(
-          cluster, epoch, voters, outgoing, new View(number, members, leaving, groups));
+          cluster, epoch, voters, outgoing, new View(number, members, leaving, declared, groups));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

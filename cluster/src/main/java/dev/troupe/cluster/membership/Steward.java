@@ -64,7 +64,9 @@ final class Steward {
         }
       }
     }
-    return new View(view.number() + 1, members, leaving, groups);
+    Set<String> declared = new HashSet<>(conditions.declared());
+    declared.retainAll(members.keySet());
+    return new View(view.number() + 1, members, leaving, declared, groups);
   }
 
   /**
@@ -129,6 +131,7 @@ final class Steward {
   private static boolean isAlike(View one, View other) {
     return one.members().equals(other.members())
         && one.leaving().equals(other.leaving())
+        && one.declared().equals(other.declared())
         && one.groups().equals(other.groups());
   }
 }

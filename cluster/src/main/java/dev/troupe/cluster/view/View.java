@@ -16,15 +16,26 @@ import java.util.TreeSet;
  * @param members the newest incarnation of each node, in order of name; a silent node stays until
  *     its seats have moved
  * @param leaving members that are giving up their seats
+ * @param declared members that an operator says are gone for good, so that nothing waits for them
  * @param groups one for each shard; their number never changes
  */
 public record View(
-    long number, Map<String, Member> members, Set<String> leaving, List<Group> groups) {
+    long number,
+    Map<String, Member> members,
+    Set<String> leaving,
+    Set<String> declared,
+    List<Group> groups) {
   /** Makes the collections immutable, in an order that is the same on every node. */
   public View {
     members = Collections.unmodifiableMap(new LinkedHashMap<>(new TreeMap<>(members)));
     leaving = Collections.unmodifiableSet(new TreeSet<>(leaving));
+    declared = Collections.unmodifiableSet(new TreeSet<>(declared));
     groups = List.copyOf(groups);
+  }
+
+  /** A view in which nobody is declared gone. */
+  public View(long number, Map<String, Member> members, Set<String> leaving, List<Group> groups) {
+    this(number, members, leaving, Set.of(), groups);
   }
 
   /** The shard of a key: the same on every node, in every view and in every release. */

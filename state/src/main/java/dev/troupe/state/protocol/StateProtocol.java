@@ -121,6 +121,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final class StoreListener implements StoreQueue.Listener {
     @Override
     public void onOpened() {
+      settledView = 0;
       catchUp.onStore(true);
     }
 
@@ -183,10 +184,10 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   /**
-   * The newest view in which this node had nothing left to wait for: it had fetched all that it
-   * could reach of its shards and, if it was leaving and had no seats left, handed over all that it
-   * held. A node whose disk has failed can fetch nothing, and holds nobody up for that.
-   * Thread-safe.
+   * The newest view in which this node had caught up on all its shards and, if it was leaving and
+   * had no seats left, handed over all that it held. Groups wait for this before they change again,
+   * so that they never leave their data behind. A node whose disk has failed cannot catch up, and
+   * holds nobody up for that; once the disk works, it starts again from 0. Thread-safe.
    */
   public long settledView() {
     return settledView;
@@ -278,7 +279,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   private boolean isSettled() {
-    return (queue.isFailing() || !catchUp.isBusy())
+    return (queue.isFailing() || catchUp.isDone())
         && (!peers.isAboutToGo() || offerer.hasHandedOver());
   }
 }

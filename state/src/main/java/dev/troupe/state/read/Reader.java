@@ -131,6 +131,9 @@ public final class Reader {
         }
       }
       if (now - fetch.made > TIMEOUT.toNanos()) {
+        if (awaitsOwnWrites(fetch)) {
+          fetch.gathered = Answer.declined(fetch.query.id());
+        }
         finish(fetch);
       } else {
         advance(fetch);
@@ -147,7 +150,8 @@ public final class Reader {
   }
 
   private void advance(Fetch fetch) {
-    boolean expectsMore = fetch.awaited.stream().anyMatch(node -> !peers.isLate(node));
+    boolean expectsMore =
+        awaitsOwnWrites(fetch) || fetch.awaited.stream().anyMatch(node -> !peers.isLate(node));
     if (fetch.query.observing() && expectsMore) {
       return;
     }
@@ -156,6 +160,11 @@ public final class Reader {
     } else if (!expectsMore) {
       askMore(fetch);
     }
+  }
+
+  /** However slow its own disk is, a node must not overlook what it has written itself. */
+  private boolean awaitsOwnWrites(Fetch fetch) {
+    return fetch.query.observing() && fetch.awaited.contains(peers.self());
   }
 
   /** A write does not wait for homes to come back, since it may be able to do without. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Census;
@@ -12,21 +13,26 @@ import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this node may answer reads of a shard, since an old disk looks like a current one.
  *
  * <p>It first absorbs what every member in reach holds of the shard. Among them must be a home that
  * has caught up, or else every seat of the group: any of those might have the only copy left. Only
- * an answer given in the view that made this node a home, or a later one, counts: after that view
- * nobody lets go of a fact before this node has it.
+ * an operator can excuse one. Only an answer given in the view that made this node a home, or a
+ * later one, counts: after that view nobody lets go of a fact before this node has it.
  */
 public final class CatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+  private static final Duration BETWEEN_COMPLAINTS = Duration.ofSeconds(15);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(50);
 
   /** Streams take a moment to open after a start. */
@@ -46,6 +52,7 @@ public final class CatchUp {
   private final Peers peers;
   private final Traffic traffic;
   private final Alarm nextRound;
+  private final Alarm nextComplaint;
   private final BitSet caughtUp = new BitSet();
   private final Map<Integer, Progress> pending = new TreeMap<>();
   private final Set<NodeId> asked = new HashSet<>();
@@ -59,6 +66,7 @@ public final class CatchUp {
     this.peers = peers;
     this.traffic = traffic;
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
+    nextComplaint = new Alarm(host, BETWEEN_COMPLAINTS, this::complain);
   }
 
   /** Whether reads of a shard may be answered. */
@@ -66,9 +74,9 @@ public final class CatchUp {
     return caughtUp.get(shard);
   }
 
-  /** Whether anything is left to absorb from the members that can be asked. */
-  public boolean isBusy() {
-    return !open || pending.values().stream().anyMatch(progress -> !hasAllInReach(progress));
+  /** Whether this node answers reads of all its shards. */
+  public boolean isDone() {
+    return open && pending.isEmpty();
   }
 
   /** The store has been opened, or has failed. Either way, what was known no longer holds. */
@@ -138,6 +146,7 @@ public final class CatchUp {
     if (!pending.isEmpty()) {
       others().filter(peers::isInReach).filter(peer -> !asked.contains(peer)).forEach(this::ask);
       nextRound.set();
+      nextComplaint.set();
     }
   }
 
@@ -154,16 +163,38 @@ public final class CatchUp {
   }
 
   private boolean isEnough(int shard, Progress progress) {
-    List<String> seats = peers.view().group(shard).seats();
     return hasAllInReach(progress)
-        && (progress.absorbedCaughtUpHome
-            || missing(progress).noneMatch(peer -> seats.contains(peer.name())));
+        && (progress.absorbedCaughtUpHome || missingSeats(shard, progress).findAny().isEmpty());
+  }
+
+  private Stream<NodeId> missingSeats(int shard, Progress progress) {
+    View view = peers.view();
+    return missing(progress)
+        .filter(peer -> view.group(shard).seats().contains(peer.name()))
+        .filter(peer -> !view.declared().contains(peer.name()));
+  }
+
+  private void complain() {
+    var awaited = new LinkedHashSet<NodeId>();
+    pending.forEach(
+        (shard, progress) ->
+            missingSeats(shard, progress).filter(seat -> !canAnswer(seat)).forEach(awaited::add));
+    if (!awaited.isEmpty()) {
+      LOG.warn(
+          "{} shards cannot be read here, as their only current copy may be on {}. Bring those"
+              + " nodes back, or declare them down if they are gone for good",
+          pending.size(),
+          awaited);
+    }
   }
 
   private boolean hasAllInReach(Progress progress) {
     boolean inGrace = host.nanoTime() - graceEnds < 0;
-    return missing(progress)
-        .noneMatch(peer -> inGrace || (peers.isInReach(peer) && !withoutDisk.contains(peer)));
+    return missing(progress).noneMatch(peer -> inGrace || canAnswer(peer));
+  }
+
+  private boolean canAnswer(NodeId peer) {
+    return peers.isInReach(peer) && !withoutDisk.contains(peer);
   }
 
   private Stream<NodeId> missing(Progress progress) {

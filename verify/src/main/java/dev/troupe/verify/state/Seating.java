@@ -31,6 +31,7 @@ final class Seating implements Seats {
   private final int shards;
   private final Map<String, Member> members = new TreeMap<>();
   private final Set<String> leaving = new TreeSet<>();
+  private final Set<String> declared = new TreeSet<>();
   private final Map<String, Long> stoppedAt = new TreeMap<>();
   private final Map<String, Long> seatlessSince = new TreeMap<>();
   private View view = new View(0, Map.of(), Set.of(), List.of());
@@ -115,7 +116,9 @@ final class Seating implements Seats {
         removed = true;
       }
     }
-    if (removed || !groups.equals(view.groups())) {
+    declared.addAll(conditions.declared());
+    declared.retainAll(members.keySet());
+    if (removed || !declared.equals(view.declared()) || !groups.equals(view.groups())) {
       simulation.count("views that moved seats");
       announce(groups);
     }
@@ -152,8 +155,9 @@ final class Seating implements Seats {
   }
 
   private void announce(List<Group> groups) {
-    View next = new View(view.number() + 1, members, leaving, groups);
+    View next = new View(view.number() + 1, members, leaving, declared, groups);
     view = next;
+    simulation.note("view " + next.number(), groups.stream().map(Group::seats).toList());
     for (SimulatedNode node : simulation.nodes()) {
       if (next.holds(node.id())) {
         simulation.after(

@@ -140,9 +140,7 @@ final class SetWorkload implements Workload {
 
   private void audit(Element element) {
     if (element.mustStay()) {
-      Bytes place = Places.child(ROOT, simulation.codec().encode(element.number));
-      List<Machine> holders =
-          simulation.machines().stream().filter(m -> holds(m, element.key, place)).toList();
+      List<Machine> holders = holders(element);
       check(
           holders.size() >= Group.HOMES - lostDisks.getAsInt(),
           "%s is only on %s, with %d disks lost",
@@ -150,6 +148,11 @@ final class SetWorkload implements Workload {
           holders,
           lostDisks.getAsInt());
     }
+  }
+
+  private List<Machine> holders(Element element) {
+    Bytes place = Places.child(ROOT, simulation.codec().encode(element.number));
+    return simulation.machines().stream().filter(m -> holds(m, element.key, place)).toList();
   }
 
   private static boolean holds(Machine machine, String key, Bytes place) {
@@ -183,7 +186,9 @@ final class SetWorkload implements Workload {
         boolean everywhere = element.add.isRefused() || Clients.isSettled(element.remove, calm);
         check(!(everywhere && element.mustBeGone()), "%s is there", element);
       } else if (element.key.equals(key) && Clients.isSettled(element.add, calm)) {
-        check(!element.mustStay(), "%s is missing", element);
+        if (element.mustStay()) {
+          throw new AssertionError(element + " is missing; it is on " + holders(element));
+        }
       }
     }
   }
