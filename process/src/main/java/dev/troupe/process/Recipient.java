@@ -18,7 +18,10 @@ public interface Recipient<M> {
    */
   void send(M message);
 
-  /** Sends, unless the receiver is past its mailbox's high mark. Returns whether it was sent. */
+  /**
+   * Sends, unless the receiver is past its mailbox's high mark or the way to its node is congested.
+   * Returns whether it was sent. It may wait a round trip to learn that from another node.
+   */
   default boolean offer(M message) {
     return offer(message, Duration.ZERO);
   }
