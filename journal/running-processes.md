@@ -19,9 +19,8 @@ We took the last, and fall back to the second for exactly those turns that need 
 - A handler that blocks *in the runtime* (`call`, `receive`) hands its seat to a new worker first.
 - One that blocks elsewhere, or spins, is found by a watchdog that looks every millisecond. Its worker is detached, and
   the process gets a thread of its own until a turn of it is quick again.
-- Found one by one, 20,000 blockers would cost 20,000 ticks. So a new worker first gives as many tasks a thread each as
-  there are slow ones at large (at most 1,024), which doubles while they keep coming. All 20,000 are blocked, and the test
-  is over, in 1.9 s.
+- Found one by one, 20,000 blockers would cost 20,000 ticks. So a new worker first gives some tasks a thread each: twice as
+  many for every recent find that is still stuck, up to 1,023.
 - Spinners can hold every carrier thread. The watchdog then adds carriers through `VirtualThreadSchedulerMXBean`, and the
   operating system preempts.
 - A detached worker never takes another task. That is what makes it safe to interrupt it for a kill.
@@ -42,5 +41,12 @@ locals. HotSpot checks that such a frame would fit even in compiled code, so the
 - A successor first *copied* its predecessor's queue. With 100,000 queued processes that each block in `call`, that is
   quadratic: the test took 29.5 s. A worker that leaves willingly now hands over the queue itself, and the whole test class
   takes 8 s.
+- **The cure fed the disease.** The first full-size overload, on cores shared with other work, took a node from 48 threads
+  to 3,153 and cut it off for good. Tasks that were merely short of a core looked stuck. Their number set the number of
+  suspects, whose queued threads counted as stuck in turn; and "fewer completions than carriers" counted as starvation,
+  which got easier to meet with every carrier added. Now only finds that are *still* stuck count, only *no* completions are
+  starvation, the patience grows with the pool, and a fan-out counts towards the length of a turn.
+- Raising the pool's parallelism wakes nobody, and nor does submitting to a queue that is not empty. Spinners sat queued for
+  2-10 s beside a dozen idle carriers while the watchdog piled empty tasks behind them. It now submits from new threads.
 - Figures on a shared machine vary by a factor of three: the same build gave 2.6 and 7.6 million spawns a second within a
   minute. Only alternating runs on a quiet machine count; see `docs/performance.md`.

@@ -33,6 +33,9 @@ final class Turn {
   /** The letter whose handler is running. */
   @Nullable Letter handling;
 
+  /** Letters handled and fanned out since the turn began. */
+  int effort;
+
   private volatile boolean acting;
   private int depth;
   private volatile @Nullable Wait waitingAt;
@@ -135,6 +138,7 @@ final class Turn {
       }
     }
     if (process != null) {
+      effort += all.length;
       process.beforeSendAll(receivers);
     }
     enter();

@@ -16,7 +16,8 @@ final class Carriers implements AutoCloseable {
   private static final int SPARE = 2;
 
   private static final int MAX_ADDED = 8192;
-  private static final int STARVED_TICKS_BEFORE_GROWTH = 2;
+  private static final int MAX_ROUSED = 16;
+  private static final int PATIENCE_TICKS = 3;
   private static final int CALM_TICKS_BEFORE_SHRINKING = 1000;
 
   private int added;
@@ -31,25 +32,20 @@ final class Carriers implements AutoCloseable {
   /** Called every tick. Returns whether threads are waiting for a carrier in vain. */
   boolean adjust(long progress) {
     long waiting = POOL.getQueuedVirtualThreadCount();
-    int size = POOL.getParallelism();
-    // A crowd of short-lived threads also fills the pool, but drains by itself.
-    boolean starved = waiting > 0 && progress - lastProgress < size;
-    boolean full = starved && POOL.getMountedVirtualThreadCount() >= size;
+    // While any thread gets its turn, the queue drains, and more carriers would only add to the
+    // load. This must not get easier to meet as the pool grows, or overload would feed on itself.
+    boolean starved = waiting > 0 && progress == lastProgress;
     lastProgress = progress;
     starvedTicks = starved ? starvedTicks + 1 : 0;
-    calmTicks = full ? 0 : calmTicks + 1;
-    if (starvedTicks >= STARVED_TICKS_BEFORE_GROWTH) {
-      starvedTicks = 0;
-      if (full) {
+    calmTicks = starved ? 0 : calmTicks + 1;
+    if (starved && starvedTicks % PATIENCE_TICKS == 0) {
+      if (idle() == 0 && starvedTicks >= PATIENCE_TICKS + added / 8) {
         resize((int) Math.min(MAX_ADDED, added + Math.min(waiting + SPARE, added)));
       }
-      // The pool wakes or starts one carrier when it is handed something. If that one picks a
-      // spinner, the rest wait for good beside idle carriers, unless the pool is handed more.
-      Thread.startVirtualThread(() -> {});
+      rouse((int) Math.min(Math.min(waiting, idle()), MAX_ROUSED));
     } else if (calmTicks >= CALM_TICKS_BEFORE_SHRINKING && added > SPARE) {
       calmTicks = 0;
-      int unused = size - POOL.getMountedVirtualThreadCount();
-      resize(Math.max(SPARE, added - Math.max(0, unused) / 2));
+      resize(Math.max(SPARE, added - idle() / 2));
     }
     return starved;
   }
@@ -57,6 +53,21 @@ final class Carriers implements AutoCloseable {
   @Override
   public void close() {
     resize(0);
+  }
+
+  private static int idle() {
+    return Math.max(0, POOL.getParallelism() - POOL.getMountedVirtualThreadCount());
+  }
+
+  /**
+   * The pool wakes a carrier only for a task that is put into an empty queue. If that carrier picks
+   * a spinner, the rest wait for good beside idle carriers. A thread always submits to the same
+   * queue, so it takes new threads to find empty ones.
+   */
+  private static void rouse(int carriers) {
+    for (int i = 0; i < carriers; i++) {
+      Thread.ofPlatform().daemon().start(() -> Thread.startVirtualThread(() -> {}));
+    }
   }
 
   private void resize(int target) {

@@ -1,5 +1,7 @@
 package dev.troupe.process.schedule;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -14,13 +16,20 @@ final class Watchdog {
 
   private static final int QUIET_TICKS_BEFORE_REST = 16;
 
-  /** A running task gets longer than a blocked one: the machine may merely be busy. */
-  private static final int TICKS_TO_CALL_IT_SPINNING = 4;
+  /**
+   * A task that runs, or waits for a monitor, gets longer than a parked one: the machine may merely
+   * be busy. Meanwhile other workers steal from its queue.
+   */
+  private static final int TICKS_TO_CALL_IT_SPINNING = 10;
 
-  private static final int MAX_SUSPECTS = 1024;
+  private static final int REMEMBERED_FINDS = 10;
+  private static final long REMEMBERED_NANOS = 200_000_000;
+
+  private record Find(Worker worker, long time) {}
 
   private final Scheduler scheduler;
   private final Thread thread;
+  private final Deque<Find> finds = new ArrayDeque<>();
   private volatile boolean resting;
 
   Watchdog(Scheduler scheduler, String name) {
@@ -71,16 +80,30 @@ final class Watchdog {
 
   /** Returns whether the worker was found stuck. */
   private boolean inspect(Worker worker, long step, int stuckTicks) {
-    if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING || (stuckTicks > 0 && worker.isBlocked())) {
-      // Slow tasks come in crowds. Each one found costs a seat a tick, so the more are at large,
-      // the more of the next tasks get a thread each without being tried first.
-      worker.detachAsSlow(step, Math.min(MAX_SUSPECTS, scheduler.unaccounted()));
+    if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING || (stuckTicks > 0 && worker.isParked())) {
+      worker.detachAsSlow(step, suspectsAfter(worker));
       return true;
     }
     if (worker.queue.size() > 0) {
       scheduler.wakeOne();
     }
     return false;
+  }
+
+  /**
+   * Slow tasks come in crowds, and finding each costs a seat a tick or more. So every recent find
+   * that is still stuck doubles the number of tasks that get a thread without being tried first. A
+   * task that was only short of a core ends at once, and soon counts no more.
+   */
+  private int suspectsAfter(Worker stuck) {
+    long now = System.nanoTime();
+    finds.removeIf(find -> find.worker().hasEnded() || now - find.time() > REMEMBERED_NANOS);
+    int suspects = (1 << finds.size()) - 1;
+    if (finds.size() == REMEMBERED_FINDS) {
+      finds.removeFirst();
+    }
+    finds.addLast(new Find(stuck, now));
+    return suspects;
   }
 
   /** Returns whether new work ended the rest. */

@@ -119,8 +119,13 @@ public final class Worker {
     return step;
   }
 
-  boolean isBlocked() {
-    return thread.getState() != Thread.State.RUNNABLE;
+  boolean isParked() {
+    Thread.State state = thread.getState();
+    return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
+  }
+
+  boolean hasEnded() {
+    return !thread.isAlive();
   }
 
   /** Detaches this worker if it is still inside the task that it ran at {@code seen}. */

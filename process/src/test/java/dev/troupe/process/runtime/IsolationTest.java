@@ -12,6 +12,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.SpawnOptions;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -51,13 +53,43 @@ class IsolationTest {
             Script.of(
                 _ -> {
                   spinning.countDown();
-                  while (!over.get()) {
-                    Thread.onSpinWait();
-                  }
+                  spinUntil(over);
                 }));
       }
       assertThat(spinning.await(30, SECONDS)).isTrue();
       assertBystanderAnswers();
+    } finally {
+      over.set(true);
+    }
+  }
+
+  @Test
+  void aShortageOfCoresIsNotMistakenForSpinners() throws Exception {
+    int cores = Runtime.getRuntime().availableProcessors();
+    var pool = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    int before = pool.getParallelism();
+    var over = new AtomicBoolean();
+    var handled = new LongAdder();
+    try {
+      for (int i = 0; i < 3 * cores; i++) {
+        Thread.ofPlatform().start(() -> spinUntil(over));
+      }
+      List<Pid<String>> listeners =
+          IntStream.range(0, 2000).mapToObj(_ -> engine.<String>spawn((_, _) -> {})).toList();
+      for (int i = 0; i < 2000; i++) {
+        Behavior<String> busy =
+            (self, message) -> {
+              handled.increment();
+              self.sendAll(listeners, message);
+              self.pid().send(message);
+            };
+        engine.spawn(busy).send("again");
+      }
+      await()
+          .during(Duration.ofSeconds(4))
+          .atMost(Duration.ofSeconds(30))
+          .failFast(() -> pool.getParallelism() > before + 64)
+          .until(() -> handled.sum() > 0);
     } finally {
       over.set(true);
     }
@@ -212,6 +244,12 @@ class IsolationTest {
     CompletableFuture<Reason> end = engine.whenDown(script);
     script.send("go");
     assertThat(end.get(30, SECONDS).toString()).contains("wait with call()");
+  }
+
+  private static void spinUntil(AtomicBoolean over) {
+    while (!over.get()) {
+      Thread.onSpinWait();
+    }
   }
 
   private void assertBystanderAnswers() {
