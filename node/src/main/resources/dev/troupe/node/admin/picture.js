@@ -41,7 +41,7 @@ styles.replaceSync(`
   }
   .node {
     --state: var(--busy);
-    position: relative; box-sizing: border-box; padding: 10px 12px; min-height: 132px;
+    position: relative; box-sizing: border-box; padding: 10px 12px; min-height: 144px;
     display: flex; flex-direction: column; gap: 6px;
     background: var(--card); border: 1px solid var(--line); border-radius: 14px;
     box-shadow: 0 6px 20px light-dark(#0b1b2a14, #0005); transition: border-color .4s;
@@ -67,7 +67,8 @@ styles.replaceSync(`
   .chip.stranded { background: none; border: 1px dashed var(--faint); color: var(--faint); }
   .kind { color: var(--faint); font-size: 12px; }
   .dots { margin-left: auto; display: flex; gap: 3px; }
-  .dots i { width: 6px; height: 6px; border-radius: 50%; background: oklch(.72 .11 var(--hue)); animation: appear .6s; }
+  .dots i { width: 6px; height: 6px; border-radius: 50%; background: var(--faint); animation: appear .6s; }
+  .kind:nth-child(odd) i { background: var(--up); }
   @keyframes appear { from { scale: 2.5; opacity: 0; } }
   .warning { color: var(--down); font-size: 12px; }
   footer { margin-top: auto; }
@@ -93,7 +94,7 @@ const counted = (count, word) =>
 
 /** The same name has the same colour, wherever it is shown. */
 export function hueOf(text) {
-  return [...text].reduce((hash, letter) => (hash * 47 + letter.codePointAt(0)) % 360, 7);
+  return [...text].reduce((hash, letter) => (hash * 67 + letter.codePointAt(0)) % 360, 7);
 }
 
 /** Keeps one child for each key, so that a click or an animation survives an update. */
@@ -131,7 +132,6 @@ function showKinds(parent, kinds) {
   const make = () => element("div", "kind", element("span"), element("span", "dots"));
   reconcile(parent, kinds.map(each => each.kind), make).forEach((row, index) => {
     const {kind, count} = kinds[index];
-    row.style.setProperty("--hue", hueOf(kind));
     row.firstChild.textContent = counted(count, kind);
     const dots = Array.from({length: Math.min(count, MOST_DOTS)}, (_, dot) => `${dot}`);
     reconcile(row.lastChild, dots, () => element("i"));

@@ -41,6 +41,9 @@ public final class Chat {
   /** The most users that one session may watch. Further watches are ignored. */
   public static final int MAX_WATCHED = 1000;
 
+  /** A user in so many rooms is refused another. */
+  public static final int MAX_ROOMS_OF_USER = 1000;
+
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private static final String ROOM = "room";

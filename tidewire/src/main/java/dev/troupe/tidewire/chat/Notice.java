@@ -62,6 +62,8 @@ public sealed interface Notice extends SessionMessage {
     /** The session is not signed in, or too few nodes are in reach. */
     UNAVAILABLE,
     /** The room's name is empty, too long or holds control characters. */
-    BAD_NAME
+    BAD_NAME,
+    /** The user is in {@link Chat#MAX_ROOMS_OF_USER} rooms. */
+    TOO_MANY_ROOMS
   }
 }

@@ -104,6 +104,11 @@ final class User implements Behavior<UserMessage> {
   }
 
   private void save(Context<UserMessage> self, Change change) {
+    boolean full = memberships.size() >= Chat.MAX_ROOMS_OF_USER;
+    if (full && change.join() && find(change.room()).isEmpty()) {
+      change.reply().send(new Refused(change.tag(), Refusal.TOO_MANY_ROOMS));
+      return;
+    }
     SharedSet<String> rooms = chat.roomsOf(name);
     var write = change.join() ? rooms.add(change.room()) : rooms.remove(change.room());
     self.onComplete(

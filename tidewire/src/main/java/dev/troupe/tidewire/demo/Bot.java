@@ -23,12 +23,15 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  private record Pending(long id, CompletableFuture<Boolean> accepted) {}
+
   private final BiConsumer<String, String> onPost;
   private final Set<String> live = ConcurrentHashMap.newKeySet();
   private final StringBuilder partial = new StringBuilder();
   private volatile @Nullable WebSocket socket;
   private volatile boolean signedIn;
   private volatile boolean over;
+  private volatile Pending pending = new Pending(0, new CompletableFuture<>());
   private long requests;
 
   /**
@@ -53,13 +56,16 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
     }
   }
 
-  /** Returns whether the room was live. */
+  /** Returns whether the room has accepted it. */
   synchronized boolean post(String room, String text) throws InterruptedException {
     if (over || !live.contains(room)) {
       return false;
     }
-    send(Map.of("type", "post", "id", ++requests, "room", room, "text", text));
-    return true;
+    var answer = new CompletableFuture<Boolean>();
+    pending = new Pending(++requests, answer);
+    send(Map.of("type", "post", "id", requests, "room", room, "text", text));
+    await(answer);
+    return answer.getNow(false);
   }
 
   boolean isOver() {
@@ -69,6 +75,7 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
   @Override
   public void close() {
     over = true;
+    pending.accepted().complete(false);
     WebSocket open = socket;
     if (open != null) {
       open.abort();
@@ -104,7 +111,12 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
 
   private void heard(JsonNode message) {
     String room = message.path("room").asString();
-    switch (message.path("type").asString()) {
+    String type = message.path("type").asString();
+    Pending post = pending;
+    if (message.path("id").asLong(-1) == post.id()) {
+      post.accepted().complete(type.equals("accepted"));
+    }
+    switch (type) {
       case "signed_in" -> signedIn = true;
       case "live" -> live.add(room);
       case "gap" -> live.remove(room);

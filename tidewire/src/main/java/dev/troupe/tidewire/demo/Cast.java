@@ -83,6 +83,7 @@ final class Cast implements AutoCloseable {
 
   /** Stays for so long, or until the connection ends. */
   private void visit(String name, List<String> rooms, Duration stay) throws InterruptedException {
+    Thread.sleep(seconds(0, 2)); // So that each sees where those before it went.
     NodeReport node = fleet.nodeForClient().orElse(null);
     if (node == null) {
       return;

@@ -66,13 +66,12 @@ final class Fleet implements AutoCloseable {
     return nodes.stream().filter(node -> node.name().equals(name)).findAny();
   }
 
-  /** As a load balancer would choose: the quieter of two ready nodes that are drawn at random. */
+  /** As a load balancer would choose: a ready node with the fewest clients. */
   Optional<NodeReport> nodeForClient() {
     var drawn = new ArrayList<>(nodes);
     Collections.shuffle(drawn);
     return drawn.stream()
         .flatMap(node -> node.report().filter(NodeReport::ready).stream())
-        .limit(2)
         .min(Comparator.comparingInt(NodeReport::sessions));
   }
 

@@ -18,7 +18,6 @@ import tools.jackson.databind.node.ObjectNode;
 final class NodeProcess {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final int MOST_ROOMS_NAMED = 12;
 
   private final LocalNode machine;
   private final JavaCommand command;
@@ -86,7 +85,7 @@ final class NodeProcess {
       node.put("processes", rooms.size() + report.users() + report.sessions());
       node.putPOJO("reaches", report.reaches());
       ArrayNode kinds = node.putArray("kinds");
-      var named = rooms.stream().sorted().limit(MOST_ROOMS_NAMED).toList();
+      var named = rooms.stream().sorted().toList();
       kinds.addObject().put("kind", "room").put("count", rooms.size()).putPOJO("names", named);
       kinds.addObject().put("kind", "user").put("count", report.users());
       kinds.addObject().put("kind", "session").put("count", report.sessions());

@@ -86,7 +86,7 @@ function refresh() {
   if (!signedIn) return;
   wanted.forEach(async room => {
     const answer = await link.ask({type: "join", room});
-    if (answer.type === "done" || answer.reason === "invalid") wanted.delete(room);
+    if (answer.type === "done" || ["invalid", "too_many_rooms"].includes(answer.reason)) wanted.delete(room);
   });
   listMembers(chosen());
 }
@@ -119,9 +119,10 @@ function show() {
 function showHeader() {
   const room = chosen();
   const home = room && cluster.homeOf(room.name);
+  const here = home && room.live;
   find("#room-name").textContent = room ? `#${room.name}` : signedIn && !wanted.size ? "Join a room" : "Connecting…";
-  find("#room-state").textContent = !room ? "" : !room.live ? "waiting for the room…" : home ? `runs on ${home}` : "";
-  find("#room-state").classList.toggle("away", !room?.live);
+  find("#room-state").textContent = !room ? "" : here ? `runs on ${home}` : "waiting for the room…";
+  find("#room-state").classList.toggle("away", !here);
 }
 
 function showPeople(members) {

@@ -1,10 +1,12 @@
 // The cluster's side of the page: feeds the picture, and tells in words what it shows.
 import "./picture.js";
-import {element, find, now, secondsSince} from "./dom.js";
+import {element, find, now} from "./dom.js";
 import {call} from "./link.js";
 
 const POLL_MILLIS = 250;
 const MOST_EVENTS = 50;
+
+const secondsSince = start => `${((performance.now() - start) / 1000).toFixed(1)} s`;
 
 export class Cluster {
   /** The node that this page is connected to. */

@@ -17,5 +17,3 @@ export function tinted(made, name) {
 export const avatar = name => tinted(element("span", "avatar", [...name][0].toUpperCase()), name);
 
 export const now = timeStyle => element("time", "", new Date().toLocaleTimeString([], {timeStyle}));
-
-export const secondsSince = start => `${((performance.now() - start) / 1000).toFixed(1)} s`;

@@ -1,5 +1,5 @@
 // One room as this page has seen it.
-import {avatar, element, now, secondsSince, tinted} from "./dom.js";
+import {avatar, element, now, tinted} from "./dom.js";
 
 const MOST_LINES = 300;
 
@@ -35,15 +35,12 @@ export class Room {
   }
 
   lose(why) {
-    if (this.live) this.#gap = {why, since: performance.now(), line: this.note(`${why} Waiting for the room…`, "warning")};
+    if (this.live) this.#gap = {why, line: this.note(`${why} Waiting…`, "warning")};
     this.live = false;
   }
 
   regain() {
-    if (this.#gap) {
-      const {why, since, line} = this.#gap;
-      line.textContent = `${why} Back after ${secondsSince(since)}; posts from that time may be missing.`;
-    }
+    if (this.#gap) this.#gap.line.textContent = `${this.#gap.why} It is back, but posts may be missing here.`;
     this.#gap = null;
     this.live = true;
   }

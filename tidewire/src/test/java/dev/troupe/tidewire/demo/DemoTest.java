@@ -1,0 +1,176 @@
+package dev.troupe.tidewire.demo;
+
+import static dev.troupe.tidewire.demo.Browser.PATIENCE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.testkit.cluster.JavaCommand;
+import dev.troupe.testkit.cluster.Jvm;
+import dev.troupe.testkit.cluster.LocalCluster;
+import dev.troupe.tidewire.command.Tidewire;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One run of {@code bin/tidewire demo}, from its start to its end. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@SuppressWarnings("NullAway.Init")
+class DemoTest {
+  @TempDir static Path folder;
+
+  private static LocalCluster launcher;
+  private static Path temporary;
+  private static Jvm demo;
+  private static URI page;
+
+  @BeforeAll
+  static void start() throws IOException {
+    launcher = LocalCluster.open(folder);
+    temporary = Files.createDirectory(folder.resolve("tmp"));
+    var command =
+        JavaCommand.of(Tidewire.class, "demo").withJvmOptions("-Djava.io.tmpdir=" + temporary);
+    demo = launcher.startClient("demo", command);
+    page = URI.create(List.of(demo.receive(PATIENCE.multipliedBy(2)).split(" ")).getLast());
+  }
+
+  @AfterAll
+  static void stop() {
+    launcher.close();
+  }
+
+  @Test
+  @Order(1)
+  void otherSitesCanNeitherKillNodesNorGetTokens() throws IOException {
+    String host = page.getAuthority();
+    String rebound = "evil.example:" + page.getPort();
+
+    for (String action : List.of("/api/kill", "/api/ticket")) {
+      assertThat(http("POST", action, host, "http://evil.example")).contains(" 403 ");
+      assertThat(http("POST", action, host, "http://127.0.0.1:1")).contains(" 403 ");
+      assertThat(http("POST", action, host, "null")).contains(" 403 ");
+      assertThat(http("POST", action, rebound, "http://" + rebound)).contains(" 403 ");
+      assertThat(http("GET", action, host, "http://" + host)).contains(" 404 ");
+    }
+    assertThat(http("GET", "/../script.txt", host, "")).contains(" 404 ");
+    assertThat(http("GET", "/api/cluster", host, "")).contains("\"up\"").doesNotContain("down");
+    assertThat(http("GET", "/", host, "")).contains("frame-ancestors 'none'");
+    assertThat(http("POST", "/api/ticket", host, "http://" + host)).contains(" 200 ", "token");
+  }
+
+  @Test
+  @Order(2)
+  void twoVisitorsChatAndWhatTheyWriteIsNeverHtml(@TempDir Path profile) throws IOException {
+    String hostile = "<img src=x onerror=alert(1)>";
+    try (var browser = new Browser(profile)) {
+      String first = browser.newTab();
+      visit(browser, "ada");
+      browser.see("#people .online", "priya");
+      browser.enter("#join input", hostile);
+      browser.see("#room-name", hostile);
+
+      browser.newTab();
+      visit(browser, "<u>bob</u>");
+      browser.enter("#join input", hostile);
+      browser.see("#room-name", hostile);
+      say(browser, "<u>hello</u> " + hostile);
+
+      browser.turnTo(first);
+      assertThat(browser.see(".post", "<u>hello</u> " + hostile)).contains("<u>bob</u>");
+      browser.see("#people .online", "<u>bob</u>");
+      browser.see(".chip", hostile);
+      assertThat(browser.texts("u, img[src=x]")).isEmpty();
+
+      browser.click("#leave");
+      browser.see("#room-name", "#lobby");
+      browser.see(".post", "");
+      assertThat(browser.texts("#rooms li")).hasSize(5);
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  @Order(3)
+  void aKilledNodesRoomComesBackElsewhereAndThePageReconnects(@TempDir Path profile)
+      throws IOException {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "cleo");
+      String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
+
+      browser.click("[aria-label='Kill " + home + "']");
+      browser.see("#events li", "#lobby came back");
+      browser.see(".node[data-state=up] .chip", "lobby");
+      browser.see(".note", "It is back");
+      say(browser, "after the room's node");
+
+      browser.click("[aria-label='Start " + home + "']");
+      browser.see("#tally", "5 of 5");
+      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
+      browser.click("[aria-label='Kill " + mine + "']");
+      browser.see(".note", "Your connection was lost. It is back");
+      browser.see("#connection", "Connected to ");
+      await().atMost(PATIENCE).until(() -> !browser.texts("#connection").toString().contains(mine));
+      say(browser, "after my own node");
+      assertThat(browser.texts(".node[data-state=down] .name")).containsExactly(mine);
+    }
+  }
+
+  @Test
+  @Order(4)
+  void stoppingItLeavesNoProcessAndNoFile() {
+    List<ProcessHandle> nodes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
+    assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);
+    assertThat(temporary).isNotEmptyDirectory();
+
+    demo.terminate();
+    demo.awaitExit(PATIENCE);
+
+    assertThat(nodes).noneMatch(ProcessHandle::isAlive);
+    assertThat(temporary).isEmptyDirectory();
+    assertThat(demo.log()).content().doesNotContain("Exception");
+  }
+
+  private static void visit(Browser browser, String name) {
+    browser.open(page);
+    browser.see("#connection", "Connected");
+    browser.enter("#me input", name);
+    browser.see("#people .online", name);
+  }
+
+  /** Says it until it is heard, as a person would whose post met a room that was not back yet. */
+  private static void say(Browser browser, String text) {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              browser.see("#room-state", "runs on");
+              browser.enter("#composer input", text);
+              browser.see(".post p, .note", text);
+              return browser.texts(".post p").contains(text);
+            });
+  }
+
+  private static String http(String method, String path, String host, String origin)
+      throws IOException {
+    String body = "{\"node\":\"n0\",\"user\":\"mallory\"}";
+    String request =
+        "%s %s HTTP/1.1\r\nHost: %s\r\nOrigin: %s\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s"
+            .formatted(method, path, host, origin, body.length(), body);
+    try (var socket = new Socket(page.getHost(), page.getPort())) {
+      socket.setSoTimeout((int) PATIENCE.toMillis());
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

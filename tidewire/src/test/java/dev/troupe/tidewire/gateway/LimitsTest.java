@@ -1,0 +1,164 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
+import dev.troupe.process.supervision.DynamicSupervisor;
+import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import dev.troupe.process.supervision.Children;
+import dev.troupe.tidewire.chat.Chat;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What takes other limits, or a hand inside the node, to bring about. */
+@SuppressWarnings("NullAway.Init")
+class LimitsTest {
+  private static final long PLENTY = Long.MAX_VALUE;
+
+  @TempDir Path folder;
+  private Tokens tokens;
+  private Server server;
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  @Test
+  void aSessionsDeathClosesItsConnectionAndLeavesNoSessionBehind() throws IOException {
+    start(PATIENCE, PLENTY);
+    var ada = signIn("ada", "hall");
+    Pid<?> session = Objects.requireNonNull(sessions().getFirst().pid());
+
+    server.node().kill(session);
+
+    assertThat(ada.closeCode()).isEqualTo(1011);
+    await().atMost(PATIENCE).until(() -> sessions().isEmpty());
+  }
+
+  @Test
+  void connectionsThatVanishWhileSigningInLeaveNoSessionsBehind() throws IOException {
+    start(PATIENCE, PLENTY);
+    for (int i = 0; i < 200; i++) {
+      Talker.connect(server.gateway().uri()).offer(tokens.sign("user " + i, PATIENCE)).close();
+    }
+    signIn("last");
+
+    await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1 && sessions().size() == 1);
+  }
+
+  @Test
+  void aClientThatAnswersNoPingIsClosedAndAQuietOneIsNot() throws IOException {
+    start(Duration.ofSeconds(2), PLENTY);
+    var quiet = signIn("quiet", "hall");
+    var frozen = signIn("frozen", "attic");
+    frozen.stopReading();
+    frozen.post("attic", "its echo is the last that is read");
+
+    await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
+    quiet.say("hall", "still here");
+  }
+
+  @Test
+  void clientsThatTogetherLeaveTooMuchUnreadAreClosedAndTheRoomIsGivenBack() throws IOException {
+    start(PATIENCE, 1 << 20);
+    var poster = signIn("poster", "hall");
+    for (int round = 0; round < 2; round++) {
+      Stream.of("a", "b", "c").forEach(user -> signIn(user, "hall").stopReading());
+      for (int i = 0; i < 2000 && server.gateway().clientCount() > 1; i++) {
+        poster.say("hall", "x".repeat(3000));
+      }
+      await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
+    }
+    assertThat(poster.isOpen()).isTrue();
+  }
+
+  @Test
+  void oneUserCannotTakeAllConnections() throws IOException {
+    start(PATIENCE, PLENTY);
+    var held = Stream.generate(() -> signIn("greedy")).limit(Limits.MAX_CONNECTIONS_OF_USER).toList();
+    var extra = Talker.connect(server.gateway().uri()).offer(tokens.sign("greedy", PATIENCE));
+
+    assertThat(extra.closeCode()).isEqualTo(4006);
+    held.getFirst().close();
+    await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == held.size() - 1);
+    signIn("greedy");
+  }
+
+  @Test
+  void oneUserCannotJoinRoomsWithoutEnd() throws IOException {
+    start(PATIENCE, PLENTY);
+    var rooms = IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList();
+    server.chat().roomsOf("joiner").addAll(rooms).join();
+    var joiner = signIn("joiner", "room 0");
+
+    assertThat(joiner.ask("join", "one more").toString()).contains("refused", "too_many_rooms");
+    joiner.ask("leave", "room 0");
+    assertThat(Talker.type(joiner.ask("join", "one more"))).isEqualTo("done");
+  }
+
+  @Test
+  void strangersWhoHoldConnectionsOpenKeepNobodyOut() throws IOException {
+    start(PATIENCE, PLENTY);
+    var early = signIn("early", "hall");
+    var held = new ArrayList<Socket>();
+    try {
+      while (held.size() < Limits.MAX_STRANGERS + 100) {
+        held.add(new Socket("127.0.0.1", server.gateway().uri().getPort()));
+      }
+      held.getFirst().setSoTimeout((int) PATIENCE.toMillis());
+
+      assertThat(held.getFirst().getInputStream().read()).isEqualTo(-1);
+      signIn("late", "hall").say("hall", "in");
+      early.hear("in");
+    } finally {
+      for (Socket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aTakenPortAndAWeakSecretAreExplained() throws IOException {
+    start(PATIENCE, PLENTY);
+    var taken = new InetSocketAddress("127.0.0.1", server.gateway().uri().getPort());
+    Path weak = Files.writeString(folder.resolve("weak"), "hunter2");
+
+    assertThatThrownBy(() -> Server.start(Node.builder(), tokens, taken, Limits.DEFAULT))
+        .hasMessageContainingAll("Cannot listen", ":" + taken.getPort());
+    assertThatThrownBy(() -> Tokens.fromFile(weak)).hasMessageContaining("Make one with");
+  }
+
+  private void start(Duration maxSilence, long maxUnreadOfAll) throws IOException {
+    tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
+    var limits = new Limits(100_000, PATIENCE.multipliedBy(2), maxSilence, PLENTY, maxUnreadOfAll);
+    var anyPort = new InetSocketAddress("127.0.0.1", 0);
+    server = Server.start(Node.builder().unsafeSingleCopy(), tokens, anyPort, limits);
+    server.node().awaitReady(PATIENCE);
+  }
+
+  private Talker signIn(String user, String... rooms) {
+    return Talker.signIn(server.gateway().uri(), tokens, user, rooms);
+  }
+
+  private List<Children.Entry> sessions() {
+    var spec = DynamicSupervisorSpec.<String, String>of("sessions", _ -> (_, _) -> {});
+    return DynamicSupervisor.of(server.node(), spec).children(1000).join().listed();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.troupe.tidewire.gateway;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.node.ClusterFolder;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.testkit.cluster.JavaCommand;
+import dev.troupe.testkit.cluster.LocalCluster;
+import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.tidewire.command.Tidewire;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Real JVMs that run {@code bin/tidewire serve}. Node 0 lets its clients send very fast. */
+final class Servers implements AutoCloseable {
+  final Path secret;
+  final Tokens tokens;
+
+  private final LocalCluster cluster;
+  private final List<URI> uris;
+
+  Servers(Path folder, int count) throws IOException {
+    secret = Files.writeString(folder.resolve("secret"), "a secret of thirty-two characters\n");
+    tokens = Tokens.fromFile(secret);
+    cluster = LocalCluster.open(folder);
+    List<LocalNode> nodes = Stream.generate(cluster::add).limit(count).toList();
+    var settings =
+        ClusterFolder.init(folder.resolve("cluster"), nodes.stream().map(Servers::plan).toList());
+    for (LocalNode node : nodes) {
+      node.start(
+          JavaCommand.of(
+                  Tidewire.class,
+                  "serve",
+                  settings.configuration(node.name()).toString(),
+                  "--secret=" + secret,
+                  "--listen=127.0.0.1:0",
+                  "--frames-per-second=" + (node.index() == 0 ? 100_000 : 50))
+              .withJvmOptions("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + folder));
+    }
+    uris = nodes.stream().map(node -> URI.create(node.jvm().receive(Talker.PATIENCE))).toList();
+  }
+
+  LocalNode node(int index) {
+    return cluster.node(index);
+  }
+
+  URI uri(int node) {
+    return uris.get(node);
+  }
+
+  Talker signIn(int node, String user, String... rooms) {
+    return Talker.signIn(uri(node), tokens, user, rooms);
+  }
+
+  String run(String... arguments) {
+    return cluster
+        .startClient("command", JavaCommand.of(Tidewire.class, arguments))
+        .receive(Talker.PATIENCE);
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private static Plan plan(LocalNode node) {
+    return new Plan(node.name(), Address.parse(node.address()), "test", node.dataFolder());
+  }
+}

@@ -1,0 +1,172 @@
+package dev.troupe.tidewire.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JDK's WebSocket client, with a record of all that it has heard. */
+final class Talker implements WebSocket.Listener, AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final int NO_FAREWELL = 1006;
+
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  private final List<JsonNode> heard = Collections.synchronizedList(new ArrayList<>());
+  private final CompletableFuture<Integer> closed = new CompletableFuture<>();
+  private final StringBuilder partial = new StringBuilder();
+  private final AtomicLong requests = new AtomicLong();
+  private volatile boolean reading = true;
+  private volatile @Nullable WebSocket socket;
+
+  static Talker connect(URI uri) {
+    var talker = new Talker();
+    talker.socket = HTTP.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(uri, talker).join();
+    return talker;
+  }
+
+  static Talker signIn(URI uri, Tokens tokens, String user, String... rooms) {
+    Talker talker = connect(uri).offer(tokens.sign(user, PATIENCE));
+    talker.first("signed_in");
+    for (String room : rooms) {
+      assertThat(type(talker.ask("join", room))).isEqualTo("done");
+    }
+    return talker;
+  }
+
+  static String type(JsonNode message) {
+    return message.path("type").asString();
+  }
+
+  Talker offer(String token) {
+    send(Map.of("type", "sign_in", "token", token));
+    return this;
+  }
+
+  WebSocket socket() {
+    return Objects.requireNonNull(socket);
+  }
+
+  void send(Map<String, ?> message) {
+    send(JSON.writeValueAsString(message));
+  }
+
+  void send(String text) {
+    socket().sendText(text, true).orTimeout(PATIENCE.toSeconds(), SECONDS).join();
+  }
+
+  JsonNode ask(String type, String room) {
+    long id = requests.incrementAndGet();
+    send(Map.of("type", type, "id", id, "room", room));
+    return answerTo(id);
+  }
+
+  /** Returns the request's id, without waiting. */
+  long post(String room, String text) {
+    long id = requests.incrementAndGet();
+    send(Map.of("type", "post", "id", id, "room", room, "text", text));
+    return id;
+  }
+
+  /** Posts, and waits until that is accepted. */
+  long say(String room, String text) {
+    JsonNode answer = answerTo(post(room, text));
+    assertThat(type(answer)).as("%s", answer).isEqualTo("accepted");
+    return answer.path("number").asLong();
+  }
+
+  JsonNode answerTo(long id) {
+    return first(message -> message.path("id").asLong(-1) == id);
+  }
+
+  JsonNode first(String type) {
+    return first(message -> type(message).equals(type));
+  }
+
+  JsonNode hear(String text) {
+    return first(message -> message.path("text").asString().equals(text));
+  }
+
+  JsonNode first(Predicate<JsonNode> wanted) {
+    return await()
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofMillis(2))
+        .until(() -> heard().stream().filter(wanted).findFirst(), found -> found.isPresent())
+        .orElseThrow();
+  }
+
+  List<JsonNode> heard() {
+    return List.copyOf(heard);
+  }
+
+  List<JsonNode> heard(String type) {
+    return heard().stream().filter(message -> type(message).equals(type)).toList();
+  }
+
+  List<Long> numbersHeard() {
+    return heard("post").stream().map(post -> post.path("number").asLong()).toList();
+  }
+
+  int closeCode() {
+    return closed.copy().orTimeout(PATIENCE.toSeconds(), SECONDS).join();
+  }
+
+  boolean isOpen() {
+    return !closed.isDone();
+  }
+
+  void stopReading() {
+    reading = false;
+  }
+
+  void readOn() {
+    reading = true;
+    socket().request(1);
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
+    partial.append(text);
+    if (last) {
+      heard.add(JSON.readTree(partial.toString()));
+      partial.setLength(0);
+    }
+    if (reading) {
+      from.request(1);
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onClose(WebSocket from, int code, String reason) {
+    closed.complete(code);
+    return null;
+  }
+
+  @Override
+  public void onError(WebSocket from, Throwable failure) {
+    closed.complete(NO_FAREWELL);
+  }
+
+  @Override
+  public void close() {
+    socket().abort();
+  }
+}
