@@ -119,7 +119,7 @@ final class Requests {
           switch (refused.why()) {
             case OVERLOADED -> Answer.OVERLOADED;
             case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
-            case UNAVAILABLE, BAD_NAME -> Answer.UNAVAILABLE;
+            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS -> Answer.UNAVAILABLE;
           };
     };
   }

@@ -36,7 +36,8 @@ final class Browser implements AutoCloseable {
           + " --disable-component-update --disable-sync --disable-dev-shm-usage"
           + " --window-size=1360,900";
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Process driver;
   private String address;
 
@@ -59,7 +60,8 @@ final class Browser implements AutoCloseable {
       await().atMost(PATIENCE).until(() -> STARTED.matcher(Files.readString(log)).find());
       var started = STARTED.matcher(Files.readString(log)).results().findFirst().orElseThrow();
       address = "http://127.0.0.1:" + started.group(1) + "/session";
-      address += "/" + post("", capabilities(chromium.orElseThrow(), folder)).path("sessionId").asString();
+      address +=
+          "/" + post("", capabilities(chromium.orElseThrow(), folder)).path("sessionId").asString();
     } catch (IOException | RuntimeException | AssertionError failure) {
       close();
       throw failure;
@@ -102,7 +104,9 @@ final class Browser implements AutoCloseable {
 
   /** Waits until some element that matches holds the text, and returns all that it holds. */
   String see(String selector, String text) {
-    await().atMost(PATIENCE).untilAsserted(() -> assertThat(texts(selector)).anyMatch(each -> each.contains(text)));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(texts(selector)).anyMatch(each -> each.contains(text)));
     return texts(selector).stream().filter(each -> each.contains(text)).findFirst().orElse(text);
   }
 
@@ -127,7 +131,8 @@ final class Browser implements AutoCloseable {
 
   @Override
   public void close() {
-    List<ProcessHandle> all = Stream.concat(driver.descendants(), Stream.of(driver.toHandle())).toList();
+    List<ProcessHandle> all =
+        Stream.concat(driver.descendants(), Stream.of(driver.toHandle())).toList();
     all.forEach(ProcessHandle::destroyForcibly);
     driver.onExit().join();
   }

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -112,7 +113,7 @@ class DemoTest {
       browser.see("#events li", "#lobby came back");
       browser.see(".node[data-state=up] .chip", "lobby");
       browser.see(".note", "It is back");
-      say(browser, "after the room's node");
+      sayAfterAKill(browser, "after the room's node");
 
       browser.click("[aria-label='Start " + home + "']");
       browser.see("#tally", "5 of 5");
@@ -121,7 +122,7 @@ class DemoTest {
       browser.see(".note", "Your connection was lost. It is back");
       browser.see("#connection", "Connected to ");
       await().atMost(PATIENCE).until(() -> !browser.texts("#connection").toString().contains(mine));
-      say(browser, "after my own node");
+      sayAfterAKill(browser, "after my own node");
       assertThat(browser.texts(".node[data-state=down] .name")).containsExactly(mine);
     }
   }
@@ -148,17 +149,23 @@ class DemoTest {
     browser.see("#people .online", name);
   }
 
-  /** Says it until it is heard, as a person would whose post met a room that was not back yet. */
   private static void say(Browser browser, String text) {
-    await()
-        .atMost(PATIENCE)
-        .until(
-            () -> {
-              browser.see("#room-state", "runs on");
-              browser.enter("#composer input", text);
-              browser.see(".post p, .note", text);
-              return browser.texts(".post p").contains(text);
-            });
+    assertThat(tryToSay(browser, text)).isTrue();
+  }
+
+  /** The page must show either the post, or a warning that quotes it. Returns which. */
+  private static boolean tryToSay(Browser browser, String text) {
+    browser.see("#room-state", "runs on");
+    browser.enter("#composer input", text);
+    browser.see(".post p, .warning", text);
+    return browser.texts(".post p").contains(text);
+  }
+
+  /** The nodes notice a death up to a heartbeat apart, so the first post may still meet it. */
+  private static void sayAfterAKill(Browser browser, String text) {
+    if (!tryToSay(browser, text)) {
+      say(browser, "once more, " + text.toUpperCase(Locale.ROOT));
+    }
   }
 
   private static String http(String method, String path, String host, String origin)

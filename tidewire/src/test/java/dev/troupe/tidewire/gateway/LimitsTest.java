@@ -7,8 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
+import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.tidewire.chat.Chat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -18,8 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import dev.troupe.process.supervision.Children;
-import dev.troupe.tidewire.chat.Chat;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -60,7 +60,9 @@ class LimitsTest {
     }
     signIn("last");
 
-    await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1 && sessions().size() == 1);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> server.gateway().clientCount() == 1 && sessions().size() == 1);
   }
 
   @Test
@@ -92,7 +94,8 @@ class LimitsTest {
   @Test
   void oneUserCannotTakeAllConnections() throws IOException {
     start(PATIENCE, PLENTY);
-    var held = Stream.generate(() -> signIn("greedy")).limit(Limits.MAX_CONNECTIONS_OF_USER).toList();
+    var held =
+        Stream.generate(() -> signIn("greedy")).limit(Limits.MAX_CONNECTIONS_OF_USER).toList();
     var extra = Talker.connect(server.gateway().uri()).offer(tokens.sign("greedy", PATIENCE));
 
     assertThat(extra.closeCode()).isEqualTo(4006);

@@ -101,7 +101,8 @@ class ProtocolTest {
     var dan = servers.signIn(3, "dan", "club");
 
     assertThat(cleo.first("signed_in"))
-        .hasToString("{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"]}");
+        .hasToString(
+            "{\"type\":\"signed_in\",\"user\":\"cleo\",\"node\":\"n2\",\"rooms\":[\"club\"]}");
     assertThat(members(dan, "club")).containsExactlyInAnyOrder("cleo", "dan");
     assertThat(type(cleo.ask("leave", "club"))).isEqualTo("done");
     assertThat(cleo.first("left").path("room").asString()).isEqualTo("club");
@@ -326,7 +327,8 @@ class ProtocolTest {
 
   /** Every accepted post that was not heard has a number between those on either side of a gap. */
   private static void assertMissesOnlyInGaps(Talker member, List<JsonNode> acceptances) {
-    var owed = new ArrayList<>(acceptances.stream().map(each -> each.path("number").asLong()).toList());
+    var owed =
+        new ArrayList<>(acceptances.stream().map(each -> each.path("number").asLong()).toList());
     long last = 0;
     boolean gap = false;
     for (JsonNode message : member.heard()) {

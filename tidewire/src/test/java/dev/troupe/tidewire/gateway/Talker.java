@@ -38,7 +38,8 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
 
   static Talker connect(URI uri) {
     var talker = new Talker();
-    talker.socket = HTTP.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(uri, talker).join();
+    talker.socket =
+        HTTP.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(uri, talker).join();
     return talker;
   }
 
