@@ -20,6 +20,8 @@ public final class Micro {
     MEASUREMENTS.put("local_round_trip_us", RoundTrip::local);
     MEASUREMENTS.put("remote_round_trip_us", RoundTrip::remote);
     MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
+    MEASUREMENTS.put("durable_writes_per_s", DurableWrites::take);
+    MEASUREMENTS.put("keys_to_joiner_s", KeysToJoiner::take);
     MEASUREMENTS.put("idle_cpu_percent", ProcessCosts::idleCpu);
   }
 

@@ -56,7 +56,7 @@ final class RemoteOneWay {
   static Map<String, Number> take(String key) throws Exception {
     long[] sent = new long[RUNS];
     long[] offered = new long[RUNS];
-    try (TwoNodes nodes = new TwoNodes()) {
+    try (Nodes nodes = Nodes.withFar(1)) {
       Script<String> sender =
           self -> {
             var roomy = SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(4 * MESSAGES, 1 << 30));
@@ -65,7 +65,7 @@ final class RemoteOneWay {
             Pid<Message> bounded = nodes.startFar(SINK);
             measure(offered, bounded, post -> bounded.offer(post, PATIENCE));
           };
-      Reason end = nodes.near.whenDown(nodes.near.spawn(sender)).get(5, TimeUnit.MINUTES);
+      Reason end = nodes.near().whenDown(nodes.near().spawn(sender)).get(5, TimeUnit.MINUTES);
       if (end != Reason.NORMAL) {
         throw new IllegalStateException("The sender ended with " + end);
       }

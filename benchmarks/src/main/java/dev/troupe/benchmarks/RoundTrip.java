@@ -69,9 +69,9 @@ final class RoundTrip {
   }
 
   static Map<String, Number> remote(String key) throws Exception {
-    try (TwoNodes nodes = new TwoNodes()) {
+    try (Nodes nodes = Nodes.withFar(1)) {
       // At a few thousand trips a second, the JIT needs longer to see enough of them.
-      return play(key, nodes.near, nodes.startFar(ECHO), 5 * PERIOD_NANOS);
+      return play(key, nodes.near(), nodes.startFar(ECHO), 5 * PERIOD_NANOS);
     }
   }
 

@@ -1,0 +1,85 @@
+package dev.troupe.state.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksStorageTest {
+  private static final byte[] FIRST = {0};
+  private static final byte[] LAST = {(byte) 0xff};
+
+  @TempDir Path folder;
+
+  @Test
+  void whatIsCommittedOutlivesClosing() {
+    var storage = new RocksStorage(folder.resolve("state"));
+    storage.open().commit(entries(3));
+    var deletion = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    deletion.put(key(1), null);
+    storage.open().commit(deletion);
+
+    assertThat(keys(storage.open())).containsExactly("k0", "k2");
+    storage.close();
+    assertThatThrownBy(() -> storage.get(FIRST)).isInstanceOf(StorageException.class);
+    assertThatThrownBy(storage::open).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aFlippedBitIsAnErrorAndNeverAShorterAnswer() throws IOException {
+    var storage = new RocksStorage(folder.resolve("state"));
+    storage.open().commit(entries(20_000));
+    storage.open();
+    try (var tables = Files.newDirectoryStream(folder.resolve("state"), "*.sst")) {
+      Path table = tables.iterator().next();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[bytes.length / 3] ^= 1;
+      Files.write(table, bytes);
+    }
+
+    assertThatThrownBy(() -> keys(storage.open()))
+        .isInstanceOfSatisfying(
+            StorageException.class, failure -> assertThat(failure.isDamaged()).isTrue());
+    storage.setAside();
+    assertThat(keys(storage.open())).isEmpty();
+    assertThat(folder).isDirectoryContaining("glob:**/state.damaged-*");
+    storage.close();
+  }
+
+  @Test
+  void aFolderThatCannotBeMadeIsAFailureButNoDamage() throws IOException {
+    Files.createFile(folder.resolve("state"));
+
+    assertThatThrownBy(new RocksStorage(folder.resolve("state"))::open)
+        .isInstanceOfSatisfying(
+            StorageException.class, failure -> assertThat(failure.isDamaged()).isFalse());
+  }
+
+  private static SortedMap<byte[], byte @Nullable []> entries(int count) {
+    var entries = new TreeMap<byte[], byte @Nullable []>(Arrays::compareUnsigned);
+    IntStream.range(0, count).forEach(i -> entries.put(key(i), key(i)));
+    return entries;
+  }
+
+  private static byte[] key(int number) {
+    return ("k" + number).getBytes(UTF_8);
+  }
+
+  private static List<String> keys(Table table) {
+    var keys = new ArrayList<String>();
+    table.scan(FIRST, LAST, (key, _) -> keys.add(new String(key, UTF_8)));
+    return keys;
+  }
+}

@@ -1,0 +1,230 @@
+package dev.troupe.state.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Outline;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+/** The store against a model that keeps every fact for ever. */
+class StoreTest {
+  private static final int SHARD = 3;
+  private static final Bytes ROOT = Places.root("set<Test>");
+
+  /** A write by one of a few writers, to one of a few places, that removes some earlier rows. */
+  record Step(int writer, int place, List<Integer> removes, int gap) {}
+
+  private final MemoryStorage disk = new MemoryStorage();
+
+  @Provide
+  Arbitrary<List<Step>> steps() {
+    return Combinators.combine(
+            Arbitraries.integers().between(0, 2),
+            Arbitraries.integers().between(0, 300),
+            Arbitraries.integers().between(0, 1000).list().ofMaxSize(2),
+            // Large gaps take the counters across the bitmaps' blocks.
+            Arbitraries.of(0, 0, 0, 1, 65_535, 65_536))
+        .as(Step::new)
+        .list()
+        .ofMaxSize(500);
+  }
+
+  @Property(tries = 150)
+  void factsMayComeInAnyOrderAndTwice(@ForAll("steps") List<Step> steps, @ForAll long seed) {
+    List<Delta> deltas = deltas(steps);
+    var twice = new ArrayList<>(deltas);
+    twice.addAll(deltas);
+    Collections.shuffle(twice, new Random(seed));
+    var storage = new MemoryStorage();
+
+    Store store = storeOf(storage, twice);
+
+    assertThat(rows(store)).containsExactlyInAnyOrderElementsOf(model(deltas));
+    assertThat(store.rowCount()).isEqualTo(rows(store).size());
+    assertThat(store.hashes()).isEqualTo(storeOf(new MemoryStorage(), deltas).hashes());
+    assertThat(new Store(storage.open()).hashes()).isEqualTo(store.hashes());
+  }
+
+  @Property(tries = 150)
+  void repairGivesBothTheUnionAndShipsNoRowTwice(
+      @ForAll("steps") List<Step> steps, @ForAll long seed) {
+    List<Delta> deltas = deltas(steps);
+    var random = new Random(seed);
+    var sides = List.of(new ArrayList<Delta>(), new ArrayList<Delta>());
+    for (Delta delta : deltas) {
+      int lacking = random.nextInt(12);
+      IntStream.range(0, 2)
+          .filter(side -> side != lacking)
+          .forEach(side -> sides.get(side).add(delta));
+    }
+    Store one = storeOf(new MemoryStorage(), sides.get(0));
+    Store other = storeOf(new MemoryStorage(), sides.get(1));
+
+    pull(one, other);
+    pull(other, one);
+
+    assertThat(rows(one)).containsExactlyInAnyOrderElementsOf(model(deltas));
+    assertThat(rows(other)).isEqualTo(rows(one));
+    assertThat(other.hashes()).isEqualTo(one.hashes());
+  }
+
+  @Property(tries = 50)
+  void forgettingIsNoRemoval(@ForAll("steps") List<Step> steps) {
+    List<Delta> deltas = deltas(steps);
+    Store home = storeOf(new MemoryStorage(), deltas);
+    var storage = new MemoryStorage();
+    storeOf(storage, deltas).forget(SHARD, 5);
+    var halfForgotten = new Store(storage.open());
+
+    pull(home, halfForgotten);
+    halfForgotten.forget(SHARD, Integer.MAX_VALUE);
+
+    assertThat(rows(home)).containsExactlyInAnyOrderElementsOf(model(deltas));
+    assertThat(storage.bytes()).isZero();
+  }
+
+  @Test
+  void aRemovalNeverArrivesBeforeTheRowThatReplacedIt() {
+    List<Row> old = IntStream.range(0, 50).mapToObj(i -> row(1, i, i)).toList();
+    Store behind = storeOf(new MemoryStorage(), List.of(new Delta(SHARD, old, Bytes.EMPTY)));
+    List<Row> newer = IntStream.range(0, 50).mapToObj(i -> row(2, i, i)).toList();
+    Store ahead = storeOf(disk, List.of(new Delta(SHARD, newer, Dots.of(old).encode())));
+
+    for (boolean complete = false; !complete; ) {
+      complete = pullOnce(behind, ahead).complete();
+      assertThat(rows(behind).stream().map(Row::place).distinct()).hasSize(50);
+    }
+    assertThat(rows(behind))
+        .isEqualTo(newer.stream().sorted(Comparator.comparing(Row::place)).toList());
+  }
+
+  @Test
+  void churnLeavesNothingBehind() {
+    var store = new Store(disk.open());
+    for (int round = 0; round < 100; round++) {
+      int first = round * 1000;
+      List<Row> rows = IntStream.range(0, 1000).mapToObj(i -> row(1, first + i, i)).toList();
+      store.merge(new Delta(SHARD, rows, Bytes.EMPTY));
+      store.commit();
+      store.merge(new Delta(SHARD, List.of(), Dots.of(rows).encode()));
+      store.commit();
+    }
+
+    assertThat(disk.bytes()).isLessThan(50);
+    assertThat(store.ledger(SHARD).outline().length()).isLessThan(50);
+    assertThat(pullOnce(new Store(new MemoryStorage()), store).facts().bytes()).isLessThan(50);
+  }
+
+  @Test
+  void oneRemovalAmongManyScatteredOnesCostsLittleToFind() {
+    var scattered = new Dots();
+    new Random(1).ints(50_000, 0, 200_000).forEach(counter -> scattered.add(2, counter * 2));
+    List<Delta> shared = List.of(new Delta(SHARD, List.of(), scattered.encode()));
+    Store behind = storeOf(new MemoryStorage(), shared);
+    Store ahead = storeOf(disk, shared);
+    ahead.merge(new Delta(SHARD, List.of(), Dots.of(List.of(row(2, 100_001, 0))).encode()));
+
+    assertThat(pullOnce(behind, ahead).facts().bytes()).isLessThan(200);
+    assertThat(behind.hashes()).isEqualTo(ahead.hashes());
+  }
+
+  private static Set<Row> model(List<Delta> deltas) {
+    var newest = new HashMap<Bytes, Row>();
+    deltas.forEach(delta -> delta.rows().forEach(row -> newest.put(row.position(), row)));
+    var live = new HashSet<>(newest.values());
+    for (Delta delta : deltas) {
+      for (var dots = Dots.decode(delta.removed()).cursor(); dots.advance(); ) {
+        long writer = dots.writer();
+        int counter = dots.counter();
+        live.removeIf(row -> row.writer() == writer && row.counter() == counter);
+      }
+    }
+    return live;
+  }
+
+  /**
+   * A writer that writes to a place again removes its earlier row there, as real ones observe it.
+   */
+  private static List<Delta> deltas(List<Step> steps) {
+    int[] next = new int[3];
+    var written = new ArrayList<Row>();
+    var deltas = new ArrayList<Delta>();
+    for (Step step : steps) {
+      next[step.writer] += step.gap;
+      Row row = row(step.writer * 2L, next[step.writer]++, step.place);
+      var removed = new ArrayList<Row>();
+      step.removes.stream()
+          .filter(_ -> !written.isEmpty())
+          .forEach(i -> removed.add(written.get(i % written.size())));
+      written.stream().filter(old -> old.position().equals(row.position())).forEach(removed::add);
+      deltas.add(new Delta(SHARD, List.of(row), Dots.of(removed).encode()));
+      written.add(row);
+    }
+    return deltas;
+  }
+
+  @Test
+  void aWritersLaterRowReplacesItsEarlierOneInEitherOrder() {
+    var first = new Delta(SHARD, List.of(row(2, 0, 7)), Bytes.EMPTY);
+    var second = new Delta(SHARD, List.of(row(2, 1, 7)), Bytes.EMPTY);
+
+    Store inOrder = storeOf(new MemoryStorage(), List.of(first, second));
+    Store reversed = storeOf(disk, List.of(second, first));
+
+    assertThat(rows(inOrder)).isEqualTo(second.rows()).isEqualTo(rows(reversed));
+    assertThat(new Store(disk.open()).hashes()).isEqualTo(inOrder.hashes());
+  }
+
+  private static Row row(long writer, int counter, int place) {
+    Bytes segment = Places.child(ROOT, Integer.toString(place).getBytes(UTF_8));
+    return new Row("key", segment, writer, counter, Bytes.copyOf(new byte[] {(byte) counter}));
+  }
+
+  private static Store storeOf(MemoryStorage storage, List<Delta> deltas) {
+    var store = new Store(storage.open());
+    for (int i = 0; i < deltas.size(); i++) {
+      store.merge(deltas.get(i));
+      if (i % 7 == 0) {
+        store.commit();
+      }
+    }
+    store.commit();
+    return store;
+  }
+
+  private static void pull(Store into, Store from) {
+    while (!pullOnce(into, from).complete()) {}
+  }
+
+  private static Supply pullOnce(Store into, Store from) {
+    Supply supply = from.supply(SHARD, Outline.decode(into.ledger(SHARD).outline()), 8);
+    assertThat(into.merge(supply.facts())).isEqualTo(Row.bytes(supply.facts().rows()));
+    into.commit();
+    return supply;
+  }
+
+  private static List<Row> rows(Store store) {
+    return store.rows().within("key", ROOT, Bytes.EMPTY, 100_000, true).rows();
+  }
+}

@@ -1,0 +1,160 @@
+package dev.troupe.verify.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.process.Pid;
+import dev.troupe.state.Page;
+import dev.troupe.state.Presence;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.StateMetrics;
+import dev.troupe.verify.simulation.Machine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Pages, listings, subscriptions and presence. */
+class ReadsTest {
+  private static final String KEY = "key";
+
+  @Test
+  void aLargeSetIsPagedFollowedWhileItChangesAndDeleted() {
+    var story = new Story(1, 5);
+    SharedSet<Integer> set = story.on(0).set(KEY, Integer.class);
+    List<Integer> all = IntStream.range(0, 6_000).boxed().toList();
+    story.await(set.addAll(all));
+    story.await(story.on(1).set(KEY, Integer.class).addAll(all.subList(0, 3_000)));
+
+    var paged = new ArrayList<Integer>();
+    for (var page = story.await(set.page(501));
+        ;
+        page = story.await(set.page(paged.getLast(), 501))) {
+      paged.addAll(page.items());
+      if (!page.more()) {
+        break;
+      }
+    }
+    assertThat(paged.stream().sorted().toList()).isEqualTo(all);
+
+    var told = new HashSet<Integer>();
+    story
+        .on(story.others(KEY).getFirst())
+        .set(KEY, Integer.class)
+        .subscribe(
+            change -> {
+              told.addAll(change.added());
+              told.removeAll(change.removed());
+            });
+    for (int i = 0; i < 20; i++) {
+      story.await(Clients.all(List.of(set.remove(i * 300), set.add(-i - 1))));
+    }
+    story.pass(100);
+    assertThat(told.equals(story.await(set.read()))).isTrue();
+    assertThat(story.await(set.contains(300))).isFalse();
+    assertThat(story.await(set.contains(301))).isTrue();
+
+    story.await(story.on(2).delete(KEY));
+    story.pass(100);
+    assertThat(told).isEmpty();
+    assertThat(story.await(story.on(3).keys("", 10)).items()).isEmpty();
+  }
+
+  @Test
+  void keysAreListedInOrderWhileAHomeIsSilent() {
+    var story = new Story(2, 5);
+    State state = story.on(0);
+    List<String> keys = IntStream.range(100, 200).mapToObj(i -> "room/" + i).toList();
+    Stream.concat(keys.stream(), Stream.of("room", "rooms", "a"))
+        .forEach(key -> story.await(state.flag(key).enable()));
+    story.await(state.flag("room/100").disable());
+    story.simulation.machine(1).crash();
+
+    Page<String> first = story.await(state.keys("room/", 60));
+    Page<String> second = story.await(state.keys("room/", first.items().getLast(), 60));
+
+    assertThat(first).isEqualTo(new Page<>(keys.subList(1, 61), true));
+    assertThat(second).isEqualTo(new Page<>(keys.subList(61, 100), false));
+  }
+
+  @Test
+  void everySubscriberHearsOfAWriteWithinTwoSecondsWhicheverHomeDiesSilently() {
+    for (int victim = 0; victim < 3; victim++) {
+      var story = new Story(victim, 6);
+      var told = new HashMap<Machine, Long>();
+      story
+          .simulation
+          .machines()
+          .forEach(m -> story.on(m).counter(KEY).subscribe(sum -> told.put(m, sum)));
+      story.pass(100);
+      Machine dead = story.homes(KEY).get(victim);
+      told.remove(dead);
+      dead.crash();
+
+      story.on(story.others(KEY).getFirst()).counter(KEY).add(7);
+      story.pass(2_000);
+
+      assertThat(told.values()).hasSize(5).containsOnly(7L);
+    }
+  }
+
+  @Test
+  void presenceGoesWithItsProcessAndIsHiddenWhileItsNodeIsAway() {
+    var story = new Story(4, 5);
+    Machine host = story.simulation.machine(0);
+    StandIns processes = host.node().part(StandIns.class);
+    Pid<?> mortal = processes.spawn(_ -> {});
+    Pid<?> lasting = processes.spawn(_ -> {});
+    var told = new HashMap<Pid<?>, String>();
+    Presence<String> seen = story.on(1).presence(KEY, String.class);
+    seen.subscribe(
+        change -> {
+          change.left().keySet().forEach(told::remove);
+          told.putAll(change.joined());
+        });
+    story.await(story.on(host).presence(KEY, String.class).track(mortal, "typing"));
+    story.await(story.on(host).presence(KEY, String.class).track(lasting, "idle"));
+
+    processes.stop(mortal);
+    story.pass(100);
+    assertThat(told).isEqualTo(Map.of(lasting, "idle"));
+    var cut = story.isolate(List.of(host));
+    story.pass(5_000);
+    assertThat(told).isEmpty();
+    assertThat(story.await(seen.read())).isEmpty();
+    cut.heal();
+    story.pass(3_000);
+    assertThat(told).isEqualTo(Map.of(lasting, "idle"));
+
+    host.crash();
+    host.start();
+    story.pass(5_000);
+    assertThat(told).isEmpty();
+    story.pass(5_000);
+    assertThat(story.await(story.on(1).keys("", 1)).items()).isEmpty();
+  }
+
+  @Test
+  void aJoinerIsSentItsShareOnceAndNobodyElseAnything() {
+    var story = new Story(5, 5);
+    for (int i = 0; i < 200; i++) {
+      story.await(story.on(0).register("r" + i, String.class).set("x".repeat(1_000)));
+    }
+    story.awaitRest();
+
+    Machine joiner = story.simulation.join();
+    story.awaitRest();
+
+    List<StateMetrics> all =
+        story.simulation.machines().stream().map(m -> story.on(m).metrics()).toList();
+    StateMetrics own = story.on(joiner).metrics();
+    assertThat(all.stream().mapToLong(StateMetrics::rows).sum()).isEqualTo(600);
+    assertThat(own.rows()).isBetween(50L, 150L);
+    assertThat(all.stream().mapToLong(StateMetrics::repairBytes).sum())
+        .isLessThan(own.rows() * 1_300);
+  }
+}

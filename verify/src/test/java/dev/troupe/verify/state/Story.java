@@ -1,0 +1,59 @@
+package dev.troupe.verify.state;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.state.State;
+import dev.troupe.verify.simulation.Machine;
+import dev.troupe.verify.simulation.Network.Damage;
+import dev.troupe.verify.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated cluster at rest, for a test to do things to. */
+final class Story {
+  final Simulation simulation;
+  private final StateCluster cluster;
+
+  Story(long seed, int nodes) {
+    simulation = new Simulation(seed);
+    cluster = new StateCluster(simulation, Group.HOMES);
+    simulation.start(cluster, nodes);
+    awaitRest();
+  }
+
+  void awaitRest() {
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.runUntilPasses(Duration.ofSeconds(60), cluster::checkProgress);
+  }
+
+  State on(int machine) {
+    return on(simulation.machine(machine));
+  }
+
+  State on(Machine machine) {
+    return StateCluster.state(machine.node());
+  }
+
+  List<Machine> homes(String key) {
+    return on(simulation.nodes().getFirst().machine()).homes(key).stream()
+        .map(simulation::machine)
+        .toList();
+  }
+
+  List<Machine> others(String key) {
+    return simulation.machines().stream().filter(m -> !homes(key).contains(m)).toList();
+  }
+
+  Damage isolate(List<Machine> side) {
+    return simulation.network().isolate(side.toArray(Machine[]::new));
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    simulation.runUntil(Duration.ofSeconds(60), future::isDone);
+    return future.join();
+  }
+
+  void pass(int millis) {
+    simulation.runFor(Duration.ofMillis(millis));
+  }
+}

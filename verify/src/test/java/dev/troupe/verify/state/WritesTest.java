@@ -1,0 +1,220 @@
+package dev.troupe.verify.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.state.SharedCounter;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.StateUnavailableException;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteFailedException;
+import dev.troupe.state.WriteOutcome.Refused;
+import dev.troupe.state.WriteOutcome.Unknown;
+import dev.troupe.state.WriteOutcome.Why;
+import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.state.store.Rows;
+import dev.troupe.verify.simulation.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When a write is acknowledged, refused or unknown. */
+class WritesTest {
+  private static final String KEY = "key";
+
+  @Test
+  void theSilentDeathOfAHomeDelaysNoWriteByMoreThanAQuarterOfASecond() {
+    for (int seed = 0; seed < 6; seed++) {
+      var story = new Story(seed, 5);
+      List<Machine> machines = story.simulation.machines();
+      Machine victim = story.homes(KEY).get(seed % 3);
+      var delays = new ArrayList<CompletableFuture<Long>>();
+      story.simulation.after(Duration.ofMillis(200 + seed), victim::crash);
+      for (int i = 0; i < 800; i++) {
+        Machine writer = machines.get(i % 5);
+        if (writer != victim) {
+          long start = story.simulation.now();
+          SharedSet<Integer> set = story.on(writer).set(KEY, Integer.class);
+          delays.add(
+              (i % 2 == 0 ? set.add(i) : set.remove(i - 3))
+                  .thenApply(_ -> story.simulation.now() - start));
+        }
+        story.pass(5);
+      }
+      delays.forEach(delay -> assertThat(story.await(delay)).isLessThan(250_000_000L));
+    }
+  }
+
+  @Test
+  void withTwoNodesInReachNothingIsAcknowledgedAndARetryCountsOnce() {
+    var story = new Story(1, 5);
+    SharedCounter counter = story.on(0).counter(KEY);
+    var cut =
+        story.isolate(
+            List.of(
+                story.simulation.machine(0),
+                story.homes(KEY).stream().filter(m -> m.index() != 0).findFirst().orElseThrow()));
+
+    Write unknown = counter.add(1);
+    assertThat(story.await(unknown.outcome())).isInstanceOf(Unknown.class);
+    assertThatThrownBy(unknown::join).hasCauseInstanceOf(WriteFailedException.class);
+    Write refused = counter.add(10);
+    assertRefused(story, refused, Why.UNAVAILABLE, "reaches only 2");
+    assertRefused(story, counter.add(100), Why.UNAVAILABLE, "reaches only 2");
+    assertThat(story.await(unknown.retry().outcome())).isInstanceOf(Unknown.class);
+    cut.heal();
+    story.awaitRest();
+    for (int i = 0; i < 2; i++) {
+      story.await(
+          Clients.all(List.of(unknown.retry(), unknown.retry(), refused.retry(), refused.retry())));
+    }
+
+    assertThat(story.await(story.on(3).counter(KEY).read())).isEqualTo(11);
+  }
+
+  @Test
+  void aSideWithNoHomeTakesAddsButCannotRemove() {
+    var story = new Story(2, 6);
+    SharedSet<String> set = story.on(story.others(KEY).getFirst()).set(KEY, String.class);
+    story.await(set.add("old"));
+    var cut = story.isolate(story.others(KEY));
+
+    story.await(set.add("new"));
+    assertRefused(story, set.remove("old"), Why.UNAVAILABLE, "no home");
+    assertThatThrownBy(() -> story.await(set.read()))
+        .hasCauseInstanceOf(StateUnavailableException.class);
+    cut.heal();
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).containsOnly("old", "new");
+    story.others(KEY).forEach(other -> assertThat(SimulatedStorage.of(other).bytes()).isZero());
+  }
+
+  @Test
+  void aRemoveSeesTheNodesOwnAddBeforeAnyHomeHasItEvenOnASlowDisk() {
+    var story = new Story(3, 7);
+    Machine writer = story.others(KEY).getFirst();
+    SharedSet<String> set = story.on(writer).set(KEY, String.class);
+    var cut = story.isolate(story.others(KEY));
+    story.pass(4_000);
+    writer.slowDisk(Duration.ofSeconds(20));
+    for (int i = 0; i < 20; i++) {
+      story.await(set.add("e" + i));
+    }
+    cut.heal();
+
+    story.await(
+        Clients.all(
+            IntStream.range(0, 20)
+                .mapToObj(i -> set.remove("e" + i).retrying(Duration.ofSeconds(9)))
+                .toList()));
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
+  void aWriteThatMissesAHomeStillLiesInThreeZones() {
+    var story = new Story(4, 6);
+    for (int i = 0; i < 12; i++) {
+      String key = "zones/" + i;
+      Machine away = story.homes(key).getFirst();
+      SimulatedStorage.of(away).become(Condition.FULL);
+      story.await(story.on(story.homes(key).getLast()).flag(key).enable());
+
+      assertThat(story.simulation.machines().stream().filter(m -> holds(m, key)).map(Machine::zone))
+          .containsOnly("z0", "z1", "z2");
+      SimulatedStorage.of(away).become(Condition.SOUND);
+      story.awaitRest();
+    }
+  }
+
+  @Test
+  void aDiskThatCannotSyncGivesNoAcknowledgement() {
+    var story = new Story(5, 3);
+    SimulatedStorage.of(story.simulation.machine(1)).become(Condition.NOT_SYNCING);
+
+    Write write = story.on(0).flag(KEY).enable();
+    assertThat(story.await(write.outcome())).isInstanceOf(Unknown.class);
+    assertThat(story.await(write.retry().outcome())).isInstanceOf(Unknown.class);
+    assertThat(story.on(1).metrics().diskHealthy()).isFalse();
+    SimulatedStorage.of(story.simulation.machine(1)).become(Condition.SOUND);
+
+    story.await(write.retrying(Duration.ofSeconds(30)));
+  }
+
+  @Test
+  void aKeyKeepsItsTypeUntilItIsDeleted() {
+    var story = new Story(6, 5);
+    State state = story.on(0);
+    story.await(state.set(KEY, String.class).add("a"));
+
+    String clear = "'key' holds a set<String>, not a ";
+    assertRefused(story, state.set(KEY, Long.class).add(1L), Why.WRONG_TYPE, clear + "set<Long>");
+    assertRefused(story, state.counter(KEY).increment(), Why.WRONG_TYPE, clear + "counter");
+    assertRefused(story, state.flag(KEY).disable(), Why.WRONG_TYPE, clear + "flag");
+    assertThatThrownBy(() -> story.await(state.flag(KEY).read()))
+        .hasCauseInstanceOf(WrongTypeException.class);
+    assertThatThrownBy(() -> story.await(state.flag(KEY).subscribe(_ -> {}).ended()))
+        .hasMessageContaining(clear);
+    assertThat(story.await(state.set(KEY, String.class).read())).containsOnly("a");
+
+    story.await(state.delete(KEY));
+    story.await(state.counter(KEY).increment());
+    assertThat(story.await(state.counter(KEY).read())).isOne();
+  }
+
+  @Test
+  void badInputIsAClearError() {
+    var story = new Story(7, 3);
+    State state = story.on(0);
+    String large = "x".repeat(State.MAX_WRITE_BYTES);
+
+    assertRefused(
+        story, state.register(KEY, String.class).set(large), Why.TOO_LARGE, "limit is 1048576");
+    assertRefused(
+        story,
+        state.set(KEY, String.class).add(large.substring(0, 20_000)),
+        Why.TOO_LARGE,
+        "limit is 16384");
+    for (String key : List.of("", "a\0b", "\ud800", large)) {
+      assertThatThrownBy(() -> state.flag(key)).isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThatThrownBy(() -> state.set(KEY, Object.class).add(new StringBuilder()))
+        .isInstanceOf(InvalidMessageException.class);
+    story.await(state.register(KEY, String.class).set(large.substring(1_000)));
+    assertThat(story.await(state.register(KEY, String.class).read())).hasSize(1);
+  }
+
+  @Test
+  void tooManyWritesInFlightAreRefused() {
+    var story = new Story(8, 3);
+    SharedSet<Integer> set = story.on(0).set(KEY, Integer.class);
+    List<Integer> batch = IntStream.range(0, 25_000).boxed().toList();
+
+    assertThat(Stream.generate(() -> set.addAll(batch)).limit(10).toList())
+        .noneMatch(Write::isDone);
+    assertRefused(story, set.add(-1), Why.OVERLOADED, "too many writes in flight");
+  }
+
+  private static boolean holds(Machine machine, String key) {
+    return !new Rows(SimulatedStorage.of(machine)).keys(key, "", 1, key::equals).isEmpty();
+  }
+
+  private static void assertRefused(Story story, Write write, Why why, String detail) {
+    assertThat(story.await(write.outcome()))
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> {
+              assertThat(refused.why()).isEqualTo(why);
+              assertThat(refused.detail()).contains(detail);
+            });
+  }
+}
