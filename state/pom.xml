@@ -16,11 +16,11 @@
       <artifactId>cluster</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The jar for all platforms, so that it also runs on a laptop. -->
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
-      <classifier>linux64</classifier>
     </dependency>
     <dependency>
       <groupId>org.roaringbitmap</groupId>

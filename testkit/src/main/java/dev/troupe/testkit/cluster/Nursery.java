@@ -20,10 +20,7 @@ final class Nursery {
 
   private static final Set<Process> LIVING = ConcurrentHashMap.newKeySet();
 
-  static {
-    Runtime.getRuntime()
-        .addShutdownHook(new Thread(() -> LIVING.forEach(Process::destroyForcibly)));
-  }
+  private static boolean hooked;
 
   private Nursery() {}
 
@@ -36,12 +33,22 @@ final class Nursery {
   }
 
   static Process start(ProcessBuilder builder) {
+    hookOnce();
     try {
       return PARENT.submit(() -> startNow(builder)).get();
     } catch (ExecutionException failure) {
       throw new LocalClusterException("could not start " + builder.command().getFirst(), failure);
     } catch (InterruptedException interruption) {
       throw LocalClusterException.interrupted(interruption);
+    }
+  }
+
+  /** Not in an initializer, where an exit that has already begun would turn into an Error. */
+  private static synchronized void hookOnce() {
+    if (!hooked) {
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> LIVING.forEach(Process::destroyForcibly)));
+      hooked = true;
     }
   }
 

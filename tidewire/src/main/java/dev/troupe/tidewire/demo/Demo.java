@@ -13,7 +13,7 @@ import java.util.Deque;
 /** The whole demo. It may be closed from any thread at any time, and then leaves nothing behind. */
 public final class Demo implements AutoCloseable {
   private final Deque<Runnable> undo = new ArrayDeque<>();
-  private boolean closed;
+  private volatile boolean closed;
 
   /**
    * Starts it, and returns the page's address once every node is ready.
@@ -46,15 +46,17 @@ public final class Demo implements AutoCloseable {
   }
 
   /** Whether it has been closed, which explains a start that has failed meanwhile. */
-  public synchronized boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     closed = true;
-    while (!undo.isEmpty()) {
-      undo.pop().run();
+    synchronized (this) {
+      while (!undo.isEmpty()) {
+        undo.pop().run();
+      }
     }
   }
 

@@ -139,7 +139,8 @@ public final class Gateway implements AutoCloseable {
     var outbox = new Outbox(pipeline.channel(), limits, unreadOfAll);
     var allowance = new Allowance(limits.framesPerSecond(), System.nanoTime());
     pipeline.addLast(
-        new IdleStateHandler(limits.maxSilence().toMillis() / 2, 0, 0, MILLISECONDS),
+        new IdleStateHandler(
+            limits.maxSilence().toMillis() / 2, limits.maxStall().toMillis(), 0, MILLISECONDS),
         new Meter(outbox, allowance),
         new WebSocketFrameAggregator(Limits.MAX_MESSAGE_BYTES),
         new Connection(service, outbox, allowance));

@@ -8,6 +8,7 @@ import java.time.Duration;
  * @param framesPerSecond in the long run; a frame counts once more for each KiB that it holds
  * @param signInWithin from the moment that it connects
  * @param maxSilence after half of this it is pinged
+ * @param maxStall how long it may read nothing while much waits for it
  * @param maxUnread bytes that may wait for one client, beyond what the kernel holds
  * @param maxUnreadOfAll past this, clients are allowed next to nothing unread
  */
@@ -15,6 +16,7 @@ public record Limits(
     int framesPerSecond,
     Duration signInWithin,
     Duration maxSilence,
+    Duration maxStall,
     long maxUnread,
     long maxUnreadOfAll) {
   /** As {@code docs/protocol.md} lists them. */
@@ -23,6 +25,7 @@ public record Limits(
           50,
           Duration.ofSeconds(10),
           Duration.ofSeconds(60),
+          Duration.ofSeconds(10),
           1 << 20,
           Runtime.getRuntime().maxMemory() / 8);
 
@@ -40,6 +43,6 @@ public record Limits(
 
   /** With another rate. */
   public Limits withFramesPerSecond(int rate) {
-    return new Limits(rate, signInWithin, maxSilence, maxUnread, maxUnreadOfAll);
+    return new Limits(rate, signInWithin, maxSilence, maxStall, maxUnread, maxUnreadOfAll);
   }
 }

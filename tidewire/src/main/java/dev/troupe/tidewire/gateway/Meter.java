@@ -6,9 +6,10 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 
-/** Charges for every frame, pings and empty fragments too, and answers the control frames. */
+/** Holds a client to its pace: charges for every frame, pings too, and notices when it stops. */
 final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Outbox outbox;
   private final Allowance allowance;
@@ -37,6 +38,11 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     switch (event) {
+      case IdleStateEvent stall when stall.state() == IdleState.WRITER_IDLE -> {
+        if (!context.channel().isWritable()) {
+          outbox.close(Farewell.TOO_SLOW);
+        }
+      }
       case IdleStateEvent silence when silence.isFirst() -> outbox.send(new PingWebSocketFrame());
       case IdleStateEvent _ -> outbox.close(Farewell.SILENT);
       case Farewell why -> outbox.close(why);

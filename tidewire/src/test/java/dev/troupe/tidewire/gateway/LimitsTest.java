@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @SuppressWarnings("NullAway.Init")
 class LimitsTest {
   private static final long PLENTY = Long.MAX_VALUE;
+  private static final Duration AGES = Duration.ofHours(1);
 
   @TempDir Path folder;
   private Tokens tokens;
@@ -42,7 +43,7 @@ class LimitsTest {
 
   @Test
   void aSessionsDeathClosesItsConnectionAndLeavesNoSessionBehind() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     var ada = signIn("ada", "hall");
     Pid<?> session = Objects.requireNonNull(sessions().getFirst().pid());
 
@@ -54,7 +55,7 @@ class LimitsTest {
 
   @Test
   void connectionsThatVanishWhileSigningInLeaveNoSessionsBehind() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     for (int i = 0; i < 200; i++) {
       Talker.connect(server.gateway().uri()).offer(tokens.sign("user " + i, PATIENCE)).close();
     }
@@ -79,7 +80,7 @@ class LimitsTest {
 
   @Test
   void clientsThatTogetherLeaveTooMuchUnreadAreClosedAndTheRoomIsGivenBack() throws IOException {
-    start(PATIENCE, 1 << 20);
+    start(AGES, 1 << 20);
     var poster = signIn("poster", "hall");
     for (int round = 0; round < 2; round++) {
       Stream.of("a", "b", "c").forEach(user -> signIn(user, "hall").stopReading());
@@ -92,8 +93,22 @@ class LimitsTest {
   }
 
   @Test
+  void aClientCannotSitOnWhatWaitsForIt() throws IOException {
+    start(new Limits(100_000, AGES, AGES, Duration.ofSeconds(2), PLENTY, PLENTY));
+    var idle = signIn("idle", "attic");
+    var hoarder = signIn("hoarder", "hall");
+    hoarder.stopReading();
+    for (int i = 0; i < 300; i++) {
+      hoarder.post("hall", "x".repeat(4000));
+    }
+
+    await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
+    idle.say("attic", "still here");
+  }
+
+  @Test
   void oneUserCannotTakeAllConnections() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     var held =
         Stream.generate(() -> signIn("greedy")).limit(Limits.MAX_CONNECTIONS_OF_USER).toList();
     var extra = Talker.connect(server.gateway().uri()).offer(tokens.sign("greedy", PATIENCE));
@@ -106,7 +121,7 @@ class LimitsTest {
 
   @Test
   void oneUserCannotJoinRoomsWithoutEnd() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     var rooms = IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList();
     server.chat().roomsOf("joiner").addAll(rooms).join();
     var joiner = signIn("joiner", "room 0");
@@ -118,7 +133,7 @@ class LimitsTest {
 
   @Test
   void strangersWhoHoldConnectionsOpenKeepNobodyOut() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     var early = signIn("early", "hall");
     var held = new ArrayList<Socket>();
     try {
@@ -139,7 +154,7 @@ class LimitsTest {
 
   @Test
   void aTakenPortAndAWeakSecretAreExplained() throws IOException {
-    start(PATIENCE, PLENTY);
+    start(AGES, PLENTY);
     var taken = new InetSocketAddress("127.0.0.1", server.gateway().uri().getPort());
     Path weak = Files.writeString(folder.resolve("weak"), "hunter2");
 
@@ -149,8 +164,11 @@ class LimitsTest {
   }
 
   private void start(Duration maxSilence, long maxUnreadOfAll) throws IOException {
+    start(new Limits(100_000, AGES, maxSilence, AGES, PLENTY, maxUnreadOfAll));
+  }
+
+  private void start(Limits limits) throws IOException {
     tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
-    var limits = new Limits(100_000, PATIENCE.multipliedBy(2), maxSilence, PLENTY, maxUnreadOfAll);
     var anyPort = new InetSocketAddress("127.0.0.1", 0);
     server = Server.start(Node.builder().unsafeSingleCopy(), tokens, anyPort, limits);
     server.node().awaitReady(PATIENCE);
