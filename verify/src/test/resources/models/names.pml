@@ -1,0 +1,196 @@
+/*
+ * One name, two nodes that want it, and four replicas, one of which restarts, in a group that
+ * changes twice: {0,1,2}, {0,1,2,3}, {1,2,3}. It follows the package dev.troupe.names.lock.
+ *
+ * Invariant: the two nodes never both have a valid hold.
+ *
+ * There is no clock. When a replica has "waited a term", the holders no longer count the renewals
+ * that it made before; that is all that 2.5 s against 3 s provides. Otherwise the model takes the
+ * worst case, which keeps it small: every lease is renewed whenever it can be, a renewal counts
+ * until a replica has waited it out, and a release arrives at once. A late claim is the same as one
+ * sent late, so only the answers to claims travel. Sets of replicas are bit masks.
+ *
+ * With -DSLOW_ANSWERS the group never changes; without, answers arrive at once. Both together
+ * would take too long for every build. Each -DWITHOUT_... removes one rule, and must break the
+ * invariant.
+ */
+#define REPLICAS 4
+#define VIEWS 3
+#define NOBODY 2
+
+#ifdef WITHOUT_SINGLE_STEPS
+#define GROUP(v) (v == 0 -> 7 : 14)
+#else
+#define GROUP(v) (v == 0 -> 7 : (v == 1 -> 15 : 14))
+#endif
+
+#define BIT(r) (1 << (r))
+#define HAS(set, r) ((set) & BIT(r))
+#define SIZE(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define IS_MAJORITY(set, v) (2 * SIZE((set) & GROUP(v)) > SIZE(GROUP(v)))
+
+byte newest;             /* the view that membership has agreed on */
+byte settled;            /* replicas that have reported it as settled */
+bool restarted;
+
+/* Replicas. */
+byte known[REPLICAS];    /* each one's view */
+byte owner[REPLICAS] = NOBODY;
+byte waking;             /* restarted, and waiting out the leases of the last start */
+
+/* Holders. */
+byte view[2];
+byte granted[2];         /* the seats in the hold's backing */
+byte travelling[2];      /* grants that are on their way */
+byte ended[2];           /* granted seats whose lease has ended, and is not renewed */
+byte running[2 * VIEWS]; /* leases that count, by the holder's view when they were renewed */
+byte outdated[2];        /* leases last renewed before their replica got its present view */
+
+#define RUNNING(h, v) running[(h) * VIEWS + (v)]
+#define BACKED(h, v) IS_MAJORITY(granted[h] & RUNNING(h, v), v)
+#define IS_VALID(h) (BACKED(h, 0) || BACKED(h, 1) || BACKED(h, 2))
+
+#ifdef WITHOUT_VIEW_IN_RENEWALS
+#define MAY_COUNT(h, r) true
+#else
+#define MAY_COUNT(h, r) (view[h] >= known[r])
+#endif
+
+hidden byte i, j;
+
+inline add(set, r) { set = set | BIT(r) }
+inline remove(set, r) { set = set & ~BIT(r) }
+
+/* Replica.onRenew and Lease.onRenewed, for every lease. It follows every step. */
+inline renew() {
+  for (i : 0 .. 1) {
+    for (j : 0 .. REPLICAS - 1) {
+      if
+      :: !HAS(waking | ended[i], j) && MAY_COUNT(i, j) ->
+         add(RUNNING(i, view[i]), j); remove(outdated[i], j)
+      :: else
+      fi
+    }
+  }
+  skip
+}
+
+inline runOut(h, r) { remove(RUNNING(h, 0), r); remove(RUNNING(h, 1), r); remove(RUNNING(h, 2), r) }
+
+/* The holder's next lease with this replica starts with no grant. */
+inline expire(h, r) {
+  runOut(h, r);
+#ifndef WITHOUT_FINAL_EXPIRY
+  remove(granted[h], r); remove(travelling[h], r); remove(ended[h], r)
+#endif
+}
+
+/* The stream ends and its answers are lost, but the lease's grant counts until it runs out. */
+inline endLease(h, r) {
+  remove(travelling[h], r);
+  ended[h] = ended[h] | (granted[h] & BIT(r))
+}
+
+/* A term has passed since replica r last renewed a lease under view 0. */
+inline settle(h, r) {
+  if
+  :: HAS(outdated[h], r) -> runOut(h, r)
+  :: !HAS(outdated[h], r) && view[h] > 0 -> remove(RUNNING(h, 0), r)
+  :: else
+  fi
+}
+
+inline learn(r, v) { known[r] = v; add(outdated[0], r); add(outdated[1], r) }
+
+/* What was counted under the old view stays good until it runs out. */
+inline adopt(h, v) { RUNNING(h, v) = RUNNING(h, view[h]); view[h] = v }
+
+proctype Pair(byte h; byte r) {
+end:
+  do
+  /* Grants.claim. */
+  :: d_step {
+       owner[r] == NOBODY && !HAS(waking, r) && HAS(GROUP(view[h]), r) ->
+       owner[r] = h;
+#ifdef SLOW_ANSWERS
+       add(travelling[h], r)
+#else
+       add(granted[h], r)
+#endif
+     }
+
+  /* Shard.count. */
+  :: d_step { HAS(travelling[h], r) -> remove(travelling[h], r); add(granted[h], r) }
+
+  /* Tenant.isLive turns false; or the holder has vacated a former seat. */
+  :: d_step { owner[r] == h -> owner[r] = NOBODY; expire(h, r); renew() }
+  od
+}
+
+proctype Holder(byte h) {
+end:
+  do
+  /* Holder.release: the claim has lost, or the process has ended. */
+  :: d_step {
+       granted[h] | travelling[h] ->
+       for (j : 0 .. REPLICAS - 1) { owner[j] = (owner[j] == h -> NOBODY : owner[j]) }
+       granted[h] = 0; ended[h] = 0;
+#ifndef WITHOUT_NUMBERED_CLAIMS
+       travelling[h] = 0;
+#endif
+       renew()
+     }
+
+  /* Views may be skipped. */
+  :: d_step { view[h] < newest -> adopt(h, newest); renew() }
+  :: d_step { view[h] == 0 && newest == 2 -> adopt(h, 1); renew() }
+  od
+}
+
+proctype Replica(byte r) {
+end:
+  do
+  :: d_step { known[r] < newest -> learn(r, newest); renew() }
+  :: d_step { known[r] == 0 && newest == 2 -> learn(r, 1); renew() }
+
+  /* Settlement. Only view 1 has a change after it. */
+  :: d_step {
+       newest == 1 && known[r] == 1 && !HAS(settled | waking, r) ->
+       settle(0, r); settle(1, r); add(settled, r); renew()
+     }
+
+  /* A restart forgets everything, and fetches the newest view. Replica 2 is like replica 1. */
+  :: d_step {
+       !restarted && r != 2 ->
+       restarted = true; owner[r] = NOBODY; endLease(0, r); endLease(1, r); learn(r, newest);
+#ifndef WITHOUT_WAITING_OUT
+       add(waking, r);
+#endif
+       renew()
+     }
+  :: d_step { HAS(waking, r) -> remove(waking, r); expire(0, r); expire(1, r); renew() }
+  od
+}
+
+#ifdef WITHOUT_SETTLING
+#define MAY_CHANGE_AGAIN true
+#else
+#define MAY_CHANGE_AGAIN IS_MAJORITY(settled, 1)
+#endif
+
+init {
+  byte r;
+  atomic {
+    d_step { renew() }
+    run Holder(0); run Holder(1);
+    for (r : 0 .. REPLICAS - 1) { run Replica(r); run Pair(0, r); run Pair(1, r) }
+  }
+end:
+  do
+#ifndef SLOW_ANSWERS
+  :: d_step { newest == 0 -> newest = 1 }
+#endif
+  :: d_step { newest == 1 && MAY_CHANGE_AGAIN -> newest = 2; settled = 0 }
+  :: IS_VALID(0) && IS_VALID(1) -> assert(false)
+  od
+}
