@@ -42,7 +42,6 @@ byte waking;             /* restarted, and waiting out the leases of the last st
 byte view[2];
 byte granted[2];         /* the seats in the hold's backing */
 byte travelling[2];      /* grants that are on their way */
-byte ended[2];           /* granted seats whose lease has ended, and is not renewed */
 byte running[2 * VIEWS]; /* leases that count, by the holder's view when they were renewed */
 byte outdated[2];        /* leases last renewed before their replica got its present view */
 
@@ -61,12 +60,12 @@ hidden byte i, j;
 inline add(set, r) { set = set | BIT(r) }
 inline remove(set, r) { set = set & ~BIT(r) }
 
-/* Replica.onRenew and Lease.onRenewed, for every lease. It follows every step. */
+/* Replica.onRenew and Lease.onRenewed, for every lease. It follows every change of a view. */
 inline renew() {
   for (i : 0 .. 1) {
     for (j : 0 .. REPLICAS - 1) {
       if
-      :: !HAS(waking | ended[i], j) && MAY_COUNT(i, j) ->
+      :: MAY_COUNT(i, j) ->
          add(RUNNING(i, view[i]), j); remove(outdated[i], j)
       :: else
       fi
@@ -78,18 +77,7 @@ inline renew() {
 inline runOut(h, r) { remove(RUNNING(h, 0), r); remove(RUNNING(h, 1), r); remove(RUNNING(h, 2), r) }
 
 /* The holder's next lease with this replica starts with no grant. */
-inline expire(h, r) {
-  runOut(h, r);
-#ifndef WITHOUT_FINAL_EXPIRY
-  remove(granted[h], r); remove(travelling[h], r); remove(ended[h], r)
-#endif
-}
-
-/* The stream ends and its answers are lost, but the lease's grant counts until it runs out. */
-inline endLease(h, r) {
-  remove(travelling[h], r);
-  ended[h] = ended[h] | (granted[h] & BIT(r))
-}
+inline expire(h, r) { remove(granted[h], r); remove(travelling[h], r) }
 
 /* A term has passed since replica r last renewed a lease under view 0. */
 inline settle(h, r) {
@@ -123,7 +111,12 @@ end:
   :: d_step { HAS(travelling[h], r) -> remove(travelling[h], r); add(granted[h], r) }
 
   /* Tenant.isLive turns false; or the holder has vacated a former seat. */
-  :: d_step { owner[r] == h -> owner[r] = NOBODY; expire(h, r); renew() }
+  :: d_step {
+       owner[r] == h -> owner[r] = NOBODY;
+#ifndef WITHOUT_FINAL_EXPIRY
+       expire(h, r)
+#endif
+     }
   od
 }
 
@@ -134,11 +127,10 @@ end:
   :: d_step {
        granted[h] | travelling[h] ->
        for (j : 0 .. REPLICAS - 1) { owner[j] = (owner[j] == h -> NOBODY : owner[j]) }
-       granted[h] = 0; ended[h] = 0;
+       granted[h] = 0;
 #ifndef WITHOUT_NUMBERED_CLAIMS
        travelling[h] = 0;
 #endif
-       renew()
      }
 
   /* Views may be skipped. */
@@ -162,13 +154,14 @@ end:
   /* A restart forgets everything, and fetches the newest view. Replica 2 is like replica 1. */
   :: d_step {
        !restarted && r != 2 ->
-       restarted = true; owner[r] = NOBODY; endLease(0, r); endLease(1, r); learn(r, newest);
+       restarted = true; owner[r] = NOBODY; learn(r, newest);
+       remove(travelling[0], r); remove(travelling[1], r);
 #ifndef WITHOUT_WAITING_OUT
        add(waking, r);
 #endif
        renew()
      }
-  :: d_step { HAS(waking, r) -> remove(waking, r); expire(0, r); expire(1, r); renew() }
+  :: d_step { HAS(waking, r) -> remove(waking, r); expire(0, r); expire(1, r) }
   od
 }
 

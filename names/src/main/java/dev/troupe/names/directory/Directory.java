@@ -126,7 +126,8 @@ public final class Directory {
       boolean winning = resident.hold != null && resident.hold.isValid(site.now());
       return winning || (caching && Keys.isKept(name)) ? Plain.BUSY : Plain.NO;
     }
-    Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.NO;
+    // A late renewal may still save a hold that is invalid at this instant.
+    Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.UNSURE;
     if (caching && answer instanceof Answer.Here) {
       resident.addCacher(asker);
     }

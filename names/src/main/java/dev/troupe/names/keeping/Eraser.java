@@ -19,6 +19,11 @@ final class Eraser extends Resident {
   }
 
   @Override
+  public boolean isTentative() {
+    return true;
+  }
+
+  @Override
   protected void onHeld(boolean known) {
     keeper.bookkeeper.remove(
         name(),

@@ -145,7 +145,7 @@ public final class Keeper {
     Kind kind = kinds.get(Keys.kind(name));
     Resident resident = directory.get(name);
     if (resident == null && kind != null && !draining) {
-      resident = new Ward(this, kind, name);
+      resident = new Ward(this, kind, name, summons.purpose() == Purpose.REVIVE);
       directory.admit(resident);
     }
     if (!(resident instanceof Ward ward)) {

@@ -46,12 +46,14 @@ final class Ward extends Resident {
   private final Keeper keeper;
   private Phase phase = Simple.CLAIMING;
   private Saving saving = Saving.NOT_YET;
+  private boolean tentative;
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
   private @Nullable List<Summons> waiting;
 
-  Ward(Keeper keeper, Kind kind, String name) {
+  Ward(Keeper keeper, Kind kind, String name, boolean tentative) {
     super(name);
+    this.tentative = tentative;
     this.keeper = keeper;
     this.kind = kind;
   }
@@ -88,15 +90,18 @@ final class Ward extends Resident {
   }
 
   @Override
+  public boolean isTentative() {
+    return tentative;
+  }
+
+  @Override
   protected void onHeld(boolean known) {
-    if (known || isWanted()) {
+    if (known) {
+      tentative = false;
       run();
-      if (known) {
-        keeper.bookkeeper.saveLater(this);
-      } else {
-        saveUnlessSaved();
-      }
-      serve();
+      keeper.bookkeeper.saveLater(this);
+    } else if (isWanted()) {
+      begin();
     } else {
       phase = Simple.VERIFYING;
       verify();
@@ -213,9 +218,7 @@ final class Ward extends Resident {
           }
           if (listed.orElse(false) || isWanted()) {
             saving = listed.orElse(false) ? Saving.DONE : Saving.NOT_YET;
-            run();
-            saveUnlessSaved();
-            serve();
+            begin();
           } else {
             leave(listed.isPresent() ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
           }
@@ -239,16 +242,26 @@ final class Ward extends Resident {
           () -> {
             if (phase == Simple.RESTARTING && restarts == counted) {
               run();
-              serve();
             }
           });
     }
+  }
+
+  /** Runs a process of which the replicas were not sure. */
+  private void begin() {
+    if (tentative) {
+      tentative = false;
+      keeper.holder.affirm(hold());
+    }
+    run();
+    saveUnlessSaved();
   }
 
   private void run() {
     phase = Simple.RUNNING;
     worker = kind.factory.spawn(name(), hold());
     kind.running.incrementAndGet();
+    serve();
   }
 
   private void dropWorker() {

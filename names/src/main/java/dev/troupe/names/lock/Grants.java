@@ -1,6 +1,7 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.names.lock.Tenant.Grant;
+import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -27,12 +28,12 @@ public final class Grants {
   public record Orphans(String sample, Supplier<List<String>> names) {}
 
   private final Site site;
-  private final Grant orphan;
+  private final Tenant nobody;
   private final NameTable<Grant> table = new NameTable<>();
 
   Grants(Site site) {
     this.site = site;
-    orphan = new Tenant(site.self(), 0, 0).grant(true, true);
+    nobody = new Tenant(site.self(), 0, 0);
   }
 
   /** The orphans, by the lease that left them. */
@@ -47,10 +48,14 @@ public final class Grants {
     return orphans;
   }
 
-  /** Notes that a kept process should be running, unless the table knows of it already. */
+  /** Notes that a kept process is in the ledger. */
   public void remember(String name) {
-    if (table.get(name) == null) {
-      table.put(name, orphan);
+    Grant grant = table.get(name);
+    if (grant == null) {
+      leaveAs(Standing.DOUBTFUL, name);
+    } else if (grant.before() == Standing.NONE) {
+      // The claim that has it now may yet be withdrawn.
+      table.put(name, grant.tenant().grant(Standing.DOUBTFUL, grant.standing()));
     }
   }
 
@@ -64,14 +69,16 @@ public final class Grants {
     return table.size();
   }
 
-  Answer claim(Tenant claimant, String name, long now) {
+  Answer claim(Tenant claimant, String name, boolean tentative, long now) {
     Grant grant = table.get(name);
     if (grant != null && isRivals(grant, claimant.node, now)) {
       return Plain.NO;
     }
-    boolean known = grant != null && grant.kept();
-    table.put(name, claimant.grant(Keys.isKept(name), known));
-    return known ? Plain.KNOWN : Plain.YES;
+    Standing before = grant == null ? Standing.NONE : grant.standing();
+    // A revival that dies before it has read the ledger must not look like a process that ran.
+    Standing kept = tentative && before != Standing.SURE ? Standing.DOUBTFUL : Standing.SURE;
+    table.put(name, claimant.grant(before, Keys.isKept(name) ? kept : Standing.NONE));
+    return before == Standing.SURE ? Plain.KNOWN : Plain.YES;
   }
 
   /** Returns whether this left an orphan. */
@@ -80,30 +87,34 @@ public final class Grants {
     if (grant == null || isRivals(grant, holder, now)) {
       return false;
     }
-    boolean remembered =
+    Standing left =
         switch (parting) {
-          case WITHDRAW -> grant.known() || isOrphan(grant, now);
-          case ABANDON -> grant.kept();
-          case FORGET -> false;
+          case WITHDRAW -> grant.tenant().isLive(now) ? grant.before() : grant.standing();
+          case ABANDON -> grant.standing();
+          case FORGET -> Standing.NONE;
         };
-    if (remembered) {
-      table.put(name, orphan);
-    } else {
-      table.remove(name);
-    }
-    return remembered;
+    leaveAs(left, name);
+    return left != Standing.NONE;
   }
 
   Answer find(String name, long now, long view) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant().isLive(now)
         ? new Answer.GrantedTo(grant.tenant().node)
-        : new Answer.Free(grant != null && grant.kept(), view);
+        : new Answer.Free(grant != null && isOrphan(grant, now), view);
   }
 
   /** Gives back the memory of registered names whose lease is over. They are free already. */
   void sweep(long now) {
-    table.removeIf(grant -> !grant.kept() && !grant.tenant().isLive(now));
+    table.removeIf(grant -> grant.standing() == Standing.NONE && !grant.tenant().isLive(now));
+  }
+
+  private void leaveAs(Standing standing, String name) {
+    if (standing == Standing.NONE) {
+      table.remove(name);
+    } else {
+      table.put(name, nobody.grant(standing, standing));
+    }
   }
 
   /** A node has one hold of a name at a time, so it may take over from its own older lease. */
@@ -112,6 +123,6 @@ public final class Grants {
   }
 
   private static boolean isOrphan(Grant grant, long now) {
-    return grant.kept() && !grant.tenant().isLive(now);
+    return grant.standing() != Standing.NONE && !grant.tenant().isLive(now);
   }
 }

@@ -11,6 +11,11 @@ public final class Hold {
     /** The name in question. */
     String name();
 
+    /** Whether this is a kept process that may turn out to have been stopped for good. */
+    default boolean isTentative() {
+      return false;
+    }
+
     /** {@code known}: a majority knew of a kept process of this name that was never stopped. */
     void onWon(boolean known);
 

@@ -49,6 +49,11 @@ public final class Holder {
     return hold;
   }
 
+  /** Tells the replicas that a hold is no longer {@linkplain Hold.Owner#isTentative tentative}. */
+  public void affirm(Hold hold) {
+    hold.shard.claimAll(hold);
+  }
+
   /** Gives up a hold, under which nothing may act any more. */
   public void release(Hold hold, Parting parting) {
     undecided.remove(hold);

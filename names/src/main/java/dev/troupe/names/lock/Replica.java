@@ -110,9 +110,9 @@ public final class Replica {
       return Plain.UNSURE;
     }
     return switch (question) {
-      case Question.Claim(long lease, String name) -> {
+      case Question.Claim(long lease, String name, boolean tentative) -> {
         Tenant tenant = liveTenant(from, lease, now);
-        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, name, now);
+        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, name, tentative, now);
       }
       case Question.Release release -> release(from, release, now);
       case Question.Find(String name) -> grantsOf(name).find(name, now, site.view().number());

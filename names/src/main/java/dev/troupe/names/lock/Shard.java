@@ -76,6 +76,10 @@ final class Shard {
   void add(Hold hold) {
     hold.index = holds.size();
     holds.add(hold);
+    claimAll(hold);
+  }
+
+  void claimAll(Hold hold) {
     for (Seat seat : seats) {
       if (seat.votes()) {
         claim(hold, seat, 0);
@@ -126,7 +130,7 @@ final class Shard {
   private void claim(Hold hold, Seat seat, int failures) {
     site.ask(
         seat.lease.replica,
-        new Question.Claim(seat.lease.number, hold.owner.name()),
+        new Question.Claim(seat.lease.number, hold.owner.name(), hold.owner.isTentative()),
         answer -> {
           if (!hold.isReleased()
               && seat.isInUse()

@@ -1,22 +1,32 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A lease as the replica sees it. */
 final class Tenant {
+  /** What a replica knows about whether a kept process should be running. */
+  enum Standing {
+    /** Nothing. So it is with every registered name. */
+    NONE,
+    /** Perhaps; the ledger decides. */
+    DOUBTFUL,
+    /** It was asked for or has run, and this replica has not heard of a stop. */
+    SURE
+  }
+
   /**
-   * What a replica's table says of a name. Once the tenant's lease is over, the grant of a kept
-   * process marks an orphan.
+   * What a replica's table says of a name. All the names that are alike share one.
    *
-   * @param known whether the name was in the table before this grant
+   * @param before what remains if the claim is withdrawn
+   * @param standing what remains if the lease runs out
    */
-  record Grant(Tenant tenant, boolean kept, boolean known) {}
+  record Grant(Tenant tenant, Standing before, Standing standing) {}
 
   final NodeId node;
   final long number;
-  private final Grant registered = new Grant(this, false, false);
-  private final Grant fresh = new Grant(this, true, false);
-  private final Grant known = new Grant(this, true, true);
+  private final List<Grant> grants = new ArrayList<>(2);
   private long expiresAt;
 
   Tenant(NodeId node, long number, long expiresAt) {
@@ -38,7 +48,13 @@ final class Tenant {
     return true;
   }
 
-  Grant grant(boolean kept, boolean wasKnown) {
-    return kept ? (wasKnown ? known : fresh) : registered;
+  Grant grant(Standing before, Standing standing) {
+    for (Grant grant : grants) {
+      if (grant.before() == before && grant.standing() == standing) {
+        return grant;
+      }
+    }
+    grants.add(new Grant(this, before, standing));
+    return grants.getLast();
   }
 }

@@ -7,8 +7,8 @@ public sealed interface Question {
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
-  /** Grant this name for as long as the lease lasts. */
-  record Claim(long lease, String name) implements ToReplica {}
+  /** Grant this name for as long as the lease lasts. It is {@code tentative} if its process may have been stopped. */
+  record Claim(long lease, String name, boolean tentative) implements ToReplica {}
 
   /** Take back this node's grant. */
   record Release(long lease, String name, Parting parting) implements ToReplica {}
