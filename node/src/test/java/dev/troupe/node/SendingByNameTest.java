@@ -1,0 +1,227 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Name;
+
+import dev.troupe.names.Placement;
+import dev.troupe.names.Registration;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Names between three nodes. The tests share them, so each has names and kinds of its own. */
+@Timeout(120)
+class SendingByNameTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int TRIES = 100;
+
+  record Question(Pid<Boolean> replyTo) {}
+
+  private static List<Node> nodes = List.of();
+
+  private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    List<Plan> plans =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    nodes =
+        plans.stream()
+            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).messages(Question.class).start())
+            .toList();
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+  }
+
+  @AfterAll
+  static void close() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aSendByPidDoesNotOvertakeOneByANameThatIsNotCachedYet() throws Exception {
+    for (int i = 0; i < TRIES; i++) {
+      Node home = nodes.get(i % 2);
+      Pid<Object> pid = home.spawn(new Listener());
+      String text = "mixed-" + i;
+      home.name(text, Object.class).register(pid).join();
+      boolean toMany = i % 4 >= 2;
+
+      onSender(
+          pid,
+          (self, target) -> {
+            nodes.getFirst().name(text, Object.class).send("by name");
+            if (toMany) {
+              self.sendAll(List.of(target), "by pid");
+            } else {
+              target.send("by pid");
+            }
+          });
+
+      assertThat(List.of(next(), next())).containsExactly("by name", "by pid");
+    }
+  }
+
+  @Test
+  void theNewsOfASendersEndFollowsWhatItSentByName() throws Exception {
+    for (int i = 0; i < TRIES; i++) {
+      Pid<Object> pid = nodes.get(1).spawn(new Listener());
+      String text = "last-words-" + i;
+      nodes.get(1).name(text, Object.class).register(pid).join();
+
+      onSender(
+          pid,
+          (self, target) -> {
+            target.send(self.pid());
+            target.call(Question::new, PATIENCE);
+            nodes.getFirst().name(text, Object.class).send("farewell");
+          });
+
+      assertThat(List.of(next(), next())).containsExactly("farewell", Reason.NORMAL);
+    }
+  }
+
+  @Test
+  void aRemoteNameIsTakenFoundCalledMonitoredAndLetGo() {
+    Name<Object> here = nodes.get(0).name("far", Object.class);
+    Name<Object> there = nodes.get(1).name("far", Object.class);
+    Pid<Object> holder = nodes.get(1).spawn(new Listener());
+    Pid<Object> rival = nodes.get(0).spawn(new Listener());
+    there.register(holder).join();
+
+    Pid<Object> found = here.whereIs().join().orElseThrow();
+    assertThat(found.node()).isEqualTo(holder.node());
+    assertThat(here.register(rival).join()).isEqualTo(new Registration.Taken<>(found));
+    assertThat(here.<Boolean>call(Question::new, PATIENCE)).isTrue();
+    assertThat(here.replicaGroup()).containsExactlyInAnyOrder("n0", "n1", "n2");
+    assertThatThrownBy(() -> here.register(found)).hasMessageContaining("not on this node");
+
+    there.unregister(holder).join();
+    assertThat(nodes.get(0).whenDown(here).join()).isEqualTo(Reason.NO_PROCESS);
+    assertThat(here.register(rival).join()).isEqualTo(new Registration.Held<>());
+  }
+
+  @Test
+  void keptProcessesStartWhereTheyAreTold() {
+    List<KeepAlive<Object>> kinds =
+        nodes.stream().map(node -> node.keepAlive("placed", _ -> new Listener())).toList();
+    KeepAlive<Object> placed = kinds.getFirst();
+    var ids = new AtomicInteger();
+
+    assertThat(placed.get("near").start(Placement.NEAR_CALLER).join().node().name()).isEqualTo("n0");
+    // The others' offers are on their way.
+    for (String node : List.of("n1", "n2")) {
+      await().until(() -> placed.get("on-" + ids.incrementAndGet()).start(Placement.on(node)).join().node().name().equals(node));
+    }
+    IntStream.range(0, 300).mapToObj(i -> placed.get("any-" + i).start()).toList().forEach(CompletableFuture::join);
+
+    assertThat(kinds).allSatisfy(kind -> assertThat(kind.localCount()).isBetween(80, 125));
+  }
+
+  @Test
+  void nodesThatAllUseAnIdAtOnceStartOneProcess() {
+    var starts = new AtomicInteger();
+    List<KeepAlive<Object>> kinds =
+        nodes.stream().map(node -> node.keepAlive("rushed", _ -> counted(starts))).toList();
+
+    IntStream.range(0, TRIES)
+        .boxed()
+        .flatMap(id -> kinds.stream().map(kind -> kind.get("" + id).start(Placement.NEAR_CALLER)))
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    await().until(() -> starts.get() >= TRIES);
+    assertThat(starts).hasValue(TRIES);
+  }
+
+  @Test
+  void callsByNameAreAllAnsweredWhileTheProcessIsStoppedAgainAndAgain() {
+    Kept<Object> kept = nodes.get(0).keepAlive("restless", _ -> new Listener()).get("a");
+    Kept<Object> stopper = nodes.get(1).keepAlive("restless", _ -> new Listener()).get("a");
+
+    var stops =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int stopped = 0; stopped < 30; ) {
+                stopped += stopper.stop().join() ? 1 : 0;
+              }
+            });
+
+    while (!stops.isDone()) {
+      assertThat(kept.<Boolean>call(Question::new, PATIENCE)).isTrue();
+    }
+    stops.join();
+  }
+
+  private void onSender(Pid<Object> pid, BiConsumer<Context<Object>, Pid<Object>> action) {
+    Pid<Object> sender =
+        nodes.getFirst().spawn(Script.of(self -> action.accept(self, cast(self.receive(PATIENCE).orElseThrow()))));
+    // A pid belongs to the node that holds it, so it travels to the sender in a message.
+    String relay = "sender-" + sender.number();
+    nodes.getFirst().name(relay, Object.class).register(sender).join();
+    nodes.stream()
+        .filter(node -> node.id().equals(pid.node()))
+        .forEach(home -> home.name(relay, Object.class).send(pid));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Pid<Object> cast(Object pid) {
+    return (Pid<Object>) pid;
+  }
+
+  private Object next() throws InterruptedException {
+    return Objects.requireNonNull(heard.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS));
+  }
+
+  private Listener counted(AtomicInteger starts) {
+    starts.incrementAndGet();
+    return new Listener();
+  }
+
+  /** Monitors the pids that it is sent, answers questions, and notes all else. */
+  private final class Listener implements Behavior<Object> {
+    @Override
+    public void onMessage(Context<Object> self, Object message) {
+      switch (message) {
+        case Pid<?> pid -> self.monitor(pid);
+        case Question(var replyTo) -> replyTo.send(true);
+        default -> heard.add(message);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Object> self, Down down) {
+      heard.add(down.reason());
+    }
+  }
+}
