@@ -22,6 +22,9 @@ public final class Micro {
     MEASUREMENTS.put("remote_one_way_per_s", RemoteOneWay::take);
     MEASUREMENTS.put("durable_writes_per_s", DurableWrites::take);
     MEASUREMENTS.put("keys_to_joiner_s", KeysToJoiner::take);
+    MEASUREMENTS.put("registrations_per_s", Registrations::rate);
+    MEASUREMENTS.put("replica_bytes_per_name", Registrations::replicaBytes);
+    MEASUREMENTS.put("named_message_by_name_ns", SendByName::take);
     MEASUREMENTS.put("idle_cpu_percent", ProcessCosts::idleCpu);
   }
 

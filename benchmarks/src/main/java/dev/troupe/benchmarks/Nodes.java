@@ -69,6 +69,7 @@ final class Nodes implements AutoCloseable {
     try (Node node = Node.fromFile(Path.of(arguments[0])).start()) {
       node.cluster().define(RoundTrip.ECHO, _ -> RoundTrip.echo());
       node.cluster().define(RemoteOneWay.SINK, _ -> new RemoteOneWay.Sink());
+      node.cluster().define(Registrations.REGISTRAR, _ -> Registrations.registrar(node));
       node.awaitReady(PATIENCE);
       IO.println("ready");
       while ("fill".equals(IO.readln())) {

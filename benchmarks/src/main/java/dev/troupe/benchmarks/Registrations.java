@@ -18,7 +18,8 @@ final class Registrations {
   /** Register so many names, and tell the length of their texts. */
   record Order(int names, Pid<Long> replyTo) {}
 
-  static final Factory<String, Order> REGISTRAR = new Factory<>("registrar", String.class, Order.class);
+  static final Factory<String, Order> REGISTRAR =
+      new Factory<>("registrar", String.class, Order.class);
 
   private static final Duration TIME = Duration.ofSeconds(3);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -40,7 +41,9 @@ final class Registrations {
     };
   }
 
-  /** With many in flight, and with one, as in the Erlang peer. Each follows a round of warming up. */
+  /**
+   * With many in flight, and with one, as in the Erlang peer. Each follows a round of warming up.
+   */
   static Map<String, Number> rate(String key) throws Exception {
     try (Nodes nodes = Nodes.withFar(2)) {
       var registrations = new Registrations(nodes.near());

@@ -9,9 +9,9 @@ import dev.troupe.process.Recipient;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a name adds to a message: a process passes a ball to itself, so that nothing else is timed.
@@ -35,9 +35,12 @@ final class SendByName {
       for (int round = 0; round < ROUNDS; round++) {
         figures =
             Map.of(
-                "unnamed_message_ns", plain.time(plainPid),
-                "named_message_by_pid_ns", named.time(namedPid),
-                key, named.time(name));
+                "unnamed_message_ns",
+                plain.time(plainPid),
+                "named_message_by_pid_ns",
+                named.time(namedPid),
+                key,
+                named.time(name));
       }
       return figures;
     }

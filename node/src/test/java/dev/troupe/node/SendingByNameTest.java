@@ -8,7 +8,6 @@ import dev.troupe.cluster.view.Address;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
-
 import dev.troupe.names.Placement;
 import dev.troupe.names.Registration;
 import dev.troupe.node.ClusterFolder.Plan;
@@ -53,12 +52,17 @@ class SendingByNameTest {
     int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
     List<Plan> plans =
         IntStream.range(0, 3)
-            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
+            .mapToObj(
+                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
             .toList();
     var cluster = ClusterFolder.init(folder, plans);
     nodes =
         plans.stream()
-            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).messages(Question.class).start())
+            .map(
+                plan ->
+                    Node.fromFile(cluster.configuration(plan.name()))
+                        .messages(Question.class)
+                        .start())
             .toList();
     nodes.forEach(node -> node.awaitReady(PATIENCE));
   }
@@ -138,12 +142,25 @@ class SendingByNameTest {
     KeepAlive<Object> placed = kinds.getFirst();
     var ids = new AtomicInteger();
 
-    assertThat(placed.get("near").start(Placement.NEAR_CALLER).join().node().name()).isEqualTo("n0");
+    assertThat(placed.get("near").start(Placement.NEAR_CALLER).join().node().name())
+        .isEqualTo("n0");
     // The others' offers are on their way.
     for (String node : List.of("n1", "n2")) {
-      await().until(() -> placed.get("on-" + ids.incrementAndGet()).start(Placement.on(node)).join().node().name().equals(node));
+      await()
+          .until(
+              () ->
+                  placed
+                      .get("on-" + ids.incrementAndGet())
+                      .start(Placement.on(node))
+                      .join()
+                      .node()
+                      .name()
+                      .equals(node));
     }
-    IntStream.range(0, 300).mapToObj(i -> placed.get("any-" + i).start()).toList().forEach(CompletableFuture::join);
+    IntStream.range(0, 300)
+        .mapToObj(i -> placed.get("any-" + i).start())
+        .toList()
+        .forEach(CompletableFuture::join);
 
     assertThat(kinds).allSatisfy(kind -> assertThat(kind.localCount()).isBetween(80, 125));
   }
@@ -185,7 +202,10 @@ class SendingByNameTest {
 
   private void onSender(Pid<Object> pid, BiConsumer<Context<Object>, Pid<Object>> action) {
     Pid<Object> sender =
-        nodes.getFirst().spawn(Script.of(self -> action.accept(self, cast(self.receive(PATIENCE).orElseThrow()))));
+        nodes
+            .getFirst()
+            .spawn(
+                Script.of(self -> action.accept(self, cast(self.receive(PATIENCE).orElseThrow()))));
     // A pid belongs to the node that holds it, so it travels to the sender in a message.
     String relay = "sender-" + sender.number();
     nodes.getFirst().name(relay, Object.class).register(sender).join();

@@ -7,7 +7,10 @@ public sealed interface Question {
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
-  /** Grant this name for as long as the lease lasts. It is {@code tentative} if its process may have been stopped. */
+  /**
+   * Grant this name for as long as the lease lasts. It is {@code tentative} if its process may have
+   * been stopped.
+   */
   record Claim(long lease, String name, boolean tentative) implements ToReplica {}
 
   /** Take back this node's grant. */
