@@ -95,7 +95,8 @@ final class Call {
     keepers.addAll(quorum.keepers());
     Propose propose = new Propose(id, Change.whole(proposal));
     for (Member member : promised.values()) {
-      if (keepers.contains(member.name())) {
+      // Rival foundings have one number. All save this one, so that none can hold the other.
+      if (keepers.contains(member.name()) || !quorum.base().exists()) {
         yetToAccept.add(member.id());
         peers.send(member.id(), propose);
       }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Convener {
   private static final long MOST_BACKOFF = Duration.ofSeconds(1).toNanos();
+  private static final long BETWEEN_TURNS = Duration.ofSeconds(3).toNanos();
 
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
@@ -74,6 +75,11 @@ final class Convener {
     }
   }
 
+  /** Starts the wait before a call afresh, as when another node has just made one. */
+  void gather() {
+    notBefore = host.nanoTime() + settings.gathering().toNanos();
+  }
+
   void onPromised(NodeId from, long id) {
     if (call != null) {
       call.onPromised(from, id);
@@ -103,7 +109,7 @@ final class Convener {
   }
 
   private void considerRestart() {
-    if (!isOurTurnToRestart()) {
+    if (roster.leader().isPresent() || turn() < 0) {
       gather();
     } else if (missing().isPresent()) {
       askAround();
@@ -121,13 +127,9 @@ final class Convener {
   }
 
   private void callIfGathered() {
-    if (host.nanoTime() - notBefore >= 0) {
+    if (host.nanoTime() - notBefore >= Math.max(0, turn()) * BETWEEN_TURNS) {
       call = new Call(host, peers, quorum(), settings.shards());
     }
-  }
-
-  private void gather() {
-    notBefore = host.nanoTime() + settings.gathering().toNanos();
   }
 
   private boolean isFirstFounder() {
@@ -137,10 +139,12 @@ final class Convener {
         .noneMatch(report -> report.member().name().compareTo(name) < 0);
   }
 
-  private boolean isOurTurnToRestart() {
-    return ledger.known().exists()
-        && roster.leader().isEmpty()
-        && (!declarations.names().isEmpty() || quorum().keepers().indexOf(host.self().name()) == 0);
+  /**
+   * How many nodes should try a restart before this one, or -1 if it should not. It cannot be left
+   * to the first keeper alone: nodes that hold different agreements may each wait for the other.
+   */
+  private int turn() {
+    return declarations.names().isEmpty() ? quorum().keepers().indexOf(host.self().name()) : 0;
   }
 
   /** Whether all the keepers have reported, and too few of them vote to elect a leader. */

@@ -195,6 +195,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     followLedger();
     if (isActive()) {
       witness.onConvene(from, convene);
+      convener.gather();
     }
   }
 
