@@ -4,13 +4,14 @@ import dev.troupe.verify.membership.MembershipScenario;
 import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.verify.stack.StackScenario;
 import dev.troupe.verify.state.StateScenario;
 import dev.troupe.verify.streams.StreamScenario;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Every scenario that the simulator runs, by name. */
+/** The scenarios that the simulator runs, by name. */
 final class Scenarios {
   private Scenarios() {}
 
@@ -20,6 +21,12 @@ final class Scenarios {
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
     all.put("names", NamesScenario::new);
+    all.put("stack", simulation -> new StackScenario(simulation, false));
     return all;
+  }
+
+  /** Those that show a bug which is still open; see docs/simulator.md. They run only by name. */
+  static Map<String, Function<Simulation, Scenario>> failing() {
+    return Map.of("stack-stops", simulation -> new StackScenario(simulation, true));
   }
 }

@@ -5,6 +5,7 @@ import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.simulation.Trial;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class Simulate implements Callable<Integer> {
   private final Map<String, Function<Simulation, Scenario>> known;
+  private final List<String> byDefault;
 
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -61,17 +63,19 @@ final class Simulate implements Callable<Integer> {
 
   Simulate() {
     this(Scenarios.all());
+    known.putAll(Scenarios.failing());
   }
 
   Simulate(Map<String, Function<Simulation, Scenario>> known) {
-    this.known = known;
+    this.known = new LinkedHashMap<>(known);
+    byDefault = List.copyOf(known.keySet());
   }
 
   @Override
   public Integer call() {
     int count = seeds != null ? seeds : seed != null ? 1 : 100;
     long first = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
-    List<String> names = scenarios != null ? scenarios : List.copyOf(known.keySet());
+    List<String> names = scenarios != null ? scenarios : byDefault;
     require(count > 0 && seconds > 0, "--seeds and --seconds must be at least 1");
     require(nodes == null || nodes > 0, "--nodes must be at least 1");
     require(!trace || count == 1, "--trace needs a single --seed");

@@ -60,9 +60,11 @@ final class Herd {
     protocol.site.soon(() -> protocol.keeper.declare(kind));
   }
 
-  void start() {
+  void start(boolean stopping) {
     sometimes(Duration.ofMillis(400), this::startOne);
-    sometimes(Duration.ofSeconds(1), this::stopOne);
+    if (stopping) {
+      sometimes(Duration.ofSeconds(1), this::stopOne);
+    }
     sometimes(Duration.ofMillis(500), this::useOne);
     sometimes(Duration.ofSeconds(1), this::crashOne);
   }
