@@ -37,18 +37,6 @@ public final class ViewOracle {
     announce();
   }
 
-  /** Gives one shard new seats. The caller keeps to the rules for when a group may change. */
-  public void reseat(int shard, List<String> seats) {
-    groups.set(shard, new Group(seats, number + 1));
-    announce();
-  }
-
-  /** Takes a node out of the view. */
-  public void remove(String name) {
-    members.remove(name);
-    announce();
-  }
-
   /** The newest view. */
   public View view() {
     return new View(number, members, Set.of(), groups);
