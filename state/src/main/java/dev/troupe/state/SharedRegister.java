@@ -7,7 +7,7 @@ import java.util.Set;
  * subscriber is told each new set of values.
  */
 public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
-  /** Replaces the values that the key's homes or this node know of. */
+  /** Replaces the values that this node wrote, or that the nodes in its reach have. */
   Write set(T value);
 
   /** Removes the values. */

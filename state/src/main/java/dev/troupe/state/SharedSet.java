@@ -15,7 +15,7 @@ public interface SharedSet<E> extends Shared<Set<E>, SharedSet.Change<E>> {
   /** Adds elements in one write, which is subject to {@link State#MAX_WRITE_BYTES}. */
   Write addAll(Collection<? extends E> elements);
 
-  /** Undoes the adds of this element that the key's homes or this node know of. */
+  /** Undoes the adds of this element that this node made, or that the nodes in its reach have. */
   Write remove(E element);
 
   /** Removes every element. */

@@ -268,10 +268,14 @@ public final class Gateway {
     }
   }
 
+  /** The request stays registered until this runs, since a closing node may drop the task. */
   private void finish(Runnable abort, Runnable completion) {
-    if (onClose.remove(abort)) {
-      processes.execute(completion);
-    }
+    processes.execute(
+        () -> {
+          if (onClose.remove(abort)) {
+            completion.run();
+          }
+        });
   }
 
   private void onDeath(Pid<?> process) {

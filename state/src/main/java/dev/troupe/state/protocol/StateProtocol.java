@@ -27,6 +27,7 @@ import dev.troupe.state.message.StateMessage.Supplies;
 import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.read.Disturbances;
 import dev.troupe.state.read.Lister;
 import dev.troupe.state.read.Mirrors;
 import dev.troupe.state.read.Reader;
@@ -69,6 +70,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Offerer offerer;
   private final Puller puller;
   private final Donor donor;
+  private final Disturbances disturbances;
   private final Reader reader;
   private final Lister lister;
   private final Mirrors mirrors;
@@ -108,7 +110,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     offerer = new Offerer(host, peers, queue, traffic, copies);
     puller = new Puller(host, peers, queue, traffic, catchUp);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
-    reader = new Reader(host, peers);
+    disturbances = new Disturbances(host, peers);
+    reader = new Reader(host, peers, disturbances);
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
     writer = new Writer(host, peers, copies);
@@ -127,6 +130,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
     @Override
     public void onLost() {
+      disturbances.onOwnDiskFailure();
       catchUp.onStore(false);
       feeds.endUnserved();
     }
@@ -206,7 +210,12 @@ public final class StateProtocol implements Protocol<StateMessage> {
     switch (message) {
       case Put put -> replica.onPut(from, put);
       case Stored stored -> writer.onStored(from, stored);
-      case NotStored failure -> writer.onNotStored(from, failure);
+      case NotStored failure -> {
+        if (from.equals(peers.self())) {
+          disturbances.onOwnDiskFailure();
+        }
+        writer.onNotStored(from, failure);
+      }
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
       case Answers(var answers) -> answers.forEach(answer -> reader.onAnswer(from, answer));
       case ListKeys request -> replica.onListKeys(from, request);
@@ -228,6 +237,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   @Override
   public void onPeerUp(Member peer) {
     peers.onUp(peer);
+    disturbances.onPeerUp();
     mirrors.onPeerUp();
     offerer.round();
   }

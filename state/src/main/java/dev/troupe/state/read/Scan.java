@@ -76,7 +76,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
         fetch(slice.next(), LATER_SLICES);
       } else {
         var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
-        done.accept(new Answer(0, answer.caughtUp(), all, answer.removed()));
+        done.accept(new Answer(0, answer.standing(), all, answer.removed()));
       }
     }
   }

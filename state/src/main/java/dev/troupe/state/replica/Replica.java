@@ -117,7 +117,8 @@ public final class Replica {
         query.probe().length() == 0
             ? Bytes.EMPTY
             : store.ledger(shard).removedAmong(Dots.decode(query.probe())).encode();
-    return new Answer(query.id(), isRead, slice, removed);
+    return new Answer(
+        query.id(), isRead ? Answer.Standing.CAUGHT_UP : Answer.Standing.PARTIAL, slice, removed);
   }
 
   /** Lists the keys of those shards asked for that it has caught up on. */

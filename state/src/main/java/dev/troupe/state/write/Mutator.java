@@ -103,7 +103,8 @@ public final class Mutator {
         done,
         seen -> {
           if (!seen.caughtUp()) {
-            String detail = "no home of '" + remove.key() + "' could say what there is to remove";
+            String detail =
+                "no home of '" + remove.key() + "' could say for sure what there is to remove";
             done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, detail));
             return;
           }

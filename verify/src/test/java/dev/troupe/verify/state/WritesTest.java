@@ -121,6 +121,42 @@ class WritesTest {
   }
 
   @Test
+  void aRemoveRightAfterAHealSeesAnotherNodesAddThatNoHomeHasYet() {
+    var story = new Story(3, 7);
+    List<Machine> others = story.others(KEY);
+    SharedSet<String> remover = story.on(others.get(3)).set(KEY, String.class);
+    List<Machine> side = others.subList(0, 3);
+    var fromHomes = story.simulation.network().cut(List.of(side, story.homes(KEY)));
+    var fromAll = story.isolate(side);
+    story.pass(4_000);
+    story.await(story.on(side.getFirst()).set(KEY, String.class).add("e"));
+    fromAll.heal();
+    story.pass(1_500);
+
+    story.await(remover.remove("e"));
+    fromHomes.heal();
+    story.awaitRest();
+
+    assertThat(story.await(remover.read())).isEmpty();
+  }
+
+  @Test
+  void aNodeWhoseDiskHasFailedDoesNotAcknowledgeARemoveThatMayMissItsOwnAdd() {
+    var story = new Story(3, 6);
+    List<Machine> others = story.others(KEY);
+    SharedSet<String> set = story.on(others.getFirst()).set(KEY, String.class);
+    var cut = story.isolate(others);
+    story.await(set.add("e"));
+    story.isolate(others.subList(1, 3));
+    SimulatedStorage.of(others.getFirst()).become(Condition.DAMAGED);
+    story.pass(4_000);
+    cut.heal();
+    story.pass(4_000);
+
+    assertRefused(story, set.remove("e"), Why.UNAVAILABLE, "for sure");
+  }
+
+  @Test
   void aWriteThatMissesAHomeStillLiesInThreeZones() {
     var story = new Story(4, 6);
     for (int i = 0; i < 12; i++) {

@@ -1,0 +1,65 @@
+package dev.troupe.state.read;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.Query;
+import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** One slice being fetched: whom it has asked, and who has yet to answer. */
+abstract sealed class Fetch permits Lookup, Observation {
+  private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
+
+  final Peers peers;
+  final Query query;
+  final Consumer<Answer> done;
+  final long made;
+  final List<NodeId> awaited = new ArrayList<>(1);
+  private final List<NodeId> asked = new ArrayList<>(1);
+  long askedAt;
+
+  Fetch(Peers peers, Query query, Consumer<Answer> done, long now) {
+    this.peers = peers;
+    this.query = query;
+    this.done = done;
+    made = now;
+    askedAt = now;
+  }
+
+  /** Takes the answer of a node that was awaited. */
+  abstract void take(NodeId from, Answer answer);
+
+  /** Asks whoever should be asked now, and returns the result if there is nothing to wait for. */
+  abstract Optional<Answer> advance(long now, Outbox<Query> queries);
+
+  /** The result when time has run out. */
+  abstract Answer atTimeout();
+
+  /** Asks a node, unless it has been. */
+  final boolean ask(NodeId node, long now, Outbox<Query> queries) {
+    if (asked.contains(node)) {
+      return false;
+    }
+    asked.add(node);
+    awaited.add(node);
+    askedAt = now;
+    queries.add(node, query, 1);
+    return true;
+  }
+
+  /** After a pause, these may be asked again if they have answered. */
+  final void allowAskingAgain(List<NodeId> nodes, long now) {
+    if (now - askedAt > BEFORE_ASKING_AGAIN.toNanos() && asked.containsAll(nodes)) {
+      asked.removeIf(node -> nodes.contains(node) && !awaited.contains(node));
+    }
+  }
+
+  final boolean awaitsAnyoneNotLate() {
+    return awaited.stream().anyMatch(node -> !peers.isLate(node));
+  }
+}
