@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.ToDoubleFunction;
 
-/** Lines over the seconds of a run as SVG, with its warm-up and its events marked. */
+/** Lines over the seconds of a run as SVG, with its warm-up and its faults shaded. */
 final class Chart {
   private static final int WIDTH = 960;
   private static final int HEIGHT = 250;
@@ -19,6 +19,7 @@ final class Chart {
   private static final int RIGHT = WIDTH - 12;
   private static final int TOP = 10;
   private static final int BOTTOM = HEIGHT - 26;
+  private static final int LANE = 18;
   private static final List<String> COLOURS = List.of("#0b6bcb", "#d9730d", "#2f9e44", "#9c36b5");
 
   private final String title;
@@ -48,16 +49,10 @@ final class Chart {
       add("<span><i style='background:%s'></i>%s</span>", COLOURS.get(colour++), name);
     }
     add("</p><svg viewBox='0 0 %d %d' role=img aria-label='%s'>", WIDTH, HEIGHT, title);
-    band("warmup", "warm-up", seconds.firstKey(), 0, 0);
-    for (int i = 0; i < events.size(); i++) {
-      Event event = events.get(i);
-      band(
-          event instanceof Event.Fault ? "fault" : "event",
-          event.kind(),
-          event.at(),
-          event.until(),
-          i % 6);
-    }
+    box("warmup", seconds.firstKey(), 0, TOP, BOTTOM - TOP);
+    events.stream()
+        .filter(Event.Fault.class::isInstance)
+        .forEach(fault -> box("fault", fault.at(), fault.until(), TOP, BOTTOM - TOP));
     drawAxes();
     colour = 0;
     for (double[] values : lines.values()) {
@@ -66,18 +61,22 @@ final class Chart {
     return svg.append("</svg></section>").toString();
   }
 
-  private void band(String style, String label, double from, double to, int row) {
-    add(
-        "<rect class=%s x=%.1f y=%d width=%.1f height=%d /><text class=%s x=%.1f y=%d>%s</text>",
-        style,
-        x(from),
-        TOP,
-        Math.max(1, x(to) - x(from)),
-        BOTTOM - TOP,
-        style,
-        x(from) + 4,
-        TOP + 13 + 13 * row,
-        label);
+  /** A bar for each event, on the same scale of time as the lines. */
+  String lanes(List<Event> events) {
+    add("<section><h2>%s</h2><svg viewBox='0 0 %d %d'>", title, WIDTH, TOP + LANE * events.size());
+    int top = TOP;
+    for (Event event : events) {
+      String style = event instanceof Event.Fault ? "fault" : "event";
+      box(style, event.at(), event.until(), top, LANE - 3);
+      add("<text class=%s x=%.1f y=%d>%s</text>", style, x(event.at()) + 5, top + 11, event.kind());
+      top += LANE;
+    }
+    return svg.append("</svg></section>").toString();
+  }
+
+  private void box(String style, double from, double to, int top, int height) {
+    double width = Math.max(1, x(to) - x(from));
+    add("<rect class=%s x=%.1f y=%d width=%.1f height=%d />", style, x(from), top, width, height);
   }
 
   private void drawAxes() {

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.report;
 
+import dev.troupe.tidewire.workload.Event;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -86,9 +87,9 @@ record Page(Run run, JsonNode report) {
                 .line("resident, largest", Totals::mostResidentMb)
                 .line("heap after the last collection, mean", Totals::heapMb),
             new Chart("Cores of a node", false, run.bySecond).line("mean", Totals::cores));
-    return charts.stream()
-        .map(chart -> chart.html(run.workload.events()))
-        .collect(Collectors.joining());
+    List<Event> events = run.workload.events();
+    String lanes = events.isEmpty() ? "" : new Chart("Events", false, run.bySecond).lanes(events);
+    return lanes + charts.stream().map(chart -> chart.html(events)).collect(Collectors.joining());
   }
 
   private static String escape(String text) {

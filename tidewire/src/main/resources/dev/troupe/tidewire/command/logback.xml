@@ -6,6 +6,7 @@
     </encoder>
   </appender>
   <logger name="io.microraft" level="ERROR"/>
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="${log.level:-INFO}">
     <appender-ref ref="stderr"/>
   </root>
