@@ -31,6 +31,7 @@ public final class LoadedNode {
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(10);
   private static final Duration HEAD_START = Duration.ofSeconds(1);
   private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration FAREWELL_PATIENCE = Duration.ofSeconds(5);
   private static final Duration LAST_TURNS = Duration.ofMillis(200);
 
   /** Within this time a fault has been signalled, and a request answered if it ever will be. */
@@ -181,7 +182,7 @@ public final class LoadedNode {
       Collector.exchange(
           stage, new Barrier(stage, barrier.nodes(), SET_UP_PATIENCE), files.all(), plan.results());
     }
-    barrier.tryPass("finished");
+    new Barrier(stage, barrier.nodes(), FAREWELL_PATIENCE).tryPass("finished");
     Thread.sleep(HEAD_START); // The others may need this node's replicas to learn the same.
   }
 
