@@ -17,6 +17,7 @@ final class Quest<T> {
   }
 
   private static final int FREE_REDIRECTS = 2;
+  private static final long REST = Duration.ofSeconds(2).toNanos();
 
   private final Site site;
   private final Consumer<Quest<T>> attempt;
@@ -62,13 +63,24 @@ final class Quest<T> {
 
   void retry() {
     if (!done) {
-      site.retry(
-          failures++,
-          () -> {
-            if (!done) {
-              attempt.accept(this);
-            }
-          });
+      site.retry(failures++, this::attemptUnlessDone);
+    }
+  }
+
+  /** For when nothing will change until a cut heals, and half of all names may be in that state. */
+  void retryAfterRest() {
+    if (!done) {
+      site.after(Duration.ofNanos(site.random().nextLong(REST / 2, REST)), this::attemptUnlessDone);
+    }
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  private void attemptUnlessDone() {
+    if (!done) {
+      attempt.accept(this);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Sighting;
@@ -25,11 +26,13 @@ public final class Seeker {
   private final Site site;
   private final Directory directory;
   private final Market market;
+  private final Turnstile turnstile;
 
   public Seeker(Keeper keeper) {
     site = keeper.site;
     directory = keeper.directory;
     market = keeper.market;
+    turnstile = new Turnstile(site);
   }
 
   /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
@@ -38,17 +41,7 @@ public final class Seeker {
         site,
         Directory.PATIENCE,
         new Sighting.Unsure(),
-        quest ->
-            directory.lookUp(
-                name,
-                caching,
-                sighting -> {
-                  if (sighting instanceof Sighting.Unsure) {
-                    quest.retry();
-                  } else {
-                    quest.finish(sighting);
-                  }
-                }),
+        quest -> lookUp(quest, name, caching, quest::finish),
         then);
   }
 
@@ -58,7 +51,7 @@ public final class Seeker {
         site,
         PATIENCE,
         new Sighting.Unsure(),
-        quest -> directory.lookUp(name, true, found -> use(quest, name, placement, found)),
+        quest -> lookUp(quest, name, true, found -> use(quest, name, placement, found)),
         then);
   }
 
@@ -90,6 +83,44 @@ public final class Seeker {
                   }
                 }),
         then);
+  }
+
+  public void tick() {
+    turnstile.tick();
+  }
+
+  /** Passes on any sighting but an unsure one, after which the quest is tried again. */
+  private void lookUp(
+      Quest<Sighting> quest, String name, boolean caching, Consumer<Sighting> then) {
+    turnstile.pass(
+        endTurn -> {
+          if (quest.isDone()) {
+            endTurn.run();
+            return;
+          }
+          directory.lookUp(
+              name,
+              caching,
+              sighting -> {
+                if (!(sighting instanceof Sighting.Unsure)) {
+                  then.accept(sighting);
+                } else if (isCutOffFrom(name)) {
+                  quest.retryAfterRest();
+                } else {
+                  quest.retry();
+                }
+                endTurn.run();
+              });
+        });
+  }
+
+  private boolean isCutOffFrom(String name) {
+    if (!site.hasView()) {
+      return false;
+    }
+    Group group = site.view().group(site.view().shardOf(name));
+    return group.seats().stream().filter(seat -> site.reachable(seat) != null).count()
+        < group.majority();
   }
 
   private void use(Quest<Sighting> quest, String name, Placement placement, Sighting sighting) {

@@ -108,6 +108,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     replica.tick();
     directory.tick();
     keeper.tick();
+    seeker.tick();
     warden.tick();
     site.after(Holder.TICK, this::tick);
   }

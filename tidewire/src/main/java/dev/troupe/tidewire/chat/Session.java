@@ -6,7 +6,6 @@ import dev.troupe.process.Down;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
-import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Interrupted;
@@ -34,7 +33,7 @@ final class Session implements Behavior<SessionMessage> {
 
   private final Chat chat;
   private final Client client;
-  private @Nullable Monitor monitor;
+  private boolean watching;
   private @Nullable Pid<UserMessage> user;
   private @Nullable Watches watches;
 
@@ -80,28 +79,29 @@ final class Session implements Behavior<SessionMessage> {
 
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
-    lose(self, down.reason());
+    watching = false;
+    if (user != null) {
+      user = null;
+      client.onNotice(new Interrupted(down.reason()));
+      signIn(self);
+    }
   }
 
-  /** The monitor comes first, so nothing that the user sends afterwards is lost unnoticed. */
+  /** As in {@link User}: the monitor comes first, and there is one request at a time. */
   private void signIn(Context<SessionMessage> self) {
     Recipient<UserMessage> named = chat.users().get(client.user());
-    Monitor attempt = self.monitor(named);
-    monitor = attempt;
+    Monitor monitor = self.monitor(named);
+    watching = true;
     self.<UserMessage, Welcome>ask(
         named,
         reply -> new Open(self.pid(), reply),
         Chat.PATIENCE,
         outcome -> {
-          if (!attempt.equals(monitor)) {
-            return; // The answer to an attempt that has been given up.
-          }
-          switch (outcome) {
-            case Outcome.Replied<Welcome>(var welcome) -> enter(welcome);
-            case Outcome.Failed<Welcome>(var reason) -> {
-              attempt.cancel();
-              lose(self, reason);
-            }
+          if (outcome instanceof Outcome.Replied<Welcome>(var welcome) && watching) {
+            enter(welcome);
+          } else {
+            monitor.cancel();
+            self.sendAfter(Chat.retryDelay(), new SignIn());
           }
         });
   }
@@ -111,17 +111,6 @@ final class Session implements Behavior<SessionMessage> {
     client.onNotice(new SignedIn(welcome.rooms()));
     for (String room : welcome.live()) {
       client.onNotice(new Live(room));
-    }
-  }
-
-  private void lose(Context<SessionMessage> self, Reason reason) throws Exception {
-    monitor = null;
-    if (user == null) {
-      self.sendAfter(Chat.retryDelay(), new SignIn());
-    } else {
-      user = null;
-      client.onNotice(new Interrupted(reason));
-      signIn(self);
     }
   }
 

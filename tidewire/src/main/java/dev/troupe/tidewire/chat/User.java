@@ -41,11 +41,26 @@ final class User implements Behavior<UserMessage> {
 
   private static final class Membership {
     final Kept<RoomMessage> room;
+
+    /** Null once it has fired. */
     @Nullable Monitor monitor;
+
+    boolean asking;
     boolean live;
 
     Membership(Kept<RoomMessage> room) {
       this.room = room;
+    }
+
+    boolean isIdle() {
+      return !asking && !live;
+    }
+
+    void unwatch() {
+      if (monitor != null) {
+        monitor.cancel();
+        monitor = null;
+      }
     }
   }
 
@@ -79,7 +94,7 @@ final class User implements Behavior<UserMessage> {
       case Change change -> save(self, change);
       case RoomsChanged changed -> follow(self, changed);
       case Reattach(var room) ->
-          find(room).filter(found -> found.monitor == null).ifPresent(found -> attach(self, found));
+          find(room).filter(Membership::isIdle).ifPresent(found -> attach(self, found));
     }
   }
 
@@ -141,25 +156,26 @@ final class User implements Behavior<UserMessage> {
     }
   }
 
-  /** The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. */
+  /**
+   * The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. There is
+   * one request at a time: during a partition they wait, and would pile up.
+   */
   private void attach(Context<UserMessage> self, Membership membership) {
-    Monitor monitor = self.monitor(membership.room);
-    membership.monitor = monitor;
+    membership.monitor = self.monitor(membership.room);
+    membership.asking = true;
     self.<RoomMessage, Boolean>ask(
         membership.room,
         reply -> new Attach(self.pid(), name, reply),
         Chat.PATIENCE,
         outcome -> {
-          if (!monitor.equals(membership.monitor)) {
-            return; // The answer to an attempt that has been given up.
-          }
-          if (outcome instanceof Outcome.Failed<Boolean>(var reason)) {
-            monitor.cancel();
-            lose(self, membership, reason);
-          } else {
+          membership.asking = false;
+          if (outcome instanceof Outcome.Replied && membership.monitor != null) {
             membership.live = true;
             self.sendAll(sessions, new Live(membership.room.id()));
             answer();
+          } else {
+            membership.unwatch();
+            self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
           }
         });
   }
@@ -170,17 +186,12 @@ final class User implements Behavior<UserMessage> {
       membership.live = false;
       self.sendAll(sessions, new Gap(membership.room.id(), reason));
       attach(self, membership);
-    } else {
-      self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
     }
   }
 
   private void leave(Context<UserMessage> self, Membership membership) {
     memberships.remove(membership);
-    if (membership.monitor != null) {
-      membership.monitor.cancel();
-      membership.monitor = null;
-    }
+    membership.unwatch();
     membership.room.send(new Detach(self.pid()));
     self.sendAll(sessions, new Left(membership.room.id()));
     answer();
