@@ -93,6 +93,27 @@ class LimitsTest {
   }
 
   @Test
+  void aClientThatFallsBehindAndReadsOnFindsACloseAndNoHole() throws IOException {
+    start(new Limits(100_000, AGES, AGES, AGES, 100_000, PLENTY));
+    var poster = signIn("poster", "hall");
+    var laggard = signIn("laggard", "hall");
+    laggard.stopReading();
+    var said = new ArrayList<Long>();
+    for (int i = 0; i < 150; i++) {
+      if (i == 100) {
+        laggard.readOn();
+      }
+      said.add(poster.say("hall", "語".repeat(4000)));
+    }
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !laggard.isOpen() || laggard.numbersHeard().contains(said.getLast()));
+    List<Long> got = laggard.numbersHeard();
+    assertThat(got).hasSizeBetween(1, 99).isEqualTo(said.subList(0, got.size()));
+  }
+
+  @Test
   void aClientCannotSitOnWhatWaitsForIt() throws IOException {
     start(new Limits(100_000, AGES, AGES, Duration.ofSeconds(2), PLENTY, PLENTY));
     var idle = signIn("idle", "attic");
