@@ -59,6 +59,8 @@ It has found no breach of safety in the real code. All the real bugs were waits 
 
 The last two were found by rereading, because simulated machines never moved; they do now. Real nodes found one more: declaring a
 node down within 3 s of its death was refused with "it is running", since its stream was still open.
+And once shared state reported when it had settled, a node cut off in the cluster's first second was never removed: the other homes
+were waiting to compare copies with it. Founders no longer compare, since there is nothing older than view 1.
 
 After those fixes, 28,000 seeds of 3 to 9 nodes passed (`--seed 100000`), with 485,000 views and 74,000 restarts of the cluster.
 

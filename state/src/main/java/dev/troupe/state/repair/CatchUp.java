@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * has caught up, or else every seat of the group: any of those might have the only copy left. Only
  * an operator can excuse one. Only an answer given in the view that made this node a home, or a
  * later one, counts: after that view nobody lets go of a fact before this node has it.
+ *
+ * <p>A founder has nothing to catch up on in the shards that the first view gave it. If it waited
+ * all the same, one death in the cluster's first second would leave them to an operator.
  */
 public final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
@@ -58,6 +61,8 @@ public final class CatchUp {
   private final Set<NodeId> asked = new HashSet<>();
   private final Set<NodeId> withoutDisk = new HashSet<>();
   private boolean open;
+  private boolean founder;
+  private boolean storeHasFailed;
   private long graceEnds;
 
   /** Caught up on nothing. */
@@ -81,6 +86,7 @@ public final class CatchUp {
 
   /** The store has been opened, or has failed. Either way, what was known no longer holds. */
   public void onStore(boolean isOpen) {
+    storeHasFailed |= open || !isOpen;
     open = isOpen;
     caughtUp.clear();
     pending.clear();
@@ -89,6 +95,7 @@ public final class CatchUp {
 
   /** Starts on the shards that have come to this node, and lets go of those that have left. */
   public void onView() {
+    founder |= peers.view().number() == 1;
     if (caughtUp.isEmpty() && pending.isEmpty()) {
       graceEnds = host.nanoTime() + GRACE.toNanos();
     }
@@ -96,6 +103,8 @@ public final class CatchUp {
       if (!peers.isHome(shard)) {
         caughtUp.clear(shard);
         pending.remove(shard);
+      } else if (founder && !storeHasFailed && peers.view().group(shard).since() == 1) {
+        caughtUp.set(shard);
       } else if (!caughtUp.get(shard)) {
         pending.putIfAbsent(shard, new Progress(peers.view().number()));
       }
