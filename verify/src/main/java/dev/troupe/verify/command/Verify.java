@@ -1,5 +1,6 @@
 package dev.troupe.verify.command;
 
+import dev.troupe.verify.faults.command.Faults;
 import dev.troupe.verify.state.real.CheckState;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -10,7 +11,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    subcommands = {Simulate.class, DrillNames.class, CheckState.class})
+    subcommands = {Faults.class, Simulate.class, DrillNames.class, CheckState.class})
 public final class Verify {
   @Option(
       names = {"-h", "--help"},

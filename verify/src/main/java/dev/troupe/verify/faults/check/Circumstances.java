@@ -1,0 +1,151 @@
+package dev.troupe.verify.faults.check;
+
+import static dev.troupe.verify.faults.history.RunClock.SECOND;
+
+import dev.troupe.verify.faults.history.Entry;
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.history.Life;
+import dev.troupe.verify.faults.history.Span;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * What was done to the cluster. A fault that makes a demand counts only while it was certainly in
+ * force, and one that excuses counts while it may have been.
+ */
+final class Circumstances {
+  /** The longest pause or stall that excuses nothing. The documents say 1.5 s. */
+  static final long HARMLESS_STALL = SECOND;
+
+  /** For so long after a fault, streams may still end or be missing. */
+  static final long AFTERMATH = 10 * SECOND;
+
+  /** Some machines sent others nothing for a span. */
+  record Cut(Set<String> from, Set<String> to, Span certain) {
+    boolean separates(String one, String other) {
+      return (from.contains(one) && to.contains(other))
+          || (from.contains(other) && to.contains(one));
+    }
+  }
+
+  private final History history;
+  private final long clockError;
+  private final List<Cut> cuts;
+  private final Set<String> machines = new TreeSet<>();
+
+  Circumstances(History history, long clockError) {
+    this.history = history;
+    this.clockError = clockError;
+    history.nodes().forEach(life -> machines.add(life.machine()));
+    cuts =
+        history.all(Fact.Hindered.class).stream()
+            .map(Entry::fact)
+            .filter(Fact.Hindered::cut)
+            .map(it -> new Cut(names(it.from()), names(it.to()), new Span(it.began(), it.ended())))
+            .toList();
+  }
+
+  static Set<String> names(String list) {
+    return list.isEmpty() ? Set.of() : Set.of(list.split(","));
+  }
+
+  /** How far the clocks of two machines may differ. */
+  long clockError() {
+    return clockError;
+  }
+
+  Set<String> machines() {
+    return machines;
+  }
+
+  List<Cut> cuts() {
+    return cuts;
+  }
+
+  /** The cuts between two machines, in either direction. */
+  Stream<Span> cutsBetween(String one, String other) {
+    return cuts.stream().filter(cut -> cut.separates(one, other)).map(Cut::certain);
+  }
+
+  /** The machines that a message from this one may have reached in a span, even through others. */
+  Set<String> inEarshot(String machine, Span span) {
+    var reached = new HashSet<>(Set.of(machine));
+    var senders = new ArrayDeque<>(reached);
+    for (String sender; (sender = senders.poll()) != null; ) {
+      for (String other : machines) {
+        if (!isMute(sender, other, span) && reached.add(other)) {
+          senders.add(other);
+        }
+      }
+    }
+    return reached;
+  }
+
+  /** Whether a machine certainly stored nothing in a span. */
+  boolean storedNothing(String machine, Span span) {
+    var wide = new Span(span.from() - SECOND, span.to() + SECOND);
+    return history.nodes().stream()
+            .filter(life -> life.machine().equals(machine))
+            .noneMatch(life -> presence(life).meets(wide))
+        || history.all(Fact.DiskWasFull.class).stream()
+            .map(Entry::fact)
+            .anyMatch(
+                full ->
+                    full.machine().equals(machine)
+                        && new Span(full.began(), full.ended()).covers(span));
+  }
+
+  static Span presence(Life life) {
+    return new Span(life.began(), life.ended());
+  }
+
+  /** Whether anything happened around this time that may have parted two starts. */
+  boolean mayHaveParted(Life one, Life other, long time) {
+    var span = new Span(time - AFTERMATH, time + SECOND);
+    return isUnsteady(one, span)
+        || isUnsteady(other, span)
+        || history.all(Fact.Hindered.class).stream()
+            .filter(entry -> new Span(entry.fact().asked(), entry.time()).meets(span))
+            .map(Entry::fact)
+            .anyMatch(it -> hinders(it, one, other) || hinders(it, other, one));
+  }
+
+  /** Whether anything at all happened around this time. */
+  boolean wasTroubled(long time) {
+    var span = new Span(time - AFTERMATH, time + SECOND);
+    return history.nodes().stream()
+            .anyMatch(life -> presence(life).meets(span) && isUnsteady(life, span))
+        || damage().anyMatch(span::meets);
+  }
+
+  /** When packets may have been dropped, or a disk full. */
+  Stream<Span> damage() {
+    return Stream.concat(
+        history.all(Fact.Hindered.class).stream().map(it -> new Span(it.fact().asked(), it.time())),
+        history.all(Fact.DiskWasFull.class).stream()
+            .map(it -> new Span(it.fact().asked(), it.time())));
+  }
+
+  /** A node that is stopping may take a while over it. */
+  private static boolean isUnsteady(Life life, Span span) {
+    return life.began() > span.from()
+        || life.ended() < span.to() + 5 * SECOND
+        || life.stalled(span) > HARMLESS_STALL;
+  }
+
+  private static boolean hinders(Fact.Hindered fault, Life from, Life to) {
+    return fault.from().equals("*")
+        || (names(fault.from()).contains(from.machine())
+            && names(fault.to()).contains(to.machine()));
+  }
+
+  private boolean isMute(String from, String to, Span span) {
+    return cuts.stream()
+        .anyMatch(it -> it.certain.covers(span) && it.from.contains(from) && it.to.contains(to));
+  }
+}

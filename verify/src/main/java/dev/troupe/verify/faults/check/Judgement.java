@@ -1,0 +1,54 @@
+package dev.troupe.verify.faults.check;
+
+import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.history.Span;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A verdict on every promise. */
+public record Judgement(List<Verdict> verdicts, String summary) {
+  /**
+   * Checks a history.
+   *
+   * @param clockError how far the clocks of its machines may differ; zero on one machine
+   */
+  public static Judgement of(History history, Duration clockError) {
+    var circumstances = new Circumstances(history, clockError.toNanos() / 1_000);
+    var weather = new Weather(history, circumstances);
+    var transcripts = Transcript.allIn(history);
+    var disasters = new DisasterCheck(history, circumstances);
+    List<Verdict> verdicts =
+        List.of(
+            new OrderCheck().judge(transcripts),
+            new SignalCheck(history, circumstances).judge(transcripts),
+            new NameCheck(history, circumstances).judge(),
+            new StateCheck(history, circumstances, weather).judge(),
+            new LimitCheck().judge(history),
+            disasters.judgeCrowds(),
+            disasters.judgeFloods(),
+            disasters.judgeLongCuts(weather),
+            new ChatCheck(history).judge(),
+            new NodeCheck(history).judge(),
+            new ProgressCheck(history, weather).judge());
+    List<Span> fair = weather.fairSpans();
+    String summary =
+        "%,d events; %.0f s of fair weather, in %.0f s of which some node stalled"
+            .formatted(
+                history.size(),
+                fair.stream().mapToLong(Span::length).sum() / 1e6,
+                fair.stream().mapToLong(weather::stalled).sum() / 1e6);
+    return new Judgement(verdicts, summary);
+  }
+
+  /** Whether nothing was found against any promise. */
+  public boolean holds() {
+    return verdicts.stream().allMatch(Verdict::holds);
+  }
+
+  @Override
+  public String toString() {
+    return verdicts.stream().map(Verdict::toString).collect(Collectors.joining("\n", "", "\n"))
+        + summary;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.troupe.verify.faults.command;
+
+import dev.troupe.verify.faults.check.Judgement;
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.nemesis.Fault;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code bin/verify faults}. */
+@Command(
+    name = "faults",
+    description = "Loads real nodes, inflicts faults, and checks what clients saw.",
+    subcommands = {RunNode.class, RunClients.class, Judge.class})
+public final class Faults implements Callable<Integer> {
+  @Option(names = "--seed", description = "Draws the faults. Default: any.")
+  private long seed = ThreadLocalRandom.current().nextLong(1_000_000);
+
+  @Option(names = "--seconds", description = "For how long faults begin. Default: 120.")
+  private int seconds = 120;
+
+  @Option(names = "--nodes", description = "From 5 to 9. Default: 5 to 7, by the seed.")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Draw from these: ${COMPLETION-CANDIDATES}.")
+  private @Nullable List<Fault> only;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "FOLDER",
+      description = "A new folder for histories and logs. Otherwise they stay only on a violation.")
+  private @Nullable Path keep;
+
+  @Override
+  public Integer call() throws IOException {
+    int size = nodes == null ? 5 + Math.floorMod(seed, 3) : nodes;
+    if (size < 5 || size > 9 || seconds < 1 || (keep != null && Files.exists(keep))) {
+      System.err.println("Give 5 to 9 nodes, a second or more, and a folder that does not exist.");
+      return 2;
+    }
+    Path folder =
+        keep == null ? Files.createTempDirectory("troupe-faults-") : keep.toAbsolutePath();
+    List<Fault> faults = only == null ? List.of(Fault.values()) : only;
+    var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults);
+    IO.println("Seed %d: %d nodes, %d s of faults, in %s".formatted(seed, size, seconds, folder));
+    History history = run.run();
+    printFaults(history);
+    Judgement judgement = Judgement.of(history, Duration.ZERO);
+    IO.println(judgement);
+    if (judgement.holds() && keep == null) {
+      delete(folder);
+    }
+    IO.println("Seed " + seed + (judgement.holds() ? " passed." : " FAILED; see " + folder));
+    return judgement.holds() ? 0 : 1;
+  }
+
+  private static void printFaults(History history) {
+    for (var entry : history.all(Fact.class)) {
+      double time = entry.time() / 1e6;
+      if (entry.fact() instanceof Fact.Struck(var fault, var detail)) {
+        IO.println("%9.3f %s %s".formatted(time, fault, detail));
+      } else if (entry.fact() instanceof Fact.Recovery(var whole, var began, var _) && whole) {
+        IO.println("%9.3f whole after %.1f s".formatted(time, time - began / 1e6));
+      }
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.troupe.verify.faults.command;
+
+import dev.troupe.tidewire.gateway.Tokens;
+import dev.troupe.verify.faults.history.RunClock;
+import java.nio.file.Path;
+import java.time.Instant;
+import picocli.CommandLine.Option;
+
+/** What every JVM of a run is told. */
+final class Site {
+  @Option(
+      names = "--histories",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "Where this machine records; not on the disk that is to fail.")
+  Path histories = Path.of("");
+
+  @Option(
+      names = "--secret",
+      required = true,
+      paramLabel = "FILE",
+      description = "Signs the chat's tokens.")
+  private Path secret = Path.of("");
+
+  @Option(
+      names = "--origin",
+      required = true,
+      paramLabel = "SECONDS",
+      description = "When the run began, as by 'date +%%s'; the same on every machine.")
+  private long origin;
+
+  RunClock clock() {
+    return RunClock.of(histories, Instant.ofEpochSecond(origin));
+  }
+
+  Tokens tokens() {
+    return Tokens.fromFile(secret);
+  }
+}

@@ -1,0 +1,141 @@
+package dev.troupe.verify.faults.history;
+
+/**
+ * One line of a history. An intention is recorded before it is acted on and a result after it is
+ * known, so a kill can hide a result but never an attempt. Times are microseconds on the {@link
+ * RunClock}, and lists are joined with commas.
+ */
+public sealed interface Fact {
+  /** The JVM is running. A gap between beats is a pause, or a stall of the machine. */
+  record Beat() implements Fact {}
+
+  /** What a node says of itself, whenever that changes. */
+  record Health(boolean ready, String reachable) implements Fact {}
+
+  /** A node has a new view, of which {@code digest} is a hash. */
+  record SawView(long number, int digest, String members) implements Fact {}
+
+  /** A node stopped by itself. */
+  record NodeFailed(String why) implements Fact {}
+
+  /** The load met an exception that no document allows. */
+  record Surprise(String what) implements Fact {}
+
+  /** A fault begins. */
+  record Struck(String fault, String detail) implements Fact {}
+
+  /**
+   * Packets from some machines to others, or {@code *} for all, were hindered: perhaps from {@code
+   * asked} until this entry, and certainly from {@code began} to {@code ended}.
+   */
+  record Hindered(String from, String to, boolean cut, long asked, long began, long ended)
+      implements Fact {}
+
+  /** A machine could write no file; the times are as for {@link Hindered}. */
+  record DiskWasFull(String machine, long asked, long began, long ended) implements Fact {}
+
+  /** A machine starts with an old or empty disk. */
+  record DiskLost(String machine) implements Fact {}
+
+  /** A machine's last start is its last for good. */
+  record Retired(String machine) implements Fact {}
+
+  /** A JVM ended that no fault had ended. */
+  record Exited(String machine, int status) implements Fact {}
+
+  /** The cluster was whole again after faults, or was not within the limit. */
+  record Recovery(boolean succeeded, long began, String detail) implements Fact {}
+
+  /** What one of two talking processes did. A talker's id is its partner's, negated. */
+  sealed interface Talk extends Fact {
+    /** Who records this. */
+    long talker();
+  }
+
+  /** It is about to link to or monitor its partner, which lives in the start {@code target}. */
+  record Watching(long talker, int watch, boolean link, String target) implements Talk {}
+
+  /** A watch fired. The watch is 0 for a signal that belongs to none. */
+  record Signalled(long talker, int watch, String reason) implements Talk {}
+
+  /** It is about to send, under its own watch and the newest that it knows its partner to have. */
+  record Saying(long talker, long first, long last, int ownWatch, int partnerWatch)
+      implements Talk {}
+
+  /** It got these numbers one after another, all sent in the knowledge of its {@code watch}. */
+  record Heard(long talker, long first, long last, int watch) implements Talk {}
+
+  /** It is about to die. */
+  record Ending(long talker) implements Talk {}
+
+  /** A process on this node watches {@code size} others in the start {@code target}. */
+  record WatchingCrowd(long crowd, int size, String target) implements Fact {}
+
+  /** So many of the crowd's monitors have fired, and so many signals were repeats. */
+  record CrowdDown(long crowd, int fired, int repeats) implements Fact {}
+
+  /** A slow process in the start {@code target} is about to be flooded. */
+  record Flooding(long flood, String target) implements Fact {}
+
+  /** The flood is over, and the receiver has ended for this reason. */
+  record Flooded(long flood, int messages, String reason) implements Fact {}
+
+  /** A registration ended, with the same replica group before and after unless that is empty. */
+  record Registered(String name, String answer, long began, String group) implements Fact {}
+
+  /** A process that was given a name has handled a message that it sent after {@code since}. */
+  record Holding(String name, long tenure, long since) implements Fact {}
+
+  /** A holder got a fencing token. */
+  record Fenced(String name, long tenure, long token, long began) implements Fact {}
+
+  /** A holder died with {@code NAME_LOST}. */
+  record NameLost(String name) implements Fact {}
+
+  /** The cluster has promised to keep a process alive. */
+  record KeptAlive(String name) implements Fact {}
+
+  /** A write is about to be made: an {@code add}, a {@code remove} or an {@code increment}. */
+  record Writing(long write, String key, String action, long element) implements Fact {}
+
+  /** A write was {@code Acknowledged} or {@code Refused}, or is {@code Unknown}. */
+  record Written(long write, String outcome, int retries) implements Fact {}
+
+  /** A read of a set, from a named replica, from {@code any} or from a {@code subscription}. */
+  record ReadSet(String key, String source, long began, String elements) implements Fact {}
+
+  /** A read of a counter. */
+  record ReadCounter(String key, String source, long began, long value) implements Fact {}
+
+  /** A supervisor is about to start, whose child will fail {@code crashes} times. */
+  record Supervising(long trial, String style, int limit, int crashes) implements Fact {}
+
+  /**
+   * How often the child started, whether the parent was told, and how many children outlived it.
+   */
+  record Supervised(long trial, int starts, boolean escalated, int orphans) implements Fact {}
+
+  /** What happened on one WebSocket connection. */
+  sealed interface Chat extends Fact {
+    /** Unique in the run. */
+    long connection();
+  }
+
+  /** The client {@code seat}, which wants to be in {@code rooms}, has signed in on a node. */
+  record SignedIn(long connection, int seat, String node, String rooms) implements Chat {}
+
+  /** From here on every post of the room must arrive. */
+  record Live(long connection, String room) implements Chat {}
+
+  /** The room, or {@code *} for all, is no longer live. */
+  record NotLive(long connection, String room, String why) implements Chat {}
+
+  /** A post is about to be sent, once. */
+  record Posting(long connection, long post, String room) implements Chat {}
+
+  /** The answer to a post. Only {@code accepted} has a number. */
+  record Answered(long connection, long post, String answer, long number) implements Chat {}
+
+  /** A post arrived. */
+  record Delivered(long connection, String room, long number, long post) implements Chat {}
+}

@@ -1,0 +1,155 @@
+package dev.troupe.verify.faults.load;
+
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.Recorder;
+import dev.troupe.verify.faults.history.RunClock;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One WebSocket of a {@link Chatter}, written from {@code docs/protocol.md}. */
+final class ChatConnection implements WebSocket.Listener {
+  /** Longer than a post may be overdue, so that giving up hides no loss. */
+  private static final long SILENCE = 15 * RunClock.SECOND;
+
+  private static final Duration CONNECTING = Duration.ofSeconds(2);
+  private static final Set<String> ANSWERS =
+      Set.of("done", "accepted", "error", "refused", "unconfirmed");
+
+  private final Chatter chatter;
+  private final Recorder recorder;
+  private final long id;
+  private final StringBuilder partial = new StringBuilder();
+  private final Map<Long, String> joining = new HashMap<>();
+  private CompletableFuture<WebSocket> socket = new CompletableFuture<>();
+  private @Nullable WebSocket opened;
+  private long lastFrame;
+  private long requests;
+  private boolean signedIn;
+  private boolean closed;
+
+  ChatConnection(Chatter chatter, Recorder recorder) {
+    this.chatter = chatter;
+    this.recorder = recorder;
+    id = recorder.newId();
+    lastFrame = recorder.now();
+  }
+
+  synchronized void open(HttpClient http, URI gateway, String token) {
+    socket = http.newWebSocketBuilder().connectTimeout(CONNECTING).buildAsync(gateway, this);
+    send(Map.of("type", "sign_in", "token", token));
+  }
+
+  /** Joins or posts, and returns whether the connection is still of use. */
+  synchronized boolean step() {
+    if (socket.isCompletedExceptionally() || recorder.now() - lastFrame > SILENCE) {
+      close("given up");
+    } else if (Pulse.draw(1_000) == 0) {
+      close("a change of node");
+    } else if (signedIn && !closed) {
+      String room = chatter.rooms.get(Pulse.draw(chatter.rooms.size()));
+      if (chatter.joined.contains(room)) {
+        post(room);
+      } else if (!joining.containsValue(room)) {
+        joining.put(++requests, room);
+        send(Map.of("type", "join", "id", requests, "room", room));
+      }
+    }
+    if (closed && opened != null) {
+      opened.abort();
+    }
+    return !closed;
+  }
+
+  @Override
+  public synchronized void onOpen(WebSocket webSocket) {
+    opened = webSocket;
+    webSocket.request(Long.MAX_VALUE);
+  }
+
+  @Override
+  public synchronized @Nullable CompletionStage<?> onText(
+      WebSocket webSocket, CharSequence text, boolean last) {
+    partial.append(text);
+    if (last && !closed) {
+      lastFrame = recorder.now();
+      hear(JsonMapper.shared().readTree(partial.toString()));
+      partial.setLength(0);
+    }
+    return null;
+  }
+
+  @Override
+  public @Nullable CompletionStage<?> onClose(WebSocket webSocket, int code, String reason) {
+    close(code + " " + reason);
+    return null;
+  }
+
+  @Override
+  public void onError(WebSocket webSocket, Throwable error) {
+    close(error.toString());
+  }
+
+  /** A post's id is its text, and the id of its request. */
+  private void post(String room) {
+    long post = recorder.newId();
+    recorder.record(new Fact.Posting(id, post, room));
+    send(Map.of("type", "post", "id", post, "room", room, "text", Long.toString(post)));
+  }
+
+  private void hear(JsonNode frame) {
+    String type = frame.path("type").asString();
+    String room = frame.path("room").asString("*");
+    long number = frame.path("number").asLong(0);
+    switch (type) {
+      case "signed_in" -> {
+        signedIn = true;
+        String node = frame.path("node").asString();
+        recorder.record(new Fact.SignedIn(id, chatter.seat, node, String.join(",", chatter.rooms)));
+      }
+      case "live" -> recorder.record(new Fact.Live(id, room));
+      case "gap", "left", "interrupted" ->
+          recorder.record(
+              new Fact.NotLive(id, room, type + " " + frame.path("reason").asString("")));
+      case "post" -> {
+        long post = Long.parseLong(frame.path("text").asString());
+        recorder.record(new Fact.Delivered(id, room, number, post));
+      }
+      default -> {
+        if (ANSWERS.contains(type)) {
+          answered(frame.path("id").asLong(0), type, number);
+        }
+      }
+    }
+  }
+
+  private void answered(long request, String answer, long number) {
+    String room = joining.remove(request);
+    if (room == null) {
+      recorder.record(new Fact.Answered(id, request, answer, number));
+    } else if (answer.equals("done")) {
+      chatter.joined.add(room);
+    }
+  }
+
+  private void send(Map<String, Object> request) {
+    String text = JsonMapper.shared().writeValueAsString(request);
+    socket = socket.thenComposeAsync(open -> open.sendText(text, true));
+  }
+
+  private synchronized void close(String why) {
+    if (!closed && signedIn) {
+      recorder.record(new Fact.NotLive(id, "*", "closed: " + why));
+    }
+    closed = true;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.troupe.verify.faults.load;
+
+import static dev.troupe.verify.faults.load.Pulse.draw;
+
+import dev.troupe.tidewire.gateway.Tokens;
+import dev.troupe.verify.faults.history.Recorder;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The load for the main job: a person who posts to two rooms, through any node that will do. */
+public final class Chatter {
+  private static final int SEATS = 18;
+  private static final int USERS = 12;
+  private static final int ROOMS = 6;
+
+  final int seat;
+  final List<String> rooms;
+
+  /** A join that was confirmed is never sent again, so a lost membership shows as silence. */
+  final Set<String> joined = ConcurrentHashMap.newKeySet();
+
+  private final String token;
+  private final List<URI> gateways;
+  private final HttpClient http;
+  private final Recorder recorder;
+  private @Nullable ChatConnection connection;
+
+  private Chatter(int seat, Tokens tokens, List<URI> gateways, HttpClient http, Recorder recorder) {
+    this.seat = seat;
+    this.gateways = gateways;
+    this.http = http;
+    this.recorder = recorder;
+    int user = seat % USERS;
+    token = tokens.sign("user" + user, Duration.ofDays(365));
+    rooms = List.of("room" + user % ROOMS, "room" + (user + 1 + user / ROOMS) % ROOMS);
+  }
+
+  /** Starts them all, for as long as the JVM lives. Some users have two connections. */
+  public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder) {
+    HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
+    for (int seat = 0; seat < SEATS; seat++) {
+      var chatter = new Chatter(seat, tokens, gateways, http, recorder);
+      Pulse.every(100, "chatter " + seat, recorder, chatter::step);
+    }
+  }
+
+  private void step() {
+    if (connection == null || !connection.step()) {
+      connection = new ChatConnection(this, recorder);
+      connection.open(http, gateways.get(draw(gateways.size())), token);
+    }
+  }
+}

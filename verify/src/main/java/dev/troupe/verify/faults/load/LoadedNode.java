@@ -1,0 +1,100 @@
+package dev.troupe.verify.faults.load;
+
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.Node;
+import dev.troupe.node.NodeFailedException;
+import dev.troupe.state.StateMetrics;
+import dev.troupe.tidewire.gateway.Limits;
+import dev.troupe.tidewire.gateway.Server;
+import dev.troupe.tidewire.gateway.Tokens;
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.Recorder;
+import dev.troupe.verify.faults.history.RunClock;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** A node of the chat service that also runs every load on the public API. */
+public final class LoadedNode {
+  private static final int FAILED = 70;
+
+  private final Node node;
+  private final Recorder recorder;
+  private final Masses masses;
+  private Fact.Health health = new Fact.Health(false, "");
+  private long viewNumber;
+
+  private LoadedNode(Node node, Recorder recorder) {
+    this.node = node;
+    this.recorder = recorder;
+    masses = new Masses(node, recorder);
+  }
+
+  /** Starts the node and its load, which run until the JVM ends. */
+  public static LoadedNode start(
+      Path settings, Tokens tokens, InetSocketAddress listen, Path histories, RunClock clock) {
+    var recording = new CompletableFuture<Recorder>();
+    var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
+    Node node = Server.start(builder, tokens, listen, Limits.DEFAULT).node();
+    var recorder = new Recorder(histories, node.id().toString(), clock);
+    recording.complete(recorder);
+    var loaded = new LoadedNode(node, recorder);
+    Pulse.every(50, "health", recorder, loaded::recordChanges);
+    new Talks(node, recorder).start();
+    new Contests(node, recorder).start();
+    new Writes(node.state(), recorder).start();
+    new Reads(node, recorder).start();
+    Pulse.every(500, "crash loops", recorder, () -> node.spawn(new CrashLoop(recorder)));
+    return loaded;
+  }
+
+  /** Carries out {@code status}, {@code leave}, {@code crowd NODE} or {@code flood NODE}. */
+  public String obey(List<String> words) {
+    switch (words.getFirst()) {
+      case "status" -> {
+        return status();
+      }
+      case "leave" -> node.leave().join();
+      case "crowd" -> masses.watchCrowd(words.get(1));
+      case "flood" -> masses.flood(words.get(1));
+      default -> throw new IllegalArgumentException("there is no command " + words);
+    }
+    return "done";
+  }
+
+  /** Once all nodes are whole, every write has its three copies again. */
+  private String status() {
+    StateMetrics state = node.state().metrics();
+    int owed = state.shardsCatchingUp() + state.shardsShortOfCopies() + state.shardsToHandOver();
+    int members = node.cluster().view().map(view -> view.members().size()).orElse(0);
+    int reachable = node.cluster().reachable().size() + 1;
+    return node.isReady() && state.diskHealthy() && owed == 0 && reachable == members
+        ? "whole " + members
+        : "ready=%s, reaches %d of %d, %s".formatted(node.isReady(), reachable, members, state);
+  }
+
+  private void recordChanges() {
+    String reachable =
+        node.cluster().reachable().stream().map(Member::name).collect(Collectors.joining(","));
+    var now = new Fact.Health(node.isReady(), reachable);
+    if (!now.equals(health)) {
+      health = now;
+      recorder.record(now);
+    }
+    node.cluster().view().filter(view -> view.number() != viewNumber).ifPresent(this::recordView);
+  }
+
+  private void recordView(View view) {
+    viewNumber = view.number();
+    String members = String.join(",", view.members().keySet());
+    recorder.record(new Fact.SawView(viewNumber, view.toString().hashCode(), members));
+  }
+
+  private static void fail(Recorder recorder, NodeFailedException failure) {
+    recorder.record(new Fact.NodeFailed(failure.getMessage() + " " + failure.getCause()));
+    Runtime.getRuntime().halt(FAILED);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.troupe.verify.faults.nemesis;
+
+/** What can be done to a cluster. */
+public enum Fault {
+  KILL,
+  SILENT_DEATH,
+  QUICK_RESTART,
+  /** A node is killed again and again while it starts. */
+  CRASH_LOOP,
+  OLD_DISK,
+  EMPTY_DISK,
+  /** Two nodes die in the same instant, and come back with empty disks. */
+  TWO_DISKS,
+  KILL_LEADER,
+  KILL_TWO_VOTERS,
+  KILL_ALL,
+  SHORT_PAUSE,
+  LONG_PAUSE,
+  FULL_DISK,
+  /** SIGTERM, and a restart. */
+  DRAIN,
+  JOIN,
+  LEAVE,
+  /** F1: a node dies whose 250,000 processes are all monitored. */
+  BIG_DEATH,
+  /** F2: a slow receiver is sent two million messages. */
+  FLOOD,
+  RESETS,
+  PACKET_LOSS,
+  /** A cut of about a second, which should end nothing. */
+  BLIP,
+  EVEN_CUT,
+  UNEVEN_CUT,
+  THREE_WAY_CUT,
+  ONE_WAY_CUT,
+  /** Two sides that only one node can both reach. */
+  BRIDGED_CUT,
+  /** A cut heals, and another falls while the sides are merging. */
+  SECOND_CUT,
+  /** F3: two sides, for 30 s. */
+  LONG_CUT;
+
+  /** The promises cover the loss of two disks at once, and no more. */
+  int disksLost() {
+    return switch (this) {
+      case OLD_DISK, EMPTY_DISK -> 1;
+      case TWO_DISKS -> 2;
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,124 @@
+package dev.troupe.verify.faults.nemesis;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.node.ClusterFolder;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.testkit.cluster.JavaCommand;
+import dev.troupe.testkit.cluster.LocalCluster;
+import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.Recorder;
+import dev.troupe.verify.faults.history.RunClock;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/** The machines of a run, in three zones, with a few spares that may join. */
+public final class Fleet implements AutoCloseable {
+  private static final int SPARES = 3;
+  private static final int ZONES = 3;
+  private static final Duration GLANCE = Duration.ofMillis(100);
+  private static final long RECOVERY = 120 * RunClock.SECOND;
+
+  private final LocalCluster network;
+  private final Recorder recorder;
+  private final List<Machine> members = new CopyOnWriteArrayList<>();
+  private final Queue<Machine> spares = new ArrayDeque<>();
+  private final Thread keeper;
+  private volatile boolean closed;
+
+  /**
+   * Starts a new cluster, without waiting for it.
+   *
+   * @param command starts a node from its settings file
+   */
+  public Fleet(
+      LocalCluster network,
+      int size,
+      BiFunction<LocalNode, Path, JavaCommand> command,
+      Recorder recorder) {
+    this.network = network;
+    this.recorder = recorder;
+    // Spares exist from the start, so that a cut can put each on a side before it joins.
+    List<LocalNode> nodes = Stream.generate(network::add).limit(size + SPARES).toList();
+    List<Plan> plans = nodes.stream().map(Fleet::plan).toList();
+    var folder = ClusterFolder.init(network.folder().resolve("settings"), plans.subList(0, size));
+    plans.subList(size, plans.size()).forEach(folder::add);
+    for (LocalNode node : nodes) {
+      var machine =
+          new Machine(node, command.apply(node, folder.configuration(node.name())), recorder);
+      (node.index() < size ? members : spares).add(machine);
+    }
+    keeper = Thread.ofPlatform().daemon().name("keeper").start(this::keepRunning);
+  }
+
+  /** Waits until every member is ready, in touch and fully replicated, and records how it went. */
+  public boolean awaitRecovery() {
+    long began = recorder.now();
+    Optional<String> complaint = complaint();
+    while (complaint.isPresent() && recorder.now() - began < RECOVERY) {
+      Waiting.sleep(GLANCE.multipliedBy(3));
+      complaint = complaint();
+    }
+    recorder.record(new Fact.Recovery(complaint.isEmpty(), began, complaint.orElse("")));
+    return complaint.isEmpty();
+  }
+
+  /** Stops restarting nodes. */
+  @Override
+  public void close() {
+    closed = true;
+    Waiting.join(keeper);
+  }
+
+  LocalCluster network() {
+    return network;
+  }
+
+  List<Machine> members() {
+    return List.copyOf(members);
+  }
+
+  synchronized List<Machine> spares() {
+    return List.copyOf(spares);
+  }
+
+  synchronized Optional<Machine> join() {
+    Optional<Machine> spare = Optional.ofNullable(spares.poll());
+    spare.ifPresent(members::add);
+    return spare;
+  }
+
+  void retire(Machine machine) {
+    members.remove(machine);
+    recorder.record(new Fact.Retired(machine.name()));
+  }
+
+  private Optional<String> complaint() {
+    for (Machine machine : members) {
+      String status = machine.ask("status", Duration.ofSeconds(2)).orElse("no answer");
+      if (!status.equals("whole " + members.size())) {
+        return Optional.of(machine + ": " + status);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void keepRunning() {
+    while (!closed) {
+      members.forEach(Machine::startIfDown);
+      Waiting.sleep(GLANCE);
+    }
+  }
+
+  private static Plan plan(LocalNode node) {
+    var address = new Address(node.host(), node.port());
+    return new Plan(node.name(), address, "z" + node.index() % ZONES, node.dataFolder());
+  }
+}
