@@ -30,6 +30,10 @@ final class Auditor {
   private final Replica replica;
   private final IntConsumer onAudited;
   private final BitSet pending = new BitSet();
+
+  /** Audited while an add may still have been on its way, and so to be audited again. */
+  private final BitSet provisional = new BitSet();
+
   private long[] due = {};
   private @Nullable View last;
   private int running;
@@ -48,6 +52,7 @@ final class Auditor {
     for (int shard = 0; shard < due.length; shard++) {
       if (!view.group(shard).seats().contains(site.self().name())) {
         pending.clear(shard);
+        provisional.clear(shard);
       } else if (last == null || !seated(last, shard).equals(seated(view, shard))) {
         pending.set(shard);
         due[shard] = Math.max(site.now(), replica.servesFrom()) + PAUSE;
@@ -58,6 +63,10 @@ final class Auditor {
 
   void tick() {
     long now = site.now();
+    if (keeper.bookkeeper.isCalm()) {
+      pending.or(provisional);
+      provisional.clear();
+    }
     int shard = pending.nextSetBit(0);
     for (; shard >= 0 && running < AUDITS_AT_ONCE; shard = pending.nextSetBit(shard + 1)) {
       if (due[shard] - now > TO_STAND_IN - PAUSE) {
@@ -73,6 +82,7 @@ final class Auditor {
 
   private void audit(int shard) {
     pending.clear(shard);
+    provisional.set(shard, !keeper.bookkeeper.isCalm());
     running++;
     keeper.bookkeeper.list(shard, names -> onListed(shard, names));
   }

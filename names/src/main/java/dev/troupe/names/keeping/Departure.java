@@ -22,13 +22,20 @@ final class Departure {
 
   private final Keeper keeper;
   private final Ward ward;
+  private final boolean mustBeCertain;
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
   private Host.@Nullable Scheduled kill;
   private boolean recalled;
   private boolean over;
 
-  Departure(Keeper keeper, Ward ward, @Nullable NodeId heir, Consumer<Boolean> then) {
+  Departure(
+      Keeper keeper,
+      Ward ward,
+      @Nullable NodeId heir,
+      boolean mustBeCertain,
+      Consumer<Boolean> then) {
+    this.mustBeCertain = mustBeCertain;
     this.keeper = keeper;
     this.ward = ward;
     this.heir = heir;
@@ -76,8 +83,10 @@ final class Departure {
   }
 
   private void letGo() {
-    if (heir == null) {
-      keeper.bookkeeper.remove(ward.name(), this::forget);
+    if (mustBeCertain) {
+      keeper.bookkeeper.erase(ward.name(), this::forget);
+    } else if (heir == null) {
+      keeper.bookkeeper.remove(ward.name(), () -> forget(true));
     } else {
       ward.leave(Parting.ABANDON, new Answer.Elsewhere(heir));
       keeper.site.tell(heir, new Question.Summon(ward.name(), Purpose.REVIVE));

@@ -2,20 +2,20 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
-import java.util.function.Consumer;
 
 /** Stops a process that is not running but may be about to: takes its name, and forgets it. */
 final class Eraser extends Resident {
   private final Keeper keeper;
-  private final Consumer<Answer> reply;
+  private final Asker asker;
 
-  Eraser(Keeper keeper, String name, Consumer<Answer> reply) {
+  Eraser(Keeper keeper, String name, Asker asker) {
     super(name);
     this.keeper = keeper;
-    this.reply = reply;
+    this.asker = asker;
   }
 
   @Override
@@ -25,12 +25,16 @@ final class Eraser extends Resident {
 
   @Override
   protected void onHeld(boolean known) {
-    keeper.bookkeeper.remove(
+    if (!asker.isWaiting()) {
+      leave(Plain.UNSURE);
+      return;
+    }
+    keeper.bookkeeper.erase(
         name(),
         removed -> {
           if (keeper.directory.get(name()) == this) {
             keeper.directory.forget(
-                this, forgotten -> reply.accept(removed && forgotten ? Plain.NO : Plain.UNSURE));
+                this, forgotten -> asker.reply(removed && forgotten ? Plain.NO : Plain.UNSURE));
           }
         });
   }
@@ -57,6 +61,6 @@ final class Eraser extends Resident {
 
   private void leave(Answer answer) {
     keeper.directory.remove(this, Parting.WITHDRAW);
-    reply.accept(answer);
+    asker.reply(answer);
   }
 }

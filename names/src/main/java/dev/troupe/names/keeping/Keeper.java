@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -19,7 +20,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Starts, supervises and stops the kept processes of this node. */
@@ -44,7 +44,7 @@ public final class Keeper {
     this.site = site;
     this.holder = holder;
     this.directory = directory;
-    bookkeeper = new Bookkeeper(site, ledger);
+    bookkeeper = new Bookkeeper(site, holder, ledger);
     market = new Market(site, holder);
     mover = new Mover(this);
   }
@@ -70,12 +70,12 @@ public final class Keeper {
     mover.drain(then);
   }
 
-  public void onQuestion(NodeId from, Question.ToKeeper question, Consumer<Answer> reply) {
+  public void onQuestion(Asker asker, Question.ToKeeper question) {
     switch (question) {
       case Question.Summon(String name, Purpose purpose) ->
-          summon(name, new Ward.Summons(from, purpose, reply));
-      case Question.Dismiss(String name) -> dismiss(name, reply);
-      case Question.Offer(List<Load> loads) -> market.onOffer(from, loads);
+          summon(name, new Ward.Summons(asker, purpose));
+      case Question.Dismiss(String name) -> dismiss(name, asker);
+      case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }
 
@@ -97,7 +97,8 @@ public final class Keeper {
   }
 
   public void onPeerUp(NodeId peer) {
-    site.tell(peer, new Question.Offer(offered));
+    bookkeeper.onPeerUp();
+    sendOffer(peer);
   }
 
   public void onPeerDown(NodeId peer) {
@@ -145,11 +146,11 @@ public final class Keeper {
     Kind kind = kinds.get(Keys.kind(name));
     Resident resident = directory.get(name);
     if (resident == null && kind != null && !draining) {
-      resident = new Ward(this, kind, name, summons.purpose() == Purpose.REVIVE);
+      resident = new Ward(this, kind, name);
       directory.admit(resident);
     }
     if (!(resident instanceof Ward ward)) {
-      summons.reply().accept(Plain.UNSURE);
+      summons.asker().reply(Plain.UNSURE);
     } else if (summons.purpose() != Purpose.REVIVE) {
       ward.summon(summons);
       if (summons.purpose() == Purpose.USE) {
@@ -158,20 +159,20 @@ public final class Keeper {
     }
   }
 
-  private void dismiss(String name, Consumer<Answer> reply) {
+  private void dismiss(String name, Asker asker) {
     Resident resident = directory.get(name);
     if (resident == null) {
-      directory.admit(new Eraser(this, name, reply));
+      directory.admit(new Eraser(this, name, asker));
     } else if (resident instanceof Ward ward && ward.mayLeave()) {
       Answer stopped = ward.isKept() ? Plain.YES : Plain.NO;
-      ward.depart(null, done -> reply.accept(done ? stopped : Plain.UNSURE));
+      ward.dismiss(done -> asker.reply(done ? stopped : Plain.UNSURE));
     } else {
-      reply.accept(Plain.UNSURE);
+      asker.reply(Plain.UNSURE);
     }
   }
 
   private void stopIdlers(Kind kind, Duration period) {
-    wards(kind).filter(Keeper::isIdle).toList().forEach(ward -> ward.depart(null, _ -> {}));
+    wards(kind).filter(Keeper::isIdle).toList().forEach(Ward::retire);
     site.after(period, () -> stopIdlers(kind, period));
   }
 
@@ -187,7 +188,11 @@ public final class Keeper {
             : kinds.values().stream().map(kind -> new Load(kind.name, kind.running())).toList();
     nextOffer = site.now() + BETWEEN_OFFERS;
     market.onOffer(site.self(), offered);
-    site.peers().stream().filter(peer -> !peer.equals(site.self())).forEach(this::onPeerUp);
+    site.peers().stream().filter(peer -> !peer.equals(site.self())).forEach(this::sendOffer);
+  }
+
+  private void sendOffer(NodeId peer) {
+    site.tell(peer, new Question.Offer(offered));
   }
 
   private boolean isStale(Load load) {

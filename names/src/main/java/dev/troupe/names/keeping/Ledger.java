@@ -10,8 +10,10 @@ import java.util.concurrent.CompletionStage;
 public interface Ledger {
   CompletionStage<?> add(int shard, List<String> names);
 
+  /** Undoes the adds that have reached the ledger's homes. One still on its way stays. */
   CompletionStage<?> remove(int shard, String name);
 
+  /** What a majority of the ledger's homes say. */
   CompletionStage<Boolean> contains(int shard, String name);
 
   CompletionStage<List<String>> list(int shard);

@@ -74,7 +74,7 @@ final class Mover {
     NodeId heir = keeper.site.reachable(share.member());
     keeper
         .wards(share.kind())
-        .filter(Ward::isRunning)
+        .filter(ward -> ward.isRunning() && ward.mayMove())
         .limit(share.count())
         .forEach(ward -> planned.add(new Move(ward, heir)));
   }
@@ -97,9 +97,9 @@ final class Mover {
       Move move = planned.remove();
       Ward ward = move.ward();
       NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());
-      if (ward.mayLeave() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
+      if (ward.mayMove() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         moving++;
-        ward.depart(heir, _ -> onMoved());
+        ward.moveTo(heir, _ -> onMoved());
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Keys;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One kept process on this node. It keeps the name while the process is restarted. */
 final class Ward extends Resident {
   /** Somebody who waits to hear that the process runs. */
-  record Summons(NodeId from, Purpose purpose, Consumer<Answer> reply) {}
+  record Summons(Asker asker, Purpose purpose) {}
 
   private sealed interface Phase permits Simple, Failed, Leaving {}
 
@@ -38,7 +39,8 @@ final class Ward extends Resident {
 
   private enum Saving {
     NOT_YET,
-    UNDER_WAY,
+    CHECKING,
+    ADDING,
     DONE
   }
 
@@ -46,14 +48,16 @@ final class Ward extends Resident {
   private final Keeper keeper;
   private Phase phase = Simple.CLAIMING;
   private Saving saving = Saving.NOT_YET;
+
+  /** Whether a claim has gone out while nobody was waiting for the process. */
   private boolean tentative;
+
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
   private @Nullable List<Summons> waiting;
 
-  Ward(Keeper keeper, Kind kind, String name, boolean tentative) {
+  Ward(Keeper keeper, Kind kind, String name) {
     super(name);
-    this.tentative = tentative;
     this.keeper = keeper;
     this.kind = kind;
   }
@@ -73,6 +77,11 @@ final class Ward extends Resident {
     return phase == Simple.RUNNING || phase == Simple.RESTARTING || phase instanceof Failed;
   }
 
+  /** Its heir would not know of an add that is on its way. */
+  boolean mayMove() {
+    return mayLeave() && !(saving == Saving.ADDING && isKept());
+  }
+
   @Nullable Worker worker() {
     return worker;
   }
@@ -84,13 +93,14 @@ final class Ward extends Resident {
     waiting.add(summons);
     if (summons.purpose() == Purpose.START && phase instanceof Failed) {
       restarts = null;
-      run();
+      begin();
     }
     serve();
   }
 
   @Override
   public boolean isTentative() {
+    tentative |= phase == Simple.CLAIMING && !isWanted();
     return tentative;
   }
 
@@ -148,19 +158,25 @@ final class Ward extends Resident {
     }
     takeCachers();
     if (reason.isOrderly()) {
-      depart(null, _ -> {});
+      retire();
     } else if (phase == Simple.RUNNING) {
       restart(reason);
     }
   }
 
-  /**
-   * Moves to {@code heir}, or stops for good if there is none. {@code then} hears if that worked.
-   */
-  void depart(@Nullable NodeId heir, Consumer<Boolean> then) {
-    var departure = new Departure(keeper, this, phase instanceof Failed ? null : heir, then);
-    phase = new Leaving(departure);
-    departure.start();
+  /** {@code then} hears whether that worked. One that was given up is only forgotten. */
+  void moveTo(NodeId heir, Consumer<Boolean> then) {
+    depart(new Departure(keeper, this, phase instanceof Failed ? null : heir, false, then));
+  }
+
+  /** Stops for good. {@code then} hears whether that is certain. */
+  void dismiss(Consumer<Boolean> then) {
+    depart(new Departure(keeper, this, null, true, then));
+  }
+
+  /** Stops for good, with nobody waiting to hear of it. */
+  void retire() {
+    depart(new Departure(keeper, this, null, false, _ -> {}));
   }
 
   /** Stays down until it is started by hand. */
@@ -171,7 +187,7 @@ final class Ward extends Resident {
       dropWorker();
     }
     saving = Saving.NOT_YET;
-    keeper.bookkeeper.remove(name(), _ -> {});
+    keeper.bookkeeper.remove(name(), () -> {});
     kind.owner.accept(new Escalation(kind.name, Keys.id(name()), reason));
     serve();
   }
@@ -188,15 +204,22 @@ final class Ward extends Resident {
     answerAll(answer);
   }
 
-  void saveUnlessSaved() {
+  void ensureSaved() {
     if (saving == Saving.NOT_YET && isKept()) {
-      saving = Saving.UNDER_WAY;
+      saving = Saving.CHECKING;
+      keeper.bookkeeper.saveIfMissing(this);
+    }
+  }
+
+  void add() {
+    if (isKept()) {
+      saving = Saving.ADDING;
       keeper.bookkeeper.save(this);
     }
   }
 
   void onSaved(boolean saved) {
-    if (saving != Saving.UNDER_WAY) {
+    if (saving != Saving.CHECKING && saving != Saving.ADDING) {
       return;
     }
     saving = saved ? Saving.DONE : Saving.NOT_YET;
@@ -208,8 +231,14 @@ final class Ward extends Resident {
     }
   }
 
+  private void depart(Departure departure) {
+    phase = new Leaving(departure);
+    departure.start();
+  }
+
   /** A stale replica, or a slow request, must not bring back a process that was stopped. */
   private void verify() {
+    boolean calm = keeper.bookkeeper.isCalm();
     keeper.bookkeeper.contains(
         name(),
         listed -> {
@@ -220,7 +249,7 @@ final class Ward extends Resident {
             saving = listed.orElse(false) ? Saving.DONE : Saving.NOT_YET;
             begin();
           } else {
-            leave(listed.isPresent() ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
+            leave(listed.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
           }
         });
   }
@@ -247,14 +276,17 @@ final class Ward extends Resident {
     }
   }
 
-  /** Runs a process of which the replicas were not sure. */
+  /** Runs a process that is new, or of which the replicas were not sure. */
   private void begin() {
     if (tentative) {
       tentative = false;
       keeper.holder.affirm(hold());
     }
+    phase = Simple.RUNNING;
+    if (saving == Saving.NOT_YET) {
+      add();
+    }
     run();
-    saveUnlessSaved();
   }
 
   private void run() {
@@ -272,7 +304,7 @@ final class Ward extends Resident {
   }
 
   private boolean isWanted() {
-    return waiting != null;
+    return waiting != null && waiting.stream().anyMatch(summons -> summons.asker().isWaiting());
   }
 
   /** Answers those who need wait no longer. */
@@ -287,18 +319,18 @@ final class Ward extends Resident {
 
   private boolean serve(Summons summons, Answer here) {
     if (summons.purpose() == Purpose.USE) {
-      addCacher(summons.from());
+      addCacher(summons.asker().node());
     } else if (saving != Saving.DONE) {
-      saveUnlessSaved();
+      ensureSaved();
       return false;
     }
-    summons.reply().accept(here);
+    summons.asker().reply(here);
     return true;
   }
 
   private void answerAll(Answer answer) {
     if (waiting != null) {
-      waiting.forEach(summons -> summons.reply().accept(answer));
+      waiting.forEach(summons -> summons.asker().reply(answer));
       waiting = null;
     }
   }

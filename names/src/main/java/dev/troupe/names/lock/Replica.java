@@ -78,7 +78,7 @@ public final class Replica {
       view.groups().forEach(_ -> shards.add(new Grants(site)));
       // An earlier start would have been in an earlier view. Others count from their admission,
       // since the start that they replace may have run until then.
-      servesFrom = view.number() == FOUNDING_VIEW ? 0 : site.now() + Terms.WAITED_OUT;
+      servesFrom = view.number() == FOUNDING_VIEW ? 0 : site.now() + Terms.AT_REPLICA;
       settlement.onRenewalsUntil(servesFrom);
     }
     settlement.onView(view.number(), site.now());
@@ -96,7 +96,7 @@ public final class Replica {
       running.add(tenant);
     }
     if (tenant.number == renew.lease() && tenant.renew(now)) {
-      settlement.onRenewalsUntil(now + Terms.WAITED_OUT);
+      settlement.onRenewalsUntil(now + Terms.AT_REPLICA);
       long view = site.view().number();
       site.sendUrgently(from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view));
     } else {

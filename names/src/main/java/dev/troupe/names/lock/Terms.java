@@ -10,9 +10,6 @@ final class Terms {
   /** From a renewal's departure until the holder stops counting on it. */
   static final long AT_HOLDER = Duration.ofMillis(2500).toNanos();
 
-  /** What a replica waits, so that a term has passed by any other node's clock too. */
-  static final long WAITED_OUT = AT_REPLICA;
-
   static final long BETWEEN_RENEWALS = Duration.ofMillis(250).toNanos();
 
   /** After so long without a renewal, nobody waits for that replica's answers. */

@@ -12,12 +12,12 @@ import dev.troupe.names.keeping.Seeker;
 import dev.troupe.names.keeping.Warden;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.lock.Replica;
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
-import java.util.function.Consumer;
 
 /** Hands each event to the parts that it concerns. The parts may be used only within a step. */
 public final class NamesProtocol implements Protocol<NamesMessage> {
@@ -92,14 +92,15 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     warden.onView(view);
   }
 
-  private void onQuestion(NodeId from, Question question, Consumer<Answer> reply) {
+  private void onQuestion(Asker asker, Question question) {
+    NodeId from = asker.node();
     switch (question) {
-      case Question.ToReplica toReplica -> reply.accept(replica.answer(from, toReplica));
-      case Question.ToKeeper toKeeper -> keeper.onQuestion(from, toKeeper, reply);
+      case Question.ToReplica toReplica -> asker.reply(replica.answer(from, toReplica));
+      case Question.ToKeeper toKeeper -> keeper.onQuestion(asker, toKeeper);
       case Question.Confirm(String name, boolean caching) ->
-          reply.accept(directory.confirm(from, name, caching));
+          asker.reply(directory.confirm(from, name, caching));
       case Question.Recall(String name) ->
-          cache.recall(from, name, () -> reply.accept(Answer.Plain.YES));
+          cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The ledger as one shared set for each shard. */
 public record StateLedger(State state) implements Ledger {
@@ -27,7 +28,30 @@ public record StateLedger(State state) implements Ledger {
 
   @Override
   public CompletionStage<Boolean> contains(int shard, String name) {
-    return set(shard).contains(name);
+    List<String> homes = state.homes(key(shard));
+    var verdict = new CompletableFuture<Boolean>();
+    var yes = new AtomicInteger();
+    var no = new AtomicInteger();
+    List<CompletableFuture<?>> votes = new ArrayList<>();
+    for (String home : homes) {
+      SharedSet<String> copy = state.replica(home).set(key(shard), String.class);
+      votes.add(
+          copy.contains(name)
+              .thenAccept(
+                  present -> {
+                    if ((present ? yes : no).incrementAndGet() > homes.size() / 2) {
+                      verdict.complete(present);
+                    }
+                  }));
+    }
+    CompletableFuture.allOf(votes.toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, _) -> {
+              if (!verdict.isDone()) {
+                verdict.completeExceptionally(new IllegalStateException("No majority of " + homes));
+              }
+            });
+    return verdict;
   }
 
   @Override
@@ -45,6 +69,10 @@ public record StateLedger(State state) implements Ledger {
   }
 
   private SharedSet<String> set(int shard) {
-    return state.set("troupe/kept/" + shard, String.class);
+    return state.set(key(shard), String.class);
+  }
+
+  private static String key(int shard) {
+    return "troupe/kept/" + shard;
   }
 }

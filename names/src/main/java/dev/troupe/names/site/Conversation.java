@@ -60,7 +60,7 @@ final class Conversation {
     for (Note note : batch.notes()) {
       switch (note) {
         case Asked(long number, Question question) ->
-            respondent.onQuestion(peer, question, replyTo(number));
+            respondent.onQuestion(new Inquiry(number), question);
         case Answered(long number, Answer answer) -> {
           Consumer<Answer> asker = unanswered.remove(number);
           if (asker != null) {
@@ -86,10 +86,6 @@ final class Conversation {
     unanswered.clear();
   }
 
-  private Consumer<Answer> replyTo(long number) {
-    return number == NO_ANSWER ? _ -> {} : answer -> add(new Answered(number, answer));
-  }
-
   private void add(Note note) {
     if (ended) {
       return;
@@ -110,5 +106,30 @@ final class Conversation {
       host.send(peer, Lane.LIVE, new Batch(++batchesSent, List.copyOf(notes)));
     }
     flushDue = !unsent.isEmpty();
+  }
+
+  private final class Inquiry implements Asker {
+    private final long number;
+
+    Inquiry(long number) {
+      this.number = number;
+    }
+
+    @Override
+    public NodeId node() {
+      return peer;
+    }
+
+    @Override
+    public void reply(Answer answer) {
+      if (number != NO_ANSWER) {
+        add(new Answered(number, answer));
+      }
+    }
+
+    @Override
+    public boolean isWaiting() {
+      return !ended;
+    }
   }
 }

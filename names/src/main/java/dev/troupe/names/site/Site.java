@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Site {
   /** Whoever deals with the questions that arrive. */
   public interface Respondent {
-    /** {@code reply} must be called once, now or within a bounded time. */
-    void onQuestion(NodeId from, Question question, Consumer<Answer> reply);
+    void onQuestion(Asker asker, Question question);
   }
 
   private static final long FIRST_RETRY = Duration.ofMillis(4).toNanos();

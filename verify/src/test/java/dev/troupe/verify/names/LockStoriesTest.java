@@ -1,0 +1,143 @@
+package dev.troupe.verify.names;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.directory.Registrar;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.verify.simulation.Machine;
+import dev.troupe.verify.simulation.Scenario;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The model's counterexamples, played to the real code, since random faults almost never line them
+ * up. Nodes 0 to 3 are replicas; node 4 holds the name and node 5 wants it.
+ */
+class LockStoriesTest implements Scenario {
+  private static final String NAME = "/crown";
+  private static final int HOLDER = 4;
+  private static final int RIVAL = 5;
+
+  private final Simulation simulation = new Simulation(1);
+  private final Stage stage = new Stage(simulation);
+  private long views;
+
+  @Override
+  public void boot(SimulatedNode node) {
+    node.install(
+        NamesProtocol.NAME,
+        NamesMessage.class,
+        host -> new NamesProtocol(host, new FlakyLedger(simulation), (_, _, then) -> then.run()));
+  }
+
+  @Override
+  public void checkSafety() {
+    stage.checkOneHolderEach();
+  }
+
+  @Override
+  public void checkProgress() {}
+
+  @BeforeEach
+  void start() {
+    simulation.start(this, 6);
+    publish(nextView("n0", "n1", "n2"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void replicasThatRestartGrantNothingWhileTheOldHolderMayAct() {
+    Puppet holder = win(HOLDER);
+    simulation.network().isolate(simulation.machine(HOLDER));
+
+    for (Machine replica : machines(0, 1)) {
+      replica.kill();
+      replica.start();
+    }
+    publish(nextView("n0", "n1", "n2"), 0, 1, 2, 3, RIVAL);
+
+    win(RIVAL);
+    assertThat(holder.isAlive()).isFalse();
+  }
+
+  @Test
+  void aHolderThatMissesTwoChangesOfItsGroupIsGoneBeforeTheNewGroupGrants() {
+    simulation.network().cut(List.of(machines(HOLDER), machines(2, 3, RIVAL)));
+    simulation.runFor(Duration.ofSeconds(4));
+    Puppet holder = win(HOLDER);
+
+    View grown = nextView("n0", "n1", "n2", "n3");
+    publish(grown, 0, 1, 2, 3, RIVAL);
+    simulation.runUntil(
+        Duration.ofSeconds(5),
+        () -> IntStream.range(0, 4).filter(seat -> hasSettled(seat, grown)).count() >= 3);
+    publish(nextView("n1", "n2", "n3"), 0, 1, 2, 3, RIVAL);
+
+    win(RIVAL);
+    assertThat(holder.isAlive()).isFalse();
+  }
+
+  private Puppet win(int index) {
+    var applicant = new Persistent(simulation.machine(index).node());
+    applicant.apply();
+    simulation.runUntil(Duration.ofSeconds(15), applicant::mayAct);
+    return applicant;
+  }
+
+  private boolean hasSettled(int index, View view) {
+    NamesProtocol protocol = simulation.machine(index).node().part(NamesProtocol.class);
+    return protocol.replica.settledView() >= view.number();
+  }
+
+  private View nextView(String... seats) {
+    Map<String, Member> members = new HashMap<>();
+    simulation.nodes().forEach(node -> members.put(node.id().name(), node.member()));
+    views++;
+    return new View(views, members, Set.of(), List.of(new Group(List.of(seats), views)));
+  }
+
+  private void publish(View view, int... to) {
+    machines(to).forEach(machine -> machine.node().execute(() -> machine.node().publish(view)));
+  }
+
+  private List<Machine> machines(int... indexes) {
+    return IntStream.of(indexes).mapToObj(simulation::machine).toList();
+  }
+
+  private final class Persistent extends Puppet implements Registrar.Applicant {
+    Persistent(SimulatedNode node) {
+      super(stage, node, NAME, (_, _) -> {});
+    }
+
+    void apply() {
+      protocol.site.soon(() -> protocol.registrar.register(NAME, this));
+    }
+
+    @Override
+    public void onHeld(Hold hold) {
+      begin(hold);
+    }
+
+    @Override
+    public void onDenied(Sighting rival) {
+      apply();
+    }
+
+    @Override
+    public void onUnregistered() {}
+  }
+}
