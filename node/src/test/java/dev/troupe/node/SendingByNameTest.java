@@ -186,18 +186,14 @@ class SendingByNameTest {
     Kept<Object> kept = nodes.get(0).keepAlive("restless", _ -> new Listener()).get("a");
     Kept<Object> stopper = nodes.get(1).keepAlive("restless", _ -> new Listener()).get("a");
 
-    var stops =
-        CompletableFuture.runAsync(
-            () -> {
-              for (int stopped = 0; stopped < 30; ) {
-                stopped += stopper.stop().join() ? 1 : 0;
-              }
-            });
-
-    while (!stops.isDone()) {
+    for (int round = 0; round < TRIES; round++) {
       assertThat(kept.<Boolean>call(Question::new, PATIENCE)).isTrue();
+      CompletableFuture<Boolean> stop = stopper.stop();
+      while (!stop.isDone()) {
+        assertThat(kept.<Boolean>call(Question::new, PATIENCE)).isTrue();
+      }
+      stop.join();
     }
-    stops.join();
   }
 
   private void onSender(Pid<Object> pid, BiConsumer<Context<Object>, Pid<Object>> action) {
