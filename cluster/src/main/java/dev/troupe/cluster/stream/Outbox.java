@@ -169,7 +169,10 @@ final class Outbox {
     acknowledged = position;
     if (oldest.end() < position) {
       while (oldest.end() < position) {
-        oldest = oldest.following();
+        Chunk done = oldest;
+        oldest = done.following();
+        // Once promoted, a dead chunk would keep all later ones alive through young collections.
+        done.next = null;
       }
       lock.run(() -> releaseUpTo(oldest.start));
     }

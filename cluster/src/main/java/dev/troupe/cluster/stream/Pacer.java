@@ -14,7 +14,7 @@ final class Pacer {
   private static final long BEAT = Timing.MILLISECOND;
 
   /** With fewer flushes than this in a beat there is little to save. */
-  private static final int BUSY_FLUSHES_PER_BEAT = 2;
+  private static final int BUSY_FLUSHES_PER_BEAT = 4;
 
   /** A trial that has cost half the rate by this beat is not worth a whole tick. */
   private static final int EARLY_VERDICT_BEATS = 6;
