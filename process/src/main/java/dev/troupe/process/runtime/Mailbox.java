@@ -125,6 +125,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return true;
   }
 
+  /** The process only. Whether letters are left of those that it last collected. */
+  final boolean isBehind() {
+    return oldest != null;
+  }
+
   /** The process only. Takes the oldest letter. */
   final @Nullable Letter take() {
     Letter letter = oldest != null ? oldest : collect();

@@ -9,7 +9,6 @@ import dev.troupe.process.schedule.Fields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * change under both locks, which are taken in the order of their numbers.
  */
 abstract class Mortal<M> extends Mailbox<M> {
-  private static final Attachment[] NO_ATTACHMENTS = {};
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
 
   /** Why the process died; null while it lives. */
@@ -30,7 +28,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** Set while a worker runs this process. */
   volatile @Nullable Turn turn;
 
-  private volatile Attachment[] attachments = NO_ATTACHMENTS;
+  private volatile @Nullable Attachment attached;
   private Links links = Links.NONE;
   private @Nullable Tie ties;
   private boolean trapping;
@@ -57,34 +55,36 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   /** Whether the process lives and none of its attachments objects. One that does ends it. */
   final boolean mayAct() {
-    for (Attachment attachment : attachments) {
-      Reason objection = attachment.veto();
-      if (objection != null) {
-        terminate(objection);
-      }
+    Attachment held = attached;
+    Reason objection = held == null ? null : held.veto();
+    if (objection != null) {
+      terminate(objection);
     }
     return fate == null;
   }
 
   final List<Attachment> attachments() {
-    return List.of(attachments);
+    return Attachments.listOf(attached);
   }
 
   final void beforeEnd() {
-    for (Attachment attachment : attachments) {
-      attachment.beforeEnd();
+    Attachment held = attached;
+    if (held != null) {
+      held.beforeEnd();
     }
   }
 
   final void beforeSendAll(Collection<? extends Pid<?>> targets) {
-    for (Attachment attachment : attachments) {
-      attachment.beforeSendAll(targets);
+    Attachment held = attached;
+    if (held != null) {
+      held.beforeSendAll(targets);
     }
   }
 
   final void beforeSend(Destination<?> target) {
-    for (Attachment attachment : attachments) {
-      attachment.beforeSend(target);
+    Attachment held = attached;
+    if (held != null) {
+      held.beforeSend(target);
     }
   }
 
@@ -92,15 +92,12 @@ abstract class Mortal<M> extends Mailbox<M> {
     if (fate != null) {
       return false;
     }
-    Attachment[] more = Arrays.copyOf(attachments, attachments.length + 1);
-    more[attachments.length] = attachment;
-    attachments = more;
+    attached = Attachments.with(attached, attachment);
     return true;
   }
 
   final synchronized void detach(Attachment attachment) {
-    attachments =
-        Arrays.stream(attachments).filter(a -> a != attachment).toArray(Attachment[]::new);
+    attached = Attachments.without(attached, attachment);
   }
 
   final synchronized void tie(Tie tie) {
@@ -225,13 +222,13 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   private void bury(Reason reason) {
-    Attachment[] held;
+    Attachment held;
     synchronized (this) {
-      held = attachments;
-      attachments = NO_ATTACHMENTS;
+      held = attached;
+      attached = null;
     }
-    for (Attachment attachment : held) {
-      attachment.release(this, reason);
+    if (held != null) {
+      held.release(this, reason);
     }
     Watch watchers = markBuried();
     engine.table.remove(this);

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a behaviour: takes letters from the mailbox, a bounded turn at a time, and calls it. */
 final class Process<M> extends Mortal<M> {
-  /** A turn ends after this many letters, counting those that it fans out. */
-  private static final int EFFORT_PER_TURN = 128;
 
   /** What a dead process holds in place of its state, since its pid may be kept for long. */
   private static final Behavior<Object> DEAD = (_, _) -> {};
@@ -150,7 +148,7 @@ final class Process<M> extends Mortal<M> {
       if (!started && mayAct()) {
         start(self);
       }
-      for (mine.effort = 0; mine.effort < EFFORT_PER_TURN && stopReason() == null; mine.effort++) {
+      for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); ) {
         reorder();
         Letter letter = take();
         if (letter == null || !mayAct()) {

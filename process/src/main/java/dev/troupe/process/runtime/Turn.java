@@ -27,6 +27,9 @@ final class Turn {
   private static final VarHandle ACTING =
       Fields.handle(MethodHandles.lookup(), "acting", boolean.class);
 
+  private static final int SHORT_TURN_EFFORT = 32;
+  private static final long OVERTIME_NANOS = 500_000;
+
   final @Nullable Worker worker;
   @Nullable Process<?> process;
 
@@ -34,7 +37,10 @@ final class Turn {
   @Nullable Letter handling;
 
   /** Letters handled and fanned out since the turn began. */
-  int effort;
+  private int effort;
+
+  private int nextLookAtClock;
+  private long overtimeSince;
 
   private volatile boolean acting;
   private int depth;
@@ -56,6 +62,31 @@ final class Turn {
     var turn = new Turn(worker);
     worker.setLocal(turn);
     return turn;
+  }
+
+  void begin() {
+    effort = 0;
+    nextLookAtClock = 0;
+  }
+
+  /**
+   * Whether the process may take another letter. After a short turn it may only work off what had
+   * piled up, for a limited time. So one that feeds itself soon yields, while a popular one keeps
+   * up however long the run queue is.
+   */
+  boolean goesOn(boolean behind) {
+    if (++effort <= SHORT_TURN_EFFORT || (behind && effort < nextLookAtClock)) {
+      return true;
+    }
+    if (!behind) {
+      return false;
+    }
+    long now = System.nanoTime();
+    if (nextLookAtClock == 0) {
+      overtimeSince = now;
+    }
+    nextLookAtClock = effort + SHORT_TURN_EFFORT;
+    return now - overtimeSince < OVERTIME_NANOS;
   }
 
   boolean isActing() {

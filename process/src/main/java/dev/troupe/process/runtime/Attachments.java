@@ -1,0 +1,71 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Several attachments as one. Nearly every process has one or none, and then needs no list, which
+ * would cost each of its messages a cache miss.
+ */
+record Attachments(List<Attachment> all) implements Attachment {
+  static List<Attachment> listOf(@Nullable Attachment held) {
+    return switch (held) {
+      case null -> List.of();
+      case Attachments several -> several.all;
+      default -> List.of(held);
+    };
+  }
+
+  static Attachment with(@Nullable Attachment held, Attachment added) {
+    if (held == null) {
+      return added;
+    }
+    List<Attachment> all = new ArrayList<>(listOf(held));
+    all.add(added);
+    return new Attachments(all);
+  }
+
+  static @Nullable Attachment without(@Nullable Attachment held, Attachment removed) {
+    List<Attachment> rest = listOf(held).stream().filter(each -> each != removed).toList();
+    return switch (rest.size()) {
+      case 0 -> null;
+      case 1 -> rest.getFirst();
+      default -> new Attachments(rest);
+    };
+  }
+
+  @Override
+  public @Nullable Reason veto() {
+    for (Attachment attachment : all) {
+      Reason objection = attachment.veto();
+      if (objection != null) {
+        return objection;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void beforeSend(Destination<?> target) {
+    all.forEach(attachment -> attachment.beforeSend(target));
+  }
+
+  @Override
+  public void beforeSendAll(Collection<? extends Pid<?>> targets) {
+    all.forEach(attachment -> attachment.beforeSendAll(targets));
+  }
+
+  @Override
+  public void beforeEnd() {
+    all.forEach(Attachment::beforeEnd);
+  }
+
+  @Override
+  public void release(Pid<?> pid, Reason reason) {
+    all.forEach(attachment -> attachment.release(pid, reason));
+  }
+}
