@@ -53,6 +53,7 @@ public final class Chat {
   private static final SpawnOptions SESSION =
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
+  private final Doorman doorman = new Doorman();
   private final State state;
   private final KeepAlive<RoomMessage> rooms;
   private final KeepAlive<UserMessage> users;
@@ -127,6 +128,10 @@ public final class Chat {
       }
     }
     return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
+  }
+
+  Doorman doorman() {
+    return doorman;
   }
 
   KeepAlive<RoomMessage> rooms() {

@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a room's posts in order and sends them to its members. It stores nothing: after a restart,
@@ -35,6 +37,9 @@ final class Room implements Behavior<RoomMessage> {
 
   private final String name;
   private final Map<Pid<UserMessage>, Member> members = HashMap.newHashMap(2);
+
+  /** The members again, as a list, which is far quicker to walk. Null after a change. */
+  private @Nullable List<Pid<UserMessage>> audience;
 
   /** Starts from the time, so that a restarted room does not use a number again. */
   private long number = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -54,6 +59,7 @@ final class Room implements Behavior<RoomMessage> {
       case Say say -> say.reply().send(post(self, say));
       case Attach(var user, var userName, var reply) -> {
         members.computeIfAbsent(user, _ -> new Member(userName, self.monitor(user)));
+        audience = null;
         reply.send(true);
       }
       case Detach(var user) -> detach(user);
@@ -84,7 +90,10 @@ final class Room implements Behavior<RoomMessage> {
     if (self.backlog() > MAX_BACKLOG) {
       return new Refused(say.tag(), Refusal.OVERLOADED);
     }
-    self.sendAll(members.keySet(), new Said(name, ++number, author.name(), say.text(), say.tag()));
+    if (audience == null) {
+      audience = List.copyOf(members.keySet());
+    }
+    self.sendAll(audience, new Said(name, ++number, author.name(), say.text(), say.tag()));
     return new Accepted(say.tag(), number);
   }
 
@@ -92,6 +101,7 @@ final class Room implements Behavior<RoomMessage> {
     Member member = members.remove(user);
     if (member != null) {
       member.monitor().cancel();
+      audience = null;
     }
   }
 

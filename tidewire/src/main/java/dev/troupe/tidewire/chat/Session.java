@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: carries out its client's requests, and passes on its notices. */
 final class Session implements Behavior<SessionMessage> {
-  private static final long STALE_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
   private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
 
@@ -115,7 +114,7 @@ final class Session implements Behavior<SessionMessage> {
   }
 
   private void post(Context<SessionMessage> self, Request.Post post) throws Exception {
-    if (self.processes().nanoTime() - post.madeAt() > STALE_AFTER_NANOS) {
+    if (!chat.doorman().admits(post.madeAt(), self.processes().nanoTime())) {
       client.onNotice(new Refused(post.tag(), Refusal.OVERLOADED));
       return;
     }

@@ -1,5 +1,8 @@
 package dev.troupe.tidewire.chat;
 
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toUnmodifiableList;
+
 import dev.troupe.names.Kept;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -28,6 +31,7 @@ import dev.troupe.tidewire.chat.UserMessage.Welcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +70,7 @@ final class User implements Behavior<UserMessage> {
 
   private final Chat chat;
   private final String name;
-  private final List<Pid<SessionMessage>> sessions = new ArrayList<>(2);
+  private List<Pid<SessionMessage>> sessions = List.of();
   private final List<Membership> memberships = new ArrayList<>(2);
 
   /** Joins and leaves that are on disk, and are answered once they have taken effect here. */
@@ -100,7 +104,7 @@ final class User implements Behavior<UserMessage> {
 
   @Override
   public void onDown(Context<UserMessage> self, Down down) {
-    sessions.remove(down.pid());
+    sessions = sessions.stream().filter(not(down.pid()::equals)).collect(toUnmodifiableList());
     for (Membership membership : memberships) {
       if (down.monitor().equals(membership.monitor)) {
         lose(self, membership, down.reason());
@@ -110,7 +114,8 @@ final class User implements Behavior<UserMessage> {
 
   private void open(Context<UserMessage> self, Open open) {
     if (!sessions.contains(open.session())) {
-      sessions.add(open.session());
+      sessions =
+          Stream.concat(sessions.stream(), Stream.of(open.session())).collect(toUnmodifiableList());
       self.monitor(open.session());
     }
     var rooms = memberships.stream().map(each -> each.room.id()).toList();
