@@ -39,7 +39,12 @@ public interface Kept<M> extends Named<M> {
    * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
    * forgets its id. A later message starts it anew.
    *
-   * @return whether it was running
+   * <p>The stop is confirmed only if it is certain that the id is off the disks. One case escapes
+   * that: if the id was written twice, and one of the writes has lain on an unreachable node ever
+   * since, the process is started once more after that node returns.
+   *
+   * @return whether it was running; fails with {@link NameUnavailableException} if the stop is not
+   *     confirmed within 10 s, in which case the process may come back
    */
   CompletableFuture<Boolean> stop();
 }

@@ -112,7 +112,7 @@ final class Bookkeeper {
         && !site.view().members().values().stream().allMatch(it -> holder.isResponsive(it.id()))) {
       calmFrom = now + TO_CALM_DOWN;
     }
-    while (!postponed.isEmpty() && postponed.getFirst().due() <= now) {
+    while (isCalm() && !postponed.isEmpty() && postponed.getFirst().due() <= now) {
       postponed.remove().ward().ensureSaved();
     }
   }

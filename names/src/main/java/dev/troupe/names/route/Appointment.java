@@ -82,6 +82,7 @@ final class Appointment<M> extends Destination<M> implements Parcel {
       Watch watch = Objects.requireNonNull(this.watch);
       this.holder = holder;
       holder.watch(watch);
+      watch.onBound(holder);
       if (cancelled) {
         holder.unwatch(watch);
       }

@@ -16,7 +16,7 @@ final class ProcessMonitor extends Watch implements Monitor {
   private static final VarHandle STATE = Fields.handle(MethodHandles.lookup(), "state", int.class);
 
   private final Mortal<?> watcher;
-  private final Destination<?> target;
+  private volatile Destination<?> target;
   private volatile int state;
 
   private ProcessMonitor(Mortal<?> watcher, Destination<?> target) {
@@ -48,6 +48,11 @@ final class ProcessMonitor extends Watch implements Monitor {
   @Override
   public boolean mayBeFor(long number) {
     return number == watcher.number;
+  }
+
+  @Override
+  public void onBound(Destination<?> holder) {
+    target = holder;
   }
 
   @Override
