@@ -1,7 +1,6 @@
 package dev.troupe.state.gateway;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
@@ -52,7 +51,7 @@ public final class Gateway {
   private final AtomicLong writeWeight = new AtomicLong();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger reads = new AtomicInteger();
-  private final AtomicInteger followers = new AtomicInteger();
+  private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
   private final LongAdder acknowledged = new LongAdder();
   private final LongAdder refused = new LongAdder();
   private final LongAdder unknown = new LongAdder();
@@ -191,25 +190,25 @@ public final class Gateway {
     return future;
   }
 
-  /**
-   * Has a follower told about a place, until the result is run.
-   *
-   * @param stopped runs if the node stops first
-   */
-  public Runnable follow(
-      String key, Bytes scope, @Nullable String replica, Follower follower, Runnable stopped) {
-    if (followers.incrementAndGet() > MAX_FOLLOWERS) {
-      followers.decrementAndGet();
+  /** Has a follower told about its subject, until {@link #unfollow}. */
+  public void follow(Follower follower) {
+    if (followers.size() >= MAX_FOLLOWERS) {
       throw new IllegalStateException(
           "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
     }
-    enter(stopped, () -> protocol.mirrors().follow(key, scope, replica, follower));
-    return () -> {
-      if (onClose.remove(stopped)) {
-        followers.decrementAndGet();
-        host.execute(() -> protocol.mirrors().unfollow(key, scope, replica, follower));
-      }
-    };
+    followers.add(follower);
+    if (closed) {
+      follower.onStopped();
+    } else {
+      host.execute(() -> protocol.mirrors().follow(follower));
+    }
+  }
+
+  /** Undoes {@link #follow}, if that is still to be done. */
+  public void unfollow(Follower follower) {
+    if (followers.remove(follower)) {
+      host.execute(() -> protocol.mirrors().unfollow(follower));
+    }
   }
 
   /** Runs a task off the protocol's thread after a delay, or at once if the node stops. */
@@ -251,6 +250,7 @@ public final class Gateway {
   public void close() {
     closed = true;
     onClose.forEach(this::abort);
+    followers.forEach(Follower::onStopped);
   }
 
   private void enter(Runnable abort, Runnable step) {

@@ -27,6 +27,7 @@ public final class NodeState implements State {
   private final Codec codec;
   private final @Nullable String replica;
   private final Map<Site, Roster<?>> rosters;
+  private final Map<Kind<?, ?>, Bytes> roots = new ConcurrentHashMap<>();
 
   /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
   public NodeState(Gateway gateway, Codec codec) {
@@ -44,17 +45,19 @@ public final class NodeState implements State {
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public <H> H at(String key, Kind<H, ?> kind) {
-    return (H) Handle.of(kind, site(key, type(kind)));
+    return (H)
+        Handle.of(kind, site(key, roots.computeIfAbsent(kind, _ -> Places.root(type(kind)))));
   }
 
   @Override
   public <T> Presence<T> presence(String key, Class<T> metadata) {
-    return new PresenceHandle<>(site(key, "presence<" + stored(metadata) + ">"), metadata);
+    return new PresenceHandle<>(
+        site(key, Places.root("presence<" + stored(metadata) + ">")), metadata);
   }
 
   @Override
   public <M> ProcessGroup<M> group(String key, Class<M> messages) {
-    return new GroupHandle<>(site(key, "group<" + stored(messages) + ">"), rosters);
+    return new GroupHandle<>(site(key, Places.root("group<" + stored(messages) + ">")), rosters);
   }
 
   @Override
@@ -88,8 +91,8 @@ public final class NodeState implements State {
     return gateway.metrics();
   }
 
-  private Site site(String key, String type) {
-    return new Site(gateway, codec, replica, checked(key), Places.root(type));
+  private Site site(String key, Bytes root) {
+    return new Site(gateway, codec, replica, checked(key), root);
   }
 
   private String type(Kind<?, ?> kind) {

@@ -8,6 +8,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Follower;
+import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -41,7 +42,6 @@ final class Roster<M> implements Follower {
   private final Deque<Waiting<M>> waiting = new ArrayDeque<>();
   private @Nullable List<Pid<M>> receivers;
   private Phase phase = Phase.NEW;
-  private Runnable unfollow = () -> {};
   private boolean used;
 
   Roster(GroupHandle<M> group) {
@@ -73,13 +73,20 @@ final class Roster<M> implements Follower {
     waiting.add(new Waiting<>(message, published));
     if (phase == Phase.NEW) {
       phase = Phase.FETCHING;
-      Site site = group.site;
-      unfollow =
-          gateway.follow(
-              site.key(), site.place(), site.replica(), this, () -> close(unavailable()));
+      gateway.follow(this);
       gateway.after(FETCH_TIME, this::review);
     }
     return published;
+  }
+
+  @Override
+  public Subject subject() {
+    return group.site.subject();
+  }
+
+  @Override
+  public void onStopped() {
+    close(unavailable());
   }
 
   @Override
@@ -147,7 +154,7 @@ final class Roster<M> implements Follower {
 
   private synchronized void close(RuntimeException failure) {
     phase = Phase.CLOSED;
-    unfollow.run();
+    gateway.unfollow(this);
     group.forget(this);
     for (Waiting<M> unsent : waiting) {
       gateway.processes().execute(() -> unsent.published.completeExceptionally(failure));

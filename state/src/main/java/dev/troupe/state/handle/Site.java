@@ -11,6 +11,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Scan;
+import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import dev.troupe.state.write.Mutation;
 import java.util.List;
@@ -28,6 +29,10 @@ record Site(Gateway gateway, Codec codec, @Nullable String replica, String key, 
   /** The site of a set's element or a map's entry. */
   Site child(Object segment) {
     return at(Places.child(place, codec.encode(segment)));
+  }
+
+  Subject subject() {
+    return new Subject(key, place, replica);
   }
 
   Site at(Bytes other) {

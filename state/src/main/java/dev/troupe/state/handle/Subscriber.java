@@ -7,6 +7,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.read.Follower;
+import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,71 +17,76 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One subscription: it turns a mirror's transitions into messages for a process. */
-final class Subscriber<C> implements Subscription, Follower {
+/**
+ * One subscription: it turns a mirror's transitions into messages for a process, and ends when that
+ * process dies. It is a single object, as a node may have one for each of its processes.
+ */
+final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
 
   private final Handle<?, C> handle;
-  private final ProcessPort processes;
-  private final CompletableFuture<Subscription> ended = new CompletableFuture<>();
-  private Consumer<C> deliver = _ -> {};
-  private Runnable release = () -> {};
+  private final Pid<M> process;
+  private final Function<? super C, ? extends M> toMessage;
+  private final boolean ownsProcess;
+  private @Nullable Runnable unwatch;
+  private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
 
-  private Subscriber(Handle<?, C> handle) {
+  private Subscriber(
+      Handle<?, C> handle,
+      Pid<M> process,
+      Function<? super C, ? extends M> toMessage,
+      boolean ownsProcess) {
     this.handle = handle;
-    processes = handle.site.gateway().processes();
+    this.process = process;
+    this.toMessage = toMessage;
+    this.ownsProcess = ownsProcess;
   }
 
   static <C, M> Subscription ofProcess(
       Handle<?, C> handle, Pid<M> process, Function<? super C, ? extends M> toMessage) {
-    var subscriber = new Subscriber<>(handle);
-    subscriber.start(process, change -> process.send(toMessage.apply(change)), subscriber::close);
-    return subscriber;
+    return new Subscriber<>(handle, process, toMessage, false).start();
   }
 
   /** The listener gets a process of its own, whose mailbox is its bounded queue. */
   static <C> Subscription ofListener(Handle<?, C> handle, Consumer<? super C> listener) {
-    var subscriber = new Subscriber<>(handle);
+    var made = new CompletableFuture<Subscriber<C, C>>();
     Pid<C> process =
-        subscriber.processes.spawn(
-            change -> {
-              subscriber.guard(() -> listener.accept(change));
-            });
-    subscriber.ended.whenComplete((_, _) -> subscriber.processes.stop(process));
-    try {
-      subscriber.start(process, process::send, subscriber::onListenerGone);
-    } catch (IllegalStateException tooMany) {
-      subscriber.close();
-      throw tooMany;
-    }
-    return subscriber;
+        handle
+            .site
+            .gateway()
+            .processes()
+            .spawn(change -> made.join().guard(() -> listener.accept(change)));
+    made.complete(new Subscriber<>(handle, process, change -> change, true));
+    return made.join().start();
   }
 
-  private synchronized void start(Pid<?> process, Consumer<C> toProcess, Runnable onDeath) {
-    deliver = toProcess;
-    Site site = handle.site;
-    Runnable unfollow =
-        site.gateway().follow(site.key(), site.place(), site.replica(), this, this::close);
-    Runnable unwatch = processes.watch(process, _ -> processes.execute(onDeath));
-    release =
-        () -> {
-          unfollow.run();
-          unwatch.run();
-        };
-    if (closed) {
-      release.run();
+  private synchronized Subscription start() {
+    try {
+      handle.site.gateway().follow(this);
+    } catch (IllegalStateException tooMany) {
+      close();
+      throw tooMany;
     }
+    if (!closed) {
+      unwatch = processes().watch(process, this);
+    }
+    return this;
+  }
+
+  @Override
+  public Subject subject() {
+    return handle.site.subject();
   }
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> deliver.accept(handle.snapshot(rows)));
+    guard(() -> deliver(handle.snapshot(rows)));
   }
 
   @Override
   public void onChange(Transition transition) {
-    guard(() -> handle.change(transition).ifPresent(deliver));
+    guard(() -> handle.change(transition).ifPresent(this::deliver));
   }
 
   @Override
@@ -89,8 +95,20 @@ final class Subscriber<C> implements Subscription, Follower {
   }
 
   @Override
+  public void onStopped() {
+    close();
+  }
+
+  /** Its process has died. */
+  @Override
+  public void accept(Pid<?> dead) {
+    String why = "The listener fell too far behind, or its node is stopping";
+    processes().execute(() -> end(ownsProcess ? new IllegalStateException(why) : null));
+  }
+
+  @Override
   public CompletableFuture<Subscription> ended() {
-    return ended.copy();
+    return future().copy();
   }
 
   @Override
@@ -98,8 +116,8 @@ final class Subscriber<C> implements Subscription, Follower {
     end(null);
   }
 
-  private void onListenerGone() {
-    end(new IllegalStateException("The listener fell too far behind, or its node is stopping"));
+  private void deliver(C change) {
+    process.send(toMessage.apply(change));
   }
 
   /** The application's code and its values must not take the protocol down. */
@@ -114,20 +132,37 @@ final class Subscriber<C> implements Subscription, Follower {
   }
 
   private void end(@Nullable Throwable failure) {
-    Runnable toRelease;
+    Runnable release;
     synchronized (this) {
       if (closed) {
         return;
       }
       closed = true;
-      toRelease = release;
+      release = unwatch;
     }
-    toRelease.run();
+    handle.site.gateway().unfollow(this);
+    if (release != null) {
+      release.run();
+    }
+    if (ownsProcess) {
+      processes().stop(process);
+    }
     if (failure == null) {
-      processes.execute(() -> ended.complete(this));
+      processes().execute(() -> future().complete(this));
     } else {
-      LOG.warn("A subscription to {} has ended", handle, failure);
-      processes.execute(() -> ended.completeExceptionally(failure));
+      LOG.warn("A subscription to {} has ended: {}", handle, failure.toString());
+      processes().execute(() -> future().completeExceptionally(failure));
     }
+  }
+
+  private synchronized CompletableFuture<Subscription> future() {
+    if (ended == null) {
+      ended = new CompletableFuture<>();
+    }
+    return ended;
+  }
+
+  private ProcessPort processes() {
+    return handle.site.gateway().processes();
   }
 }

@@ -260,6 +260,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     catchUp.onView();
     feeds.endUnserved();
     offerer.onView();
+    mirrors.onView();
   }
 
   private void review() {

@@ -13,12 +13,13 @@ import java.util.function.Consumer;
 
 /** One slice being fetched: whom it has asked, and who has yet to answer. */
 abstract sealed class Fetch permits Lookup, Observation {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
 
   final Peers peers;
   final Query query;
   final Consumer<Answer> done;
-  final long made;
+  private final long made;
   final List<NodeId> awaited = new ArrayList<>(1);
   private final List<NodeId> asked = new ArrayList<>(1);
   long askedAt;
@@ -57,6 +58,10 @@ abstract sealed class Fetch permits Lookup, Observation {
     if (now - askedAt > BEFORE_ASKING_AGAIN.toNanos() && asked.containsAll(nodes)) {
       asked.removeIf(node -> nodes.contains(node) && !awaited.contains(node));
     }
+  }
+
+  final boolean isOverdue(long now) {
+    return now - made > TIMEOUT.toNanos();
   }
 
   final boolean awaitsAnyoneNotLate() {

@@ -3,8 +3,11 @@ package dev.troupe.state.read;
 import dev.troupe.state.fact.Row;
 import java.util.List;
 
-/** Is told about the rows within a place, as steps of the protocol. It must not block or throw. */
+/** Is told about some rows, as steps of the protocol. It must not block or throw. */
 public interface Follower {
+  /** Which rows; always the same. */
+  Subject subject();
+
   /** All the rows, once they have been fetched. */
   void onSnapshot(List<Row> rows);
 
@@ -13,4 +16,7 @@ public interface Follower {
 
   /** The key holds another type. Nothing follows. */
   void onWrongType(String held);
+
+  /** The node has stopped. This comes from any thread. */
+  void onStopped();
 }

@@ -1,129 +1,159 @@
 package dev.troupe.state.read;
 
-import dev.troupe.process.Bytes;
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Update;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * This node's copy of the rows within one place, shared by all who follow it. The rows of a process
- * on a node that is out of reach are kept, but hidden.
+ * on a node that is out of reach are kept, but hidden. Most mirrors have one follower and nothing
+ * to hide, and pay for no more.
  */
 final class Mirror {
-  /** What is mirrored, and the only node to take it from, if any. */
-  record Subject(String key, Bytes scope, @Nullable String replica) {}
-
   final Subject subject;
-  final List<Follower> followers = new ArrayList<>(1);
   @Nullable NodeId source;
   long feed;
   int attempts;
 
-  private final NavigableMap<Bytes, Row> visible = new TreeMap<>();
-  private final Map<Bytes, Row> hidden = new TreeMap<>();
-  private @Nullable Map<Bytes, Row> loading;
-  private boolean hasSnapshot;
+  private @Nullable Follower first;
+  private @Nullable Set<Follower> others;
+
+  /** Null until the snapshot. */
+  private @Nullable RowSet visible;
+
+  private @Nullable RowSet hidden;
+  private @Nullable RowSet loading;
+  private boolean hasHeldEphemeralRows;
 
   Mirror(Subject subject) {
     this.subject = subject;
   }
 
   void add(Follower follower) {
-    followers.add(follower);
-    if (hasSnapshot) {
-      follower.onSnapshot(List.copyOf(visible.values()));
+    if (first == null) {
+      first = follower;
+    } else {
+      others = others == null ? new LinkedHashSet<>() : others;
+      others.add(follower);
+    }
+    if (visible != null) {
+      follower.onSnapshot(visible.all().toList());
+    }
+  }
+
+  /** Returns whether any follower is left. */
+  boolean remove(Follower follower) {
+    if (first == follower) {
+      first = null;
+    } else if (others != null) {
+      others.remove(follower);
+    }
+    return first != null || (others != null && !others.isEmpty());
+  }
+
+  void tell(Consumer<Follower> news) {
+    if (first != null) {
+      news.accept(first);
+    }
+    if (others != null) {
+      others.forEach(news);
     }
   }
 
   /** A new feed begins. Followers see the old rows until it has caught up. */
   void startLoading() {
-    loading = new TreeMap<>();
+    loading = new RowSet(subject.key());
   }
 
   void apply(Update update, Predicate<Row> isVisible) {
-    var transition = new Transition(visible);
-    Map<Bytes, Row> loaded = loading;
-    if (loaded == null) {
-      update.added().forEach(row -> put(transition, row, isVisible));
-      update.removed().forEach(row -> remove(transition, row));
-    } else {
-      update.added().forEach(row -> loaded.put(row.position(), row));
+    hasHeldEphemeralRows |= update.added().stream().anyMatch(row -> Row.isEphemeral(row.writer()));
+    RowSet loaded = loading;
+    if (loaded != null) {
+      update.added().forEach(loaded::put);
       update.removed().forEach(row -> removeFrom(loaded, row));
-      if (update.phase() != Update.Phase.CURRENT) {
-        return;
+      if (update.phase() == Update.Phase.CURRENT) {
+        loading = null;
+        hidden = null;
+        adopt(loaded, isVisible);
       }
-      loading = null;
-      hidden.clear();
-      visible.keySet().stream()
-          .filter(position -> !loaded.containsKey(position))
-          .toList()
-          .forEach(position -> transition.set(position, null));
-      loaded.values().forEach(row -> put(transition, row, isVisible));
+      return;
+    }
+    RowSet shown = requireNonNull(visible);
+    var transition = new Transition(shown);
+    update.added().forEach(row -> put(transition, row, isVisible));
+    for (Row row : update.removed()) {
+      removeFrom(hidden, row);
+      if (shown.holds(row)) {
+        transition.clear(row);
+      }
     }
     announce(transition);
   }
 
-  /** A node has come into reach or gone out of it. */
-  void refilter(Predicate<Row> isVisible) {
-    if (hasSnapshot && (!hidden.isEmpty() || holdsEphemeralRows())) {
-      var transition = new Transition(visible);
-      Stream.concat(
-              visible.values().stream().filter(isVisible.negate()),
-              hidden.values().stream().filter(isVisible))
-          .toList()
-          .forEach(row -> put(transition, row, isVisible));
+  private void adopt(RowSet loaded, Predicate<Row> isVisible) {
+    RowSet shown = visible;
+    if (shown == null) {
+      visible = loaded;
+      refilter(new Transition(loaded), loaded, isVisible);
+      List<Row> rows = loaded.all().toList();
+      tell(follower -> follower.onSnapshot(rows));
+    } else {
+      var transition = new Transition(shown);
+      shown.all().filter(row -> !loaded.holds(row)).toList().forEach(transition::clear);
+      loaded.all().forEach(row -> put(transition, row, isVisible));
       announce(transition);
     }
   }
 
-  /** The rows of one type are either all ephemeral or none are. */
-  private boolean holdsEphemeralRows() {
-    return !visible.isEmpty() && Row.isEphemeral(visible.firstEntry().getValue().writer());
+  /** A node has come into reach or gone out of it. */
+  void refilter(Predicate<Row> isVisible) {
+    if (hasHeldEphemeralRows && visible != null) {
+      var transition = new Transition(visible);
+      refilter(transition, visible, isVisible);
+      announce(transition);
+    }
+  }
+
+  private void refilter(Transition transition, RowSet shown, Predicate<Row> isVisible) {
+    if (hasHeldEphemeralRows) {
+      Stream<Row> returned = hidden == null ? Stream.empty() : hidden.all().filter(isVisible);
+      Stream.concat(shown.all().filter(isVisible.negate()), returned)
+          .toList()
+          .forEach(row -> put(transition, row, isVisible));
+    }
   }
 
   private void put(Transition transition, Row row, Predicate<Row> isVisible) {
-    Bytes position = row.position();
-    if (isVisible.test(row)) {
-      hidden.remove(position);
-      transition.set(position, row);
-    } else {
-      hidden.put(position, row);
-      transition.set(position, null);
+    if (!isVisible.test(row)) {
+      hidden = hidden == null ? new RowSet(subject.key()) : hidden;
+      hidden.put(row);
+      transition.clear(row);
+      return;
     }
+    if (hidden != null) {
+      hidden.remove(row.position());
+    }
+    transition.put(row);
   }
 
-  private void remove(Transition transition, Row row) {
-    removeFrom(hidden, row);
-    if (isSameDot(visible.get(row.position()), row)) {
-      transition.set(row.position(), null);
-    }
-  }
-
-  private static void removeFrom(Map<Bytes, Row> rows, Row row) {
-    if (isSameDot(rows.get(row.position()), row)) {
+  private static void removeFrom(@Nullable RowSet rows, Row row) {
+    if (rows != null && rows.holds(row)) {
       rows.remove(row.position());
     }
   }
 
-  private static boolean isSameDot(@Nullable Row held, Row row) {
-    return held != null && held.counter() == row.counter();
-  }
-
   private void announce(Transition transition) {
-    if (!hasSnapshot) {
-      hasSnapshot = true;
-      List<Row> rows = List.copyOf(visible.values());
-      followers.forEach(follower -> follower.onSnapshot(rows));
-    } else if (!transition.isEmpty()) {
-      followers.forEach(follower -> follower.onChange(transition));
+    if (!transition.isEmpty()) {
+      tell(follower -> follower.onChange(transition));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.StateMessage;
@@ -15,34 +16,44 @@ import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Keeps each mirror fed by one home, and moves it to another when that one ends or falls silent.
+ * Only so many load at a time, so a node's death does not bury the other homes in requests.
  */
 public final class Mirrors {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
   private static final Duration SILENCE = Duration.ofSeconds(1);
-
-  private final Host<StateMessage> host;
-  private final Peers peers;
-  private final Outbox<Follow.Request> requests;
-  private final Alarm check;
-  private final Map<Mirror.Subject, Mirror> mirrors = new LinkedHashMap<>();
-  private final Map<Long, Mirror> byFeed = new HashMap<>();
-  private final Set<Mirror> unfed = new LinkedHashSet<>();
-  private final Map<NodeId, Source> sources = new LinkedHashMap<>();
-  private long lastFeed;
+  private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(500);
+  private static final int WINDOW = 2048;
 
   private static final class Source {
     int feeds;
     long lastHeard;
   }
+
+  private final Host<StateMessage> host;
+  private final Peers peers;
+  private final Outbox<Follow.Request> requests;
+  private final Alarm check;
+  private final Alarm nextTry;
+  private final Map<Subject, Mirror> mirrors = new HashMap<>();
+  private final Map<Long, Mirror> byFeed = new HashMap<>();
+  private final Map<NodeId, Source> sources = new LinkedHashMap<>();
+
+  // A mirror is in at most one of these.
+  private final LinkedHashSet<Mirror> due = new LinkedHashSet<>();
+  private final Set<Mirror> unanswered = new HashSet<>();
+  private final Set<Mirror> declined = new LinkedHashSet<>();
+  private final Set<Mirror> withoutHome = new LinkedHashSet<>();
+  private long lastFeed;
 
   /** Callers bound the number of followers. */
   public Mirrors(Host<StateMessage> host, Peers peers) {
@@ -50,6 +61,7 @@ public final class Mirrors {
     this.peers = peers;
     requests = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Follow(items)));
     check = new Alarm(host, BETWEEN_CHECKS, this::check);
+    nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, () -> retry(declined));
   }
 
   /** How many places are mirrored. */
@@ -57,22 +69,24 @@ public final class Mirrors {
     return mirrors.size();
   }
 
-  /** Adds a follower of a place; as the node {@code replica} has it, if one is given. */
-  public void follow(String key, Bytes scope, @Nullable String replica, Follower follower) {
-    var subject = new Mirror.Subject(key, scope, replica);
-    Mirror mirror = mirrors.computeIfAbsent(subject, Mirror::new);
-    mirror.add(follower);
-    if (mirror.followers.size() == 1) {
-      attach(mirror);
+  /** Adds a follower. */
+  public void follow(Follower follower) {
+    Mirror mirror = mirrors.get(follower.subject());
+    if (mirror == null) {
+      mirror = new Mirror(follower.subject());
+      mirrors.put(mirror.subject, mirror);
+      due.add(mirror);
+      attachDue();
     }
-    check.set();
+    mirror.add(follower);
   }
 
   /** Undoes {@link #follow}. */
-  public void unfollow(String key, Bytes scope, @Nullable String replica, Follower follower) {
-    Mirror mirror = mirrors.get(new Mirror.Subject(key, scope, replica));
-    if (mirror != null && mirror.followers.remove(follower) && mirror.followers.isEmpty()) {
+  public void unfollow(Follower follower) {
+    Mirror mirror = mirrors.get(follower.subject());
+    if (mirror != null && !mirror.remove(follower)) {
       close(mirror);
+      attachDue();
     }
   }
 
@@ -84,32 +98,48 @@ public final class Mirrors {
     }
     for (Update update : news.updates()) {
       Mirror mirror = byFeed.get(update.feed());
-      if (mirror == null) {
-        continue;
+      if (mirror != null) {
+        apply(mirror, update);
       }
-      if (update.phase() != Update.Phase.ENDED) {
-        mirror.attempts = 0;
-        mirror.apply(update, peers::shows);
-      } else if (!update.otherType().isEmpty()) {
-        close(mirror);
-        mirror.followers.forEach(follower -> follower.onWrongType(update.otherType()));
-      } else {
-        detach(mirror);
-        mirror.attempts++;
-      }
+    }
+    attachDue();
+  }
+
+  private void apply(Mirror mirror, Update update) {
+    if (update.phase() != Update.Phase.ENDED) {
+      unanswered.remove(mirror);
+      mirror.attempts = 0;
+      mirror.apply(update, peers::shows);
+    } else if (!update.otherType().isEmpty()) {
+      close(mirror);
+      mirror.tell(follower -> follower.onWrongType(update.otherType()));
+    } else {
+      detach(mirror);
+      (++mirror.attempts < Group.HOMES ? due : declined).add(mirror);
+      nextTry.set();
     }
   }
 
-  /** Shows its processes again. */
+  /** There may be a home for the mirrors that had none. */
+  public void onView() {
+    retry(withoutHome);
+  }
+
+  /** The same; and its processes are shown again. */
   public void onPeerUp() {
+    retry(withoutHome);
     mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
   }
 
   /** Hides its processes, and moves the mirrors that it fed. */
   public void onPeerDown(NodeId peer) {
-    fedBy(peer).forEach(this::detach);
+    for (Mirror mirror : fedBy(peer)) {
+      detach(mirror);
+      due.add(mirror);
+    }
     requests.discard(peer);
     mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
+    attachDue();
   }
 
   private void check() {
@@ -118,8 +148,8 @@ public final class Mirrors {
         leave(node);
       }
     }
-    List.copyOf(unfed).forEach(this::attach);
-    if (!mirrors.isEmpty()) {
+    attachDue();
+    if (!sources.isEmpty()) {
       check.set();
     }
   }
@@ -130,31 +160,48 @@ public final class Mirrors {
     requireNonNull(sources.get(silent)).lastHeard = host.nanoTime();
     for (Mirror mirror : fedBy(silent)) {
       List<NodeId> candidates = candidates(mirror);
+      unanswered.remove(mirror);
       if (!candidates.equals(List.of(silent))) {
         detach(mirror);
         mirror.attempts = candidates.indexOf(silent) + 1;
+        due.add(mirror);
       }
     }
   }
 
-  private void attach(Mirror mirror) {
-    List<NodeId> candidates = candidates(mirror);
-    if (candidates.isEmpty()) {
-      unfed.add(mirror);
-      return;
+  private void retry(Set<Mirror> waiting) {
+    due.addAll(waiting);
+    waiting.clear();
+    attachDue();
+  }
+
+  private void attachDue() {
+    while (unanswered.size() < WINDOW && !due.isEmpty()) {
+      Mirror mirror = due.removeFirst();
+      List<NodeId> candidates = candidates(mirror);
+      if (candidates.isEmpty()) {
+        withoutHome.add(mirror);
+      } else {
+        attach(mirror, candidates.get(mirror.attempts % candidates.size()));
+      }
     }
-    NodeId node = candidates.get(mirror.attempts % candidates.size());
+  }
+
+  private void attach(Mirror mirror, NodeId node) {
     Source source = sources.computeIfAbsent(node, _ -> new Source());
     if (source.feeds++ == 0) {
       source.lastHeard = host.nanoTime();
     }
-    unfed.remove(mirror);
     mirror.source = node;
     mirror.feed = ++lastFeed;
     mirror.startLoading();
     byFeed.put(mirror.feed, mirror);
-    Mirror.Subject subject = mirror.subject;
+    if (!peers.isLate(node)) {
+      unanswered.add(mirror);
+    }
+    Subject subject = mirror.subject;
     requests.add(node, new Follow.Request(mirror.feed, true, subject.key(), subject.scope()), 1);
+    check.set();
   }
 
   private void detach(Mirror mirror) {
@@ -162,22 +209,22 @@ public final class Mirrors {
     if (node != null) {
       mirror.source = null;
       byFeed.remove(mirror.feed);
+      unanswered.remove(mirror);
       if (--requireNonNull(sources.get(node)).feeds == 0) {
         sources.remove(node);
       }
       requests.add(node, new Follow.Request(mirror.feed, false, "", Bytes.EMPTY), 1);
     }
-    unfed.add(mirror);
   }
 
   private void close(Mirror mirror) {
     detach(mirror);
-    unfed.remove(mirror);
+    Stream.of(due, declined, withoutHome).forEach(waiting -> waiting.remove(mirror));
     mirrors.remove(mirror.subject);
   }
 
   private List<Mirror> fedBy(NodeId node) {
-    return mirrors.values().stream().filter(mirror -> node.equals(mirror.source)).toList();
+    return byFeed.values().stream().filter(mirror -> node.equals(mirror.source)).toList();
   }
 
   private List<NodeId> candidates(Mirror mirror) {

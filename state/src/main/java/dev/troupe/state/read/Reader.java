@@ -12,18 +12,20 @@ import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs fetches: it batches their queries, bounds how many run, and notices who is slow. */
 public final class Reader {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(20);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(150);
   private static final int WINDOW = 2048;
 
   private final Host<StateMessage> host;
@@ -31,6 +33,8 @@ public final class Reader {
   private final Disturbances disturbances;
   private final Outbox<Query> queries;
   private final Alarm check;
+  private final Alarm nextTry;
+  private final List<Fetch> stranded = new ArrayList<>();
   private final Deque<Fetch> waiting = new ArrayDeque<>();
   private final Map<Long, Fetch> running = new LinkedHashMap<>();
   private final Map<NodeId, Long> lastAnswer = new HashMap<>();
@@ -44,6 +48,7 @@ public final class Reader {
     this.disturbances = disturbances;
     queries = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Ask(items)));
     check = new Alarm(host, BETWEEN_CHECKS, this::check);
+    nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, this::tryStrandedAgain);
   }
 
   /**
@@ -88,7 +93,12 @@ public final class Reader {
 
   private void startWaiting() {
     while (runningWeight < WINDOW && !waiting.isEmpty()) {
-      start(waiting.remove());
+      Fetch fetch = waiting.remove();
+      if (fetch.isOverdue(host.nanoTime())) {
+        fetch.done.accept(fetch.atTimeout());
+      } else {
+        start(fetch);
+      }
     }
   }
 
@@ -108,15 +118,11 @@ public final class Reader {
           peers.setLate(node, true);
         }
       }
-      if (now - fetch.made > TIMEOUT.toNanos()) {
+      if (fetch.isOverdue(now)) {
         finish(fetch, fetch.atTimeout());
       } else {
         advance(fetch);
       }
-    }
-    while (!waiting.isEmpty() && now - waiting.element().made > TIMEOUT.toNanos()) {
-      Fetch fetch = waiting.remove();
-      fetch.done.accept(fetch.atTimeout());
     }
     startWaiting();
     if (!running.isEmpty()) {
@@ -125,12 +131,31 @@ public final class Reader {
   }
 
   private void advance(Fetch fetch) {
-    fetch.advance(host.nanoTime(), queries).ifPresent(result -> finish(fetch, result));
+    Optional<Answer> result = fetch.advance(host.nanoTime(), queries);
+    if (result.isPresent()) {
+      finish(fetch, result.get());
+    } else if (fetch instanceof Lookup && fetch.awaited.isEmpty()) {
+      // With nobody to ask, it must not keep the reads of other shards out of the window.
+      stop(fetch);
+      stranded.add(fetch);
+      nextTry.set();
+    }
+  }
+
+  private void tryStrandedAgain() {
+    waiting.addAll(stranded);
+    stranded.clear();
+    startWaiting();
+    check.set();
+  }
+
+  private void stop(Fetch fetch) {
+    running.remove(fetch.query.id());
+    runningWeight -= Query.weight(fetch.query.limit());
   }
 
   private void finish(Fetch fetch, Answer result) {
-    running.remove(fetch.query.id());
-    runningWeight -= Query.weight(fetch.query.limit());
+    stop(fetch);
     fetch.done.accept(result);
   }
 }

@@ -1,69 +1,67 @@
 package dev.troupe.state.read;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a mirror, from which a subscriber works out what it means for its type. */
 public final class Transition {
-  private final NavigableMap<Bytes, Row> now;
+  private record Change(Bytes place, @Nullable Row before) {}
 
-  /** What was at each position that changed; null where there was nothing. */
-  private final NavigableMap<Bytes, @Nullable Row> replaced = new TreeMap<>();
+  private final RowSet now;
+  private final NavigableMap<Bytes, Change> byPosition = new TreeMap<>();
 
-  Transition(NavigableMap<Bytes, Row> rows) {
+  Transition(RowSet rows) {
     now = rows;
   }
 
   /** The places of the rows that came, went or were replaced. */
   public List<Bytes> changedPlaces() {
-    var places = new ArrayList<Bytes>();
-    for (var change : replaced.entrySet()) {
-      Row before = change.getValue();
-      places.add((before != null ? before : requireNonNull(now.get(change.getKey()))).place());
-    }
-    return places;
+    return byPosition.values().stream().map(Change::place).toList();
   }
 
   /** The rows within a place now. */
   public List<Row> after(Bytes scope) {
-    return List.copyOf(now.subMap(scope, Places.after(scope)).values());
+    return now.within(scope).toList();
   }
 
   /** The rows within a place until now. */
   public List<Row> before(Bytes scope) {
-    var rows = new TreeMap<>(now.subMap(scope, Places.after(scope)));
-    for (var change : replaced.subMap(scope, Places.after(scope)).entrySet()) {
-      Row before = change.getValue();
-      if (before == null) {
-        rows.remove(change.getKey());
-      } else {
-        rows.put(change.getKey(), before);
-      }
-    }
-    return List.copyOf(rows.values());
+    return Stream.concat(
+            now.within(scope).filter(row -> !byPosition.containsKey(row.position())),
+            byPosition.subMap(scope, Places.after(scope)).values().stream()
+                .flatMap(change -> Stream.ofNullable(change.before)))
+        .toList();
   }
 
   boolean isEmpty() {
-    return replaced.isEmpty();
+    return byPosition.isEmpty();
   }
 
-  /** Puts a row at a position of the mirror, or with null takes away what is there. */
-  void set(Bytes position, @Nullable Row row) {
-    Row before = row == null ? now.remove(position) : now.put(position, row);
-    Row original = replaced.containsKey(position) ? replaced.get(position) : before;
-    if (Objects.equals(original, row)) {
-      replaced.remove(position);
-    } else {
-      replaced.put(position, original);
+  /** Puts a row into the mirror. */
+  void put(Row row) {
+    note(row, row);
+    now.put(row);
+  }
+
+  /** Takes away whatever is at a row's position. */
+  void clear(Row row) {
+    note(row, null);
+    now.remove(row.position());
+  }
+
+  private void note(Row at, @Nullable Row next) {
+    Bytes position = at.position();
+    Change change =
+        byPosition.computeIfAbsent(position, _ -> new Change(at.place(), now.get(position)));
+    if (Objects.equals(change.before, next)) {
+      byPosition.remove(position);
     }
   }
 }

@@ -21,12 +21,12 @@ import dev.troupe.state.peer.Peers;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,14 +44,18 @@ public final class Feeds {
 
   private static final class Feed {
     final NodeId follower;
-    final Follow.Request request;
+    final long id;
+    final String key;
+    final Bytes scope;
 
     /** Null until the first slice is read: earlier changes are part of that. */
     @Nullable Phase phase;
 
-    Feed(NodeId follower, Follow.Request request) {
+    Feed(NodeId follower, long id, String key, Bytes scope) {
       this.follower = follower;
-      this.request = request;
+      this.id = id;
+      this.key = key;
+      this.scope = scope;
     }
   }
 
@@ -63,6 +67,7 @@ public final class Feeds {
   private final Alarm signOfLife;
   private final Map<NodeId, Map<Long, Feed>> byFollower = new LinkedHashMap<>();
   private final Map<String, List<Feed>> byKey = new HashMap<>();
+  private Bytes lastScope = Bytes.EMPTY;
 
   /** {@code caughtUp} tells the shards for which reads may be answered. */
   public Feeds(Host<StateMessage> host, Peers peers, StoreQueue queue, IntPredicate caughtUp) {
@@ -82,9 +87,11 @@ public final class Feeds {
         drop(feed);
       }
     } else if (canServe(request.key())) {
-      var feed = new Feed(from, request);
-      byFollower.computeIfAbsent(from, _ -> new LinkedHashMap<>()).put(request.feed(), feed);
-      byKey.computeIfAbsent(request.key(), _ -> new ArrayList<>(1)).add(feed);
+      // Feeds come in runs of one type, which can share the bytes of their scope.
+      lastScope = request.scope().equals(lastScope) ? lastScope : request.scope();
+      var feed = new Feed(from, request.feed(), request.key(), lastScope);
+      byFollower.computeIfAbsent(from, _ -> new HashMap<>()).put(request.feed(), feed);
+      byKey.merge(feed.key, List.of(feed), Feeds::concatenate);
       signOfLife.set();
       load(feed, Bytes.EMPTY, FIRST_SLICE);
     } else {
@@ -95,9 +102,9 @@ public final class Feeds {
   /** Passes on what a turn has changed, ahead of the acknowledgements of those writes. */
   public void onCommitted(List<KeyChange> changes) {
     for (KeyChange change : changes) {
-      for (Feed feed : List.copyOf(byKey.getOrDefault(change.key(), List.of()))) {
-        List<Row> added = within(change.added(), feed.request.scope());
-        List<Row> removed = within(change.removed(), feed.request.scope());
+      for (Feed feed : byKey.getOrDefault(change.key(), List.of())) {
+        List<Row> added = within(change.added(), feed.scope);
+        List<Row> removed = within(change.removed(), feed.scope);
         if (feed.phase != null && !(added.isEmpty() && removed.isEmpty())) {
           send(feed, feed.phase, added, removed);
         }
@@ -112,7 +119,7 @@ public final class Feeds {
   public void endUnserved() {
     byFollower.values().stream()
         .flatMap(feeds -> feeds.values().stream())
-        .filter(feed -> !canServe(feed.request.key()))
+        .filter(feed -> !canServe(feed.key))
         .toList()
         .forEach(feed -> end(feed, ""));
   }
@@ -135,12 +142,11 @@ public final class Feeds {
       host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
       return;
     }
-    Follow.Request request = feed.request;
     queue.run(
         Query.weight(limit),
         store -> {
-          store.watch(request.key(), true);
-          return store.rows().within(request.key(), request.scope(), from, limit, true);
+          store.watch(feed.key, true);
+          return store.rows().within(feed.key, feed.scope, from, limit, true);
         },
         slice -> loaded(feed, slice),
         () -> end(feed, ""));
@@ -164,7 +170,7 @@ public final class Feeds {
     } else {
       updates.add(
           feed.follower,
-          new Update(feed.request.feed(), phase, added, removed, ""),
+          new Update(feed.id, phase, added, removed, ""),
           Delta.weight(1, Row.bytes(added) + Row.bytes(removed)));
     }
   }
@@ -172,23 +178,24 @@ public final class Feeds {
   private void end(Feed feed, String otherType) {
     if (feed.phase != Phase.ENDED) {
       drop(feed);
-      updates.add(feed.follower, Update.ended(feed.request.feed(), otherType), 1);
+      updates.add(feed.follower, Update.ended(feed.id, otherType), 1);
     }
   }
 
   private void drop(Feed feed) {
     feed.phase = Phase.ENDED;
     Map<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
-    ofFollower.remove(feed.request.feed());
+    ofFollower.remove(feed.id);
     if (ofFollower.isEmpty()) {
       byFollower.remove(feed.follower);
     }
-    String key = feed.request.key();
-    List<Feed> ofKey = requireNonNull(byKey.get(key));
-    ofKey.remove(feed);
+    String key = feed.key;
+    List<Feed> ofKey =
+        requireNonNull(byKey.get(key)).stream().filter(other -> other != feed).toList();
+    byKey.put(key, ofKey);
     if (ofKey.isEmpty()) {
       byKey.remove(key);
-      queue.run(1, store -> store.watch(key, false), _ -> {}, () -> {});
+      queue.run(0, store -> store.watch(key, false), _ -> {}, () -> {});
     }
   }
 
@@ -208,5 +215,9 @@ public final class Feeds {
 
   private static List<Row> within(List<Row> rows, Bytes scope) {
     return rows.stream().filter(row -> Places.isWithin(row.place(), scope)).toList();
+  }
+
+  private static List<Feed> concatenate(List<Feed> some, List<Feed> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
   }
 }

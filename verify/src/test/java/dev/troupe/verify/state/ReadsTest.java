@@ -82,6 +82,26 @@ class ReadsTest {
   }
 
   @Test
+  void readsOfAKeyWithNoHomeInReachDoNotHoldUpOthers() {
+    var story = new Story(3, 6);
+    State state = story.on(story.others(KEY).getFirst());
+    String near =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "near/" + i)
+            .filter(key -> !story.homes(KEY).containsAll(story.homes(key)))
+            .findFirst()
+            .orElseThrow();
+    story.isolate(story.others(KEY));
+    story.pass(4_000);
+
+    IntStream.range(0, 5_000).forEach(_ -> state.flag(KEY).read());
+    var read = state.flag(near).read();
+    story.pass(50);
+
+    assertThat(read).isCompletedWithValue(false);
+  }
+
+  @Test
   void everySubscriberHearsOfAWriteWithinTwoSecondsWhicheverHomeDiesSilently() {
     for (int victim = 0; victim < 3; victim++) {
       var story = new Story(victim, 6);
