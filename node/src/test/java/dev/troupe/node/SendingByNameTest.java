@@ -26,7 +26,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -194,6 +196,40 @@ class SendingByNameTest {
       }
       stop.join();
     }
+  }
+
+  @Test
+  void processesThatLeaveTogetherDoNotWaitForEachOthersSuccessors() {
+    var passes = new AtomicIntegerArray(8);
+    var over = new AtomicBoolean();
+    var kind = new CompletableFuture<KeepAlive<Integer>>();
+    kind.complete(
+        nodes
+            .getFirst()
+            .<Integer>keepAlive(
+                "players",
+                id ->
+                    (self, ball) -> {
+                      if (ball >= 0 && !over.get()) {
+                        passes.incrementAndGet(ball);
+                        String next = ball % 2 == 0 ? id : id.equals("a") ? "b" : "a";
+                        kind.join().get(next).send(ball);
+                        self.pid().send(-1);
+                      }
+                    }));
+    Kept<Integer> a = kind.join().get("a");
+    Kept<Integer> b = kind.join().get("b");
+    IntStream.range(0, passes.length()).forEach(a::send);
+
+    for (int round = 0; round < 10; round++) {
+      CompletableFuture.allOf(a.stop(), b.stop()).join();
+      for (int ball = 0; ball < passes.length(); ball++) {
+        int index = ball;
+        int before = passes.get(ball);
+        await().pollInterval(Duration.ofMillis(2)).until(() -> passes.get(index) > before);
+      }
+    }
+    over.set(true);
   }
 
   private void onSender(Pid<Object> pid, BiConsumer<Context<Object>, Pid<Object>> action) {

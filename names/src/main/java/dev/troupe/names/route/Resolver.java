@@ -18,6 +18,9 @@ public interface Resolver {
   /** Asks one node whether a process of its own holds the name. */
   CompletableFuture<Boolean> isHeldOn(NodeId node, String name);
 
+  /** Whether a process holds the name and takes messages, or that cannot be told. */
+  CompletableFuture<Boolean> mayBeHeld(String name);
+
   /** Whether a process of this node holds, or is trying to get, a name that meets the condition. */
   boolean mayHold(Pid<?> local, Predicate<String> name);
 }

@@ -7,28 +7,31 @@ import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * A process that has messages in lobbies, and the rule that nothing else it does may overtake them.
- * It waits only if it goes on to send to the pid of the very holder, or ends. If it is killed, its
- * waiting messages are dropped, since nothing may follow the news of its death.
+ * It waits only if it goes on to send to the node of their holder, or ends, and only for a holder
+ * that is running: one that is yet to start has nothing to overtake, and may be waiting for this
+ * very process to end. If it is killed, its waiting messages are dropped, since nothing may follow
+ * the news of its death.
  */
 final class Sender implements Attachment {
-  /** Longer than a message can wait in a lobby. */
+  /** Longer than a message can wait in a lobby, or a question go unanswered. */
   private static final long PATIENCE = Duration.ofSeconds(25).toNanos();
 
-  /** With more names than this, waiting for them all is cheaper than asking about each. */
-  private static final int MOST_NAMES_TO_ASK_ABOUT = 16;
+  private static final long BETWEEN_QUESTIONS = Duration.ofMillis(20).toNanos();
 
   private final Router router;
   private final Pid<?> pid;
@@ -38,6 +41,7 @@ final class Sender implements Attachment {
   private final Set<Pid<?>> cleared = new HashSet<>(2);
 
   private boolean retired;
+  private boolean ending;
   private boolean dead;
 
   Sender(Router router, Pid<?> pid) {
@@ -85,64 +89,73 @@ final class Sender implements Attachment {
   public void beforeSendAll(Collection<? extends Pid<?>> targets) {
     Set<NodeId> asked = new HashSet<>();
     for (Pid<?> target : targets) {
-      if (target.node().equals(pid.node())) {
-        awaitUntil(() -> !router.resolver.mayHold(target, waiting::containsKey));
-      } else if (cleared.add(target) && asked.add(target.node())) {
-        awaitNamesHeldOn(target.node());
+      NodeId node = target.node();
+      boolean mayHold =
+          node.equals(pid.node())
+              ? router.resolver.mayHold(target, this::isWaiting)
+              : cleared.add(target);
+      if (mayHold && asked.add(node)) {
+        awaitDelivery(name -> router.resolver.isHeldOn(node, name));
       }
     }
   }
 
   @Override
   public void beforeEnd() {
-    awaitUntil(waiting::isEmpty);
+    awaitDelivery(router.resolver::mayBeHeld);
+    synchronized (this) {
+      ending = !Thread.currentThread().isInterrupted();
+    }
   }
 
   @Override
   public synchronized void release(Pid<?> pid, Reason reason) {
-    dead = true;
+    dead = !ending;
   }
 
-  private void awaitNamesHeldOn(NodeId node) {
+  private synchronized boolean isWaiting(String name) {
+    return waiting.containsKey(name);
+  }
+
+  /** Blocks until each name's messages have left, or its holder is found not to matter. */
+  private void awaitDelivery(Function<String, CompletableFuture<Boolean>> matters) {
     List<String> names;
     synchronized (this) {
-      names = waiting.keySet().stream().limit(MOST_NAMES_TO_ASK_ABOUT + 1).toList();
+      names = List.copyOf(waiting.keySet());
     }
-    if (names.size() > MOST_NAMES_TO_ASK_ABOUT) {
-      awaitUntil(waiting::isEmpty);
-      return;
-    }
-    for (String name : names) {
-      if (isHeldOn(node, name)) {
-        awaitUntil(() -> !waiting.containsKey(name));
-      }
-    }
-  }
-
-  private boolean isHeldOn(NodeId node, String name) {
-    Engine.aboutToBlock();
-    try {
-      return router.resolver.isHeldOn(node, name).get(PATIENCE, TimeUnit.NANOSECONDS);
-    } catch (InterruptedException killed) {
-      Thread.currentThread().interrupt();
-      return false;
-    } catch (ExecutionException | TimeoutException closing) {
-      return false;
-    }
-  }
-
-  private synchronized void awaitUntil(BooleanSupplier condition) {
-    if (condition.getAsBoolean()) {
-      return;
-    }
-    Engine.aboutToBlock();
     long deadline = System.nanoTime() + PATIENCE;
     try {
-      for (long left; !condition.getAsBoolean() && (left = deadline - System.nanoTime()) > 0; ) {
-        TimeUnit.NANOSECONDS.timedWait(this, left);
+      while (!names.isEmpty() && System.nanoTime() - deadline < 0) {
+        Engine.aboutToBlock();
+        names = stillWaitingOf(thoseThat(matters, names));
       }
     } catch (InterruptedException killed) {
       Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException closing) {
+      // The node is stopping, and the messages will not leave.
     }
+  }
+
+  private static List<String> thoseThat(
+      Function<String, CompletableFuture<Boolean>> question, List<String> names)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    List<CompletableFuture<Boolean>> answers = names.stream().map(question).toList();
+    List<String> confirmed = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      if (answers.get(i).get(PATIENCE, TimeUnit.NANOSECONDS)) {
+        confirmed.add(names.get(i));
+      }
+    }
+    return confirmed;
+  }
+
+  private synchronized List<String> stillWaitingOf(List<String> names) throws InterruptedException {
+    long until = System.nanoTime() + BETWEEN_QUESTIONS;
+    for (String name : names) {
+      for (long left; isWaiting(name) && (left = until - System.nanoTime()) > 0; ) {
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      }
+    }
+    return names.stream().filter(this::isWaiting).toList();
   }
 }

@@ -64,6 +64,19 @@ record Finder(
   }
 
   @Override
+  public CompletableFuture<Boolean> mayBeHeld(String name) {
+    return desk.request(
+        request ->
+            desk.protocol.seeker.find(
+                name,
+                false,
+                sighting ->
+                    request.succeed(
+                        sighting instanceof Sighting.Found
+                            || sighting instanceof Sighting.Unsure)));
+  }
+
+  @Override
   public boolean mayHold(Pid<?> local, Predicate<String> name) {
     return desk.engine.attachmentsOf(local).stream()
         .anyMatch(attachment -> attachment instanceof Tenure tenure && name.test(tenure.name));
