@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 
 /** Answers the homes that ask what this node holds, and for the facts that they lack. */
 public final class Donor {
-  private static final int WEIGHT_PER_ANSWER = 512;
+  private static final int WEIGHT_PER_ANSWER = 2048;
 
   private final Peers peers;
   private final StoreQueue queue;

@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  */
 public final class Puller {
   private static final int MAX_PULLS = 3;
-  private static final int SHARDS_PER_PULL = 32;
+  private static final int SHARDS_PER_PULL = 64;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
 
   /** After this long a pull no longer keeps its shards from being pulled elsewhere. */

@@ -33,6 +33,7 @@ final class Session implements Behavior<SessionMessage> {
   private final Chat chat;
   private final Client client;
   private boolean watching;
+  private boolean present;
   private @Nullable Pid<UserMessage> user;
   private @Nullable Watches watches;
 
@@ -44,8 +45,7 @@ final class Session implements Behavior<SessionMessage> {
   @Override
   public void onStart(Context<SessionMessage> self) {
     client.onStart(self.pid());
-    // The entry goes by itself when this process does.
-    var unused = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
+
     signIn(self);
   }
 
@@ -97,7 +97,7 @@ final class Session implements Behavior<SessionMessage> {
         Chat.PATIENCE,
         outcome -> {
           if (outcome instanceof Outcome.Replied<Welcome>(var welcome) && watching) {
-            enter(welcome);
+            enter(self, welcome);
           } else {
             monitor.cancel();
             self.sendAfter(Chat.retryDelay(), new SignIn());
@@ -105,7 +105,11 @@ final class Session implements Behavior<SessionMessage> {
         });
   }
 
-  private void enter(Welcome welcome) throws Exception {
+  private void enter(Context<SessionMessage> self, Welcome welcome) throws Exception {
+    if (!present) {
+      present = true; // The entry goes by itself when this process does.
+      var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
+    }
     user = welcome.user();
     client.onNotice(new SignedIn(welcome.rooms()));
     for (String room : welcome.live()) {

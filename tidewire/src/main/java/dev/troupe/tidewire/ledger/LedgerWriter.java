@@ -6,48 +6,72 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Appends entries from any thread. They wait in memory for {@link #flush}, so that a busy disk does
- * not hold up sessions.
+ * Appends entries from any thread, in no particular order. They wait in memory for {@link #flush},
+ * so that a busy disk does not hold up sessions; nor does another thread, since each takes
+ * whichever buffer is free.
  */
 public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
+  private static final int BUFFERS = 16;
+
+  /** Neighbouring slots would share a cache line. */
+  private static final int SPACING = 16;
+
   private final OutputStream file;
-  private final int bound;
-  private final Object fileLock = new Object();
-  private FastByteArrayOutputStream waiting = new FastByteArrayOutputStream();
+  private final int boundOfEach;
+
+  /** Null while a thread has the buffer. */
+  private final AtomicReferenceArray<@Nullable FastByteArrayOutputStream> buffers =
+      new AtomicReferenceArray<>(BUFFERS * SPACING);
 
   /** Starts a new file. Whoever adds to more than {@code bound} waiting bytes writes them out. */
   public LedgerWriter(Path path, int bound) throws IOException {
     this.file = Files.newOutputStream(path);
-    this.bound = bound;
+    this.boundOfEach = bound / BUFFERS;
+    for (int buffer = 0; buffer < BUFFERS; buffer++) {
+      buffers.set(buffer * SPACING, new FastByteArrayOutputStream());
+    }
   }
 
   @Override
   public void accept(Entry entry) {
-    boolean full;
-    synchronized (this) {
-      Encoding.write(entry, waiting);
-      full = waiting.length > bound;
-    }
-    if (full) {
-      flush();
+    for (long choice = Thread.currentThread().threadId(); ; choice++) {
+      int slot = (int) (choice % BUFFERS) * SPACING;
+      FastByteArrayOutputStream buffer = take(slot);
+      if (buffer != null) {
+        Encoding.write(entry, buffer);
+        boolean full = buffer.length > boundOfEach;
+        buffers.setRelease(slot, buffer);
+        if (full) {
+          flush();
+        }
+        return;
+      }
     }
   }
 
-  /** Hands all entries so far to the operating system, where a kill cannot erase them. */
-  public void flush() {
-    synchronized (fileLock) {
+  /** Hands one entry to the operating system at once, where a kill cannot erase it. */
+  public void acceptNow(Entry entry) {
+    FastByteArrayOutputStream bytes = new FastByteArrayOutputStream();
+    Encoding.write(entry, bytes);
+    write(bytes);
+  }
+
+  /** Does the same for all entries so far. */
+  public synchronized void flush() {
+    for (int slot = 0; slot < buffers.length(); slot += SPACING) {
       FastByteArrayOutputStream taken;
-      synchronized (this) {
-        taken = waiting;
-        waiting = new FastByteArrayOutputStream();
+      while ((taken = take(slot)) == null) {
+        Thread.yield();
       }
-      try {
-        file.write(taken.array, 0, taken.length);
-      } catch (IOException e) {
-        throw new UncheckedIOException("Cannot write the ledger", e);
+      boolean empty = taken.length == 0;
+      buffers.setRelease(slot, empty ? taken : new FastByteArrayOutputStream());
+      if (!empty) {
+        write(taken);
       }
     }
   }
@@ -56,5 +80,17 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
   public void close() throws IOException {
     flush();
     file.close();
+  }
+
+  private @Nullable FastByteArrayOutputStream take(int slot) {
+    return buffers.getAndSet(slot, null);
+  }
+
+  private synchronized void write(FastByteArrayOutputStream bytes) {
+    try {
+      file.write(bytes.array, 0, bytes.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write the ledger", e);
+    }
   }
 }

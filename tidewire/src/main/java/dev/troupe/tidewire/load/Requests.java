@@ -42,8 +42,8 @@ final class Requests {
   CompletableFuture<Answer> change(Recorder member, int room, boolean join) {
     long asked = stage.clock().micros();
     int user = member.userNumber();
-    stage.ledger().accept(new Entry.Change(room, user, join, asked, Answer.NONE));
-    stage.ledger().flush(); // If this node is killed, the audit must know that it may have asked.
+    // If this node is killed, the audit must know that it may have asked.
+    stage.ledger().acceptNow(new Entry.Change(room, user, join, asked, Answer.NONE));
     long tag = changeTags.incrementAndGet();
     CompletableFuture<Answer> answered = new CompletableFuture<>();
     changes.put(tag, answered);
