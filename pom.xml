@@ -22,6 +22,7 @@
     <module>names</module>
     <module>node</module>
     <module>testkit</module>
+    <module>examples</module>
     <module>tidewire</module>
     <module>benchmarks</module>
     <module>verify</module>
@@ -132,6 +133,7 @@
           <useModulePath>false</useModulePath>
           <compilerArgs>
             <arg>-Xlint:all,-module,-requires-automatic,-requires-transitive-automatic,-exports,-processing,-serial,-classfile,-try</arg>
+            <arg>-Xdoclint:all,-missing</arg>
             <arg>-Werror</arg>
             <arg>-XDcompilePolicy=simple</arg>
             <arg>--should-stop=ifError=FLOW</arg>

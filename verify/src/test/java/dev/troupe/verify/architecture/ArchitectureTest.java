@@ -29,6 +29,7 @@ class ArchitectureTest {
           "names",
           "node",
           "testkit",
+          "examples",
           "tidewire",
           "benchmarks",
           "verify");

@@ -1,0 +1,65 @@
+package dev.troupe.examples;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Keeps the Markdown pages from going stale. */
+class DocumentsTest {
+  private static final Pattern JAVA_BLOCK = Pattern.compile("(?ms)^```java\n(.*?)^```");
+  private static final Pattern LINK = Pattern.compile("]\\((?!https?:|#)([^)#\\s]+)[^)]*\\)");
+
+  /**
+   * A block is an excerpt, so it is compiled and run as its source is. Line breaks and indentation
+   * may differ. A block that cannot run is fenced as {@code java sketch}.
+   */
+  @Test
+  void everyJavaBlockIsQuotedFromCodeThatIsBuilt() {
+    String built =
+        Repository.files(".java").stream()
+            .filter(file -> !file.startsWith(Repository.ROOT.resolve("experiments")))
+            .map(file -> squeeze(Repository.read(file)))
+            .collect(joining("\n"));
+    var blocks = new ArrayList<String>();
+    var unquoted = new ArrayList<String>();
+    for (Path page : Repository.files(".md")) {
+      if (!page.startsWith(Repository.ROOT.resolve("journal"))) { // It tells of older code.
+        for (String block : find(JAVA_BLOCK, page)) {
+          blocks.add(block);
+          if (!built.contains(squeeze(block))) {
+            unquoted.add(page + ":\n" + block);
+          }
+        }
+      }
+    }
+
+    assertThat(blocks).isNotEmpty();
+    assertThat(unquoted).as("blocks in no source file; see CONTRIBUTING.md").isEmpty();
+  }
+
+  @Test
+  void everyLinkLeadsToAFile() {
+    var broken = new ArrayList<String>();
+    for (Path page : Repository.files(".md")) {
+      find(LINK, page).stream()
+          .filter(link -> !Files.exists(page.resolveSibling(link)))
+          .forEach(link -> broken.add(page + " links to " + link));
+    }
+
+    assertThat(broken).isEmpty();
+  }
+
+  private static List<String> find(Pattern pattern, Path page) {
+    return pattern.matcher(Repository.read(page)).results().map(it -> it.group(1)).toList();
+  }
+
+  private static String squeeze(String code) {
+    return code.replaceAll("\\s+", "");
+  }
+}

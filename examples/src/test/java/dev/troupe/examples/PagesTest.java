@@ -1,0 +1,107 @@
+package dev.troupe.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.Factory;
+import dev.troupe.node.Node;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.Backoff;
+import dev.troupe.process.supervision.ChildSpec;
+import dev.troupe.process.supervision.DynamicSupervisor;
+import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.process.supervision.Strategy;
+import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.testkit.Probe;
+import dev.troupe.testkit.Testbed;
+import dev.troupe.testkit.TestbedExtension;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Runs the code that the pages in {@code docs/} quote, where it is in no example. */
+@ExtendWith(TestbedExtension.class)
+class PagesTest {
+  record Say(String text, Pid<String> reply) {}
+
+  /** Stands for whatever process a page speaks of. It echoes, and ends after an idle hour. */
+  record Session(String user) implements Behavior<Say> {
+    @Override
+    public void onMessage(Context<Say> self, Say say) {
+      say.reply().send(say.text());
+      self.idleTimeout(Duration.ofHours(1));
+    }
+
+    @Override
+    public void onIdle(Context<Say> self) {
+      self.stop();
+    }
+  }
+
+  static final class Store implements Behavior<String> {
+    @Override
+    public void onMessage(Context<String> self, String message) {}
+  }
+
+  @Test
+  void endsAfterAnIdleHour(Testbed testbed, Probe<String> client) {
+    var session = testbed.start(new Session("ada"));
+    client.monitor(session);
+
+    session.send(new Say("hello", client.pid()));
+    client.expect("hello");
+
+    testbed.advance(Duration.ofHours(1));
+    assertEquals(Reason.NORMAL, client.expectDown(session));
+  }
+
+  @Test
+  void aTreeStartsASession() {
+    try (Node node = Node.start()) {
+      DynamicSupervisorSpec<String, Say> sessions =
+          DynamicSupervisorSpec.of("sessions", Session::new);
+      var tree =
+          SupervisorSpec.of(
+                  "chat",
+                  Strategy.REST_FOR_ONE,
+                  ChildSpec.worker("store", Store::new),
+                  ChildSpec.supervisor(sessions))
+              .withLimit(new RestartLimit(3, Duration.ofSeconds(10)))
+              .withBackoff(Backoff.between(Duration.ofMillis(50), Duration.ofSeconds(1)));
+
+      node.supervise(tree);
+      Pid<Say> session = DynamicSupervisor.of(node, sessions).startChild("ada").join();
+
+      assertEchoes(session);
+    }
+  }
+
+  @Test
+  void aFactoryStartsASessionOnANamedNode() {
+    try (Node node = Node.builder().name("n2").start()) {
+      Cluster cluster = node.cluster();
+      var timeout = Duration.ofSeconds(30);
+
+      var sessions = new Factory<>("session", String.class, Say.class);
+      cluster.define(sessions, user -> new Session(user)); // On each node that may run one.
+      Pid<Say> session = cluster.start("n2", sessions, "ada", timeout); // Returns after onStart.
+
+      ChildSpec.Starter onN2 =
+          self -> cluster.start(self, "n2", sessions, "bob", SpawnOptions.LINKED, timeout);
+      node.supervise(SupervisorSpec.of("root", Strategy.ONE_FOR_ONE, ChildSpec.of("bob", onN2)));
+
+      assertEchoes(session);
+    }
+  }
+
+  private static void assertEchoes(Pid<Say> session) {
+    String echo = session.call(reply -> new Say("hello", reply), Duration.ofSeconds(30));
+    assertThat(echo).isEqualTo("hello");
+  }
+}
