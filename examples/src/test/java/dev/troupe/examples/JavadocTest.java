@@ -39,7 +39,11 @@ class JavadocTest {
       var task = (JavacTask) compiler.getTask(null, files, null, null, null, sources);
       for (var unit : task.parse()) {
         for (Tree type : unit.getTypeDecls()) {
-          check(Trees.instance(task), new TreePath(new TreePath(unit), type), unit.getPackageName().toString(), false);
+          check(
+              Trees.instance(task),
+              new TreePath(new TreePath(unit), type),
+              unit.getPackageName().toString(),
+              false);
         }
       }
     }
@@ -64,7 +68,8 @@ class JavadocTest {
     }
     if (tree instanceof ClassTree type) {
       for (Tree member : type.getMembers()) {
-        check(trees, new TreePath(path, member), owner + name, type.getKind() == Tree.Kind.INTERFACE);
+        check(
+            trees, new TreePath(path, member), owner + name, type.getKind() == Tree.Kind.INTERFACE);
       }
     }
   }
@@ -90,6 +95,8 @@ class JavadocTest {
                         .map(it -> module.resolveSibling(it.group(1).replace('.', '/'))))
             .collect(toSet());
     assertThat(folders).isNotEmpty();
-    return Repository.files(".java").stream().filter(it -> folders.contains(requireNonNull(it.getParent()))).toList();
+    return Repository.files(".java").stream()
+        .filter(it -> folders.contains(requireNonNull(it.getParent())))
+        .toList();
   }
 }

@@ -4,7 +4,7 @@ package dev.troupe.process;
 public final class CallFailedException extends RuntimeException {
   private final Reason reason;
 
-  /** Describes the failure of {@code what}, such as "The call to <a.17>". */
+  /** Describes the failure of {@code what}, such as {@code The call to <a.17>}. */
   public CallFailedException(String what, Reason reason) {
     super(what + " failed: " + reason);
     this.reason = reason;

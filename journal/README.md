@@ -1,0 +1,30 @@
+# Journal
+
+One page for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. A page tells
+of the code at the time, and many figures come from a busy machine. Today's are in [docs/performance.md](../docs/performance.md),
+and the code that lost is in [experiments/](../experiments/README.md).
+
+**Processes**
+- [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
+- [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
+- [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
+
+**Between nodes**
+- [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.
+- [One connection for a pair](one-connection-for-a-pair.md): how pings, messages and repair share it.
+- [Flushing a stream](flushing-a-stream.md): latency against CPU.
+- [Watches across nodes](watches-across-nodes.md): links, monitors, a mass death, and back-pressure.
+
+**Membership**
+- [One history of views](one-history-of-views.md): consensus when any disk may be old.
+- [Founding a cluster once](founding-a-cluster-once.md): why empty disks never make a second one.
+- [Moving seats](moving-seats.md): changing a group without losing its majority.
+
+**Tidewire**
+- [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
+- [A demo that can be killed](a-demo-that-can-be-killed.md).
+
+**Checking**
+- [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
+- [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
+- [Checking every delivery](checking-every-delivery.md) without slowing it.
