@@ -82,7 +82,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private volatile long settledView;
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true);
 
-  /** See {@link StateMetrics}. */
+  /** See {@link dev.troupe.state.StateMetrics}. */
   public record Condition(
       long writtenBytes,
       long rows,

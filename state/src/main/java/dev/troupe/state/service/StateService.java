@@ -24,7 +24,7 @@ public final class StateService implements AutoCloseable {
   /**
    * Installs the protocol over any storage and any processes.
    *
-   * @param copies how many disks a write must be on before it is acknowledged: {@link Group#HOMES},
+   * @param copies how many disks a write must be on before it is acknowledged: three,
    *     or 1 to give up surviving the loss of a disk
    */
   public StateService(
