@@ -42,7 +42,7 @@ class JavadocTest {
           check(
               Trees.instance(task),
               new TreePath(new TreePath(unit), type),
-              unit.getPackageName().toString(),
+              String.valueOf(unit.getPackageName()),
               false);
         }
       }

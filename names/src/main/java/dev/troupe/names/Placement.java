@@ -18,7 +18,9 @@ public sealed interface Placement {
 
   /** The placements that name no node, for use in a switch. */
   enum Rule implements Placement {
+    /** See {@link Placement#NEAR_CALLER}. */
     NEAR_CALLER,
+    /** See {@link Placement#BY_LOAD}. */
     BY_LOAD
   }
 

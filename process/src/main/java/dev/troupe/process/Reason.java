@@ -31,14 +31,23 @@ public sealed interface Reason {
 
   /** The reasons that the runtime gives, for use in a switch. */
   enum Standard implements Reason {
+    /** See {@link Reason#NORMAL}. */
     NORMAL,
+    /** See {@link Reason#SHUTDOWN}. */
     SHUTDOWN,
+    /** See {@link Reason#KILLED}. */
     KILLED,
+    /** See {@link Reason#NO_PROCESS}. */
     NO_PROCESS,
+    /** See {@link Reason#NO_CONNECTION}. */
     NO_CONNECTION,
+    /** See {@link Reason#MAILBOX_OVERFLOW}. */
     MAILBOX_OVERFLOW,
+    /** See {@link Reason#NAME_LOST}. */
     NAME_LOST,
+    /** See {@link Reason#TIMEOUT}. */
     TIMEOUT,
+    /** See {@link Reason#CALLING_SELF}. */
     CALLING_SELF;
 
     @Override

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 public record Children(int count, List<Entry> listed) {
   /** What a child is doing. */
   public enum State {
+    /** Its process has yet to return from {@code onStart}. */
     STARTING,
+    /** Its process has started. */
     RUNNING,
     /** It has no process, and waits for its restart. */
     RESTARTING,
+    /** Its process has been asked to end. */
     STOPPING,
     /** It has no process, and stays down. */
     STOPPED

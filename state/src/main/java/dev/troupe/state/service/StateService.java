@@ -24,8 +24,8 @@ public final class StateService implements AutoCloseable {
   /**
    * Installs the protocol over any storage and any processes.
    *
-   * @param copies how many disks a write must be on before it is acknowledged: three,
-   *     or 1 to give up surviving the loss of a disk
+   * @param copies how many disks a write must be on before it is acknowledged: three, or 1 to give
+   *     up surviving the loss of a disk
    */
   public StateService(
       Hosts hosts, Storage storage, int copies, Codec codec, ProcessPort processes) {
