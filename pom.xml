@@ -22,8 +22,8 @@
     <module>names</module>
     <module>node</module>
     <module>testkit</module>
-    <module>examples</module>
     <module>tidewire</module>
+    <module>examples</module>
     <module>benchmarks</module>
     <module>verify</module>
   </modules>

@@ -29,10 +29,13 @@ class ArchitectureTest {
           "names",
           "node",
           "testkit",
-          "examples",
           "tidewire",
+          "examples",
           "benchmarks",
           "verify");
+
+  /** How many of them, from the first, have a module descriptor. */
+  private static final int LIBRARIES = MODULES.indexOf("tidewire");
 
   /** What the simulator runs, and so must be able to replay. */
   private static final String[] PROTOCOLS = {
@@ -112,10 +115,10 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** Tidewire is granted nothing of its own, so it sees what any application does. */
+  /** Tidewire and the examples are granted nothing, so they see what any application does. */
   @Test
   void aModuleUsesOnlyWhatIsExportedToIt() throws IOException {
-    for (String user : MODULES.subList(0, MODULES.indexOf("tidewire") + 1)) {
+    for (String user : MODULES.subList(0, MODULES.indexOf("examples") + 1)) {
       noClasses()
           .that()
           .resideInAPackage(packagesOf(user))
@@ -182,7 +185,7 @@ class ArchitectureTest {
 
   private static String[] packagesOpenTo(String user) throws IOException {
     var open = new ArrayList<>(List.of(packagesOf(user)));
-    for (String module : MODULES.subList(0, MODULES.indexOf(user))) {
+    for (String module : MODULES.subList(0, Math.min(MODULES.indexOf(user), LIBRARIES))) {
       try (var bytes = Files.newInputStream(classesOf(module).resolve("module-info.class"))) {
         ModuleDescriptor.read(bytes).exports().stream()
             .filter(it -> !it.isQualified() || it.targets().contains("dev.troupe." + user))
