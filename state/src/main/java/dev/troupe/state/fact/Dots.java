@@ -106,6 +106,11 @@ public final class Dots {
     return byWriter.isEmpty();
   }
 
+  /** How many there are. */
+  public long size() {
+    return byWriter.values().stream().mapToLong(RoaringBitmap::getLongCardinality).sum();
+  }
+
   /** A walk over these dots. */
   public Cursor cursor() {
     return new Cursor(this);

@@ -113,6 +113,22 @@ public final class Ledger {
     return removed;
   }
 
+  /** The first live ones among {@code dots}. */
+  public Dots liveAmong(Dots dots, int limit) {
+    var live = new Dots();
+    int room = limit;
+    for (var entry : dots.byWriter.entrySet()) {
+      Account account = accounts.get(entry.getKey());
+      if (account != null && room > 0) {
+        RoaringBitmap seen = RoaringBitmap.and(entry.getValue(), account.seen);
+        RoaringBitmap some = RoaringBitmap.andNot(seen, account.removed).limit(room);
+        live.put(entry.getKey(), some);
+        room -= some.getCardinality();
+      }
+    }
+    return live;
+  }
+
   /** The writers of whom anything was seen. */
   public List<Long> writers() {
     return List.copyOf(accounts.keySet());

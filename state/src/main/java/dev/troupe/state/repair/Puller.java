@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
  * Only a few pulls are under way, each for a bounded answer, which paces repair.
  */
 public final class Puller {
+  private static final int DELETIONS_PER_SUPPLY = 2048;
   private static final int MAX_PULLS = 3;
   private static final int SHARDS_PER_PULL = 64;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
@@ -36,11 +37,14 @@ public final class Puller {
   /** After this long a pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
+  private record Merged(List<Supply> supplies, int newBytes) {}
+
   private static final class Source {
     final NodeId peer;
     final Set<Integer> wanted = new LinkedHashSet<>();
     List<Integer> pulling = List.of();
     long pulls;
+    int storeFailures;
 
     Source(NodeId peer) {
       this.peer = peer;
@@ -82,19 +86,30 @@ public final class Puller {
       return;
     }
     catchUp.onAnswer(from, answer.view());
-    if (answer.view() == 0) {
+    // The answer to the outline of a store that has failed since may leave out what that one had.
+    if (answer.view() == 0 || source.storeFailures != queue.failures()) {
       giveUp(source);
       return;
     }
     long view = peers.view().number();
     queue.change(
         answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
-        store -> answer.supplies().stream().mapToInt(supply -> store.merge(supply.facts())).sum(),
-        news -> {
-          traffic.countRepaired(news);
-          merged(source, view, answer);
+        store -> merge(store, answer.supplies()),
+        merged -> {
+          traffic.countRepaired(merged.newBytes);
+          merged(source, view, new Supplies(answer.view(), merged.supplies, answer.caughtUp()));
         },
         () -> giveUp(source));
+  }
+
+  private static Merged merge(Store store, List<Supply> supplies) {
+    var merged = new ArrayList<Supply>();
+    int newBytes = 0;
+    for (Supply supply : supplies) {
+      merged.add(store.bounded(supply, DELETIONS_PER_SUPPLY));
+      newBytes += store.merge(merged.getLast().facts());
+    }
+    return new Merged(merged, newBytes);
   }
 
   /** What was wanted from it is offered again when it is back. */
@@ -154,6 +169,7 @@ public final class Puller {
       return;
     }
     source.pulling = shards;
+    source.storeFailures = queue.failures();
     active.add(source);
     // To the back, so that every node gets its turn.
     sources.remove(source.peer);

@@ -58,6 +58,7 @@ public final class StoreQueue {
   private final Deque<Job<?>> waiting = new ArrayDeque<>();
   private int waitingWeight;
   private @Nullable Store idle;
+  private int failures;
   private boolean failing;
   private boolean damaged;
 
@@ -88,6 +89,11 @@ public final class StoreQueue {
   /** Whether the store has failed and is not open again yet. */
   public boolean isFailing() {
     return failing;
+  }
+
+  /** How often the store has failed. What was learnt of it holds only while this stays the same. */
+  public int failures() {
+    return failures;
   }
 
   /** Queues work that merges facts. */
@@ -167,6 +173,7 @@ public final class StoreQueue {
           "This node stores no shared state until its disk works again: {}", disk.getMessage());
     }
     failing = true;
+    failures++;
     damaged = disk.isDamaged();
     listener.onLost();
     var jobs = List.copyOf(waiting);

@@ -104,6 +104,18 @@ public final class Store {
     return news;
   }
 
+  /**
+   * As much of a supply as deletes about {@code limit} rows here. A few bytes may stand for the
+   * removal of millions of rows, which must not go into one commit.
+   */
+  public Supply bounded(Supply supply, int limit) {
+    Delta facts = supply.facts();
+    Dots doomed = ledger(facts.shard()).liveAmong(Dots.decode(facts.removed()), limit);
+    return doomed.size() < limit
+        ? supply
+        : new Supply(new Delta(facts.shard(), facts.rows(), doomed.encode()), false, supply.hash());
+  }
+
   /** Syncs all that was merged, and tells what that changed under the watched keys. */
   public List<KeyChange> commit() {
     for (Account account : withNewRemovals) {

@@ -235,6 +235,13 @@ public final class Writer {
    */
   private void checkPace(Copy copy, long now) {
     Link link = links.get(copy.node.id());
+    if (copy.status == Status.FAILED
+        && copy.delivery.hopeful() < copies
+        && now - copy.sentAt > Peers.PATIENCE.toNanos()) {
+      // Nobody can take its place, and it may only have been starting or busy.
+      copy.delivery.checked = false;
+      send(copy);
+    }
     if (copy.status != Status.AWAITED || link == null) {
       return;
     }

@@ -58,8 +58,13 @@ class ReadsTest {
     assertThat(story.await(set.contains(300))).isFalse();
     assertThat(story.await(set.contains(301))).isTrue();
 
-    story.await(story.on(2).delete(KEY));
-    story.pass(100);
+    Machine away = story.homes(KEY).getFirst();
+    var cut = story.isolate(List.of(away));
+    story.pass(4_000);
+    story.await(story.on(story.homes(KEY).getLast()).delete(KEY));
+    cut.heal();
+    story.pass(3_000);
+    assertThat(story.on(away).metrics().rows()).isZero();
     assertThat(told).isEmpty();
     assertThat(story.await(story.on(3).keys("", 10)).items()).isEmpty();
   }

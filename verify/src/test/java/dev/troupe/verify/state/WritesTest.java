@@ -187,6 +187,16 @@ class WritesTest {
   }
 
   @Test
+  void aWriteOutlastsAShortFailureOfADiskThatItNeeds() {
+    var story = new Story(5, 3);
+    SimulatedStorage disk = SimulatedStorage.of(story.simulation.machine(1));
+    disk.become(Condition.FULL);
+    story.simulation.after(Duration.ofMillis(100), () -> disk.become(Condition.SOUND));
+
+    story.await(story.on(0).flag(KEY).enable());
+  }
+
+  @Test
   void aKeyKeepsItsTypeUntilItIsDeleted() {
     var story = new Story(6, 5);
     State state = story.on(0);
