@@ -41,6 +41,7 @@ public final class Report {
     addChecks();
     addLatency();
     addResources();
+    addCalm();
     addFaults();
     json.put(
         "within_capacity",
@@ -171,6 +172,27 @@ public final class Report {
     if (!run.workload.events(Event.NameRace.class).isEmpty()) {
       json.put("names_won", count(Count.HOLDS));
     }
+  }
+
+  /** The seconds before the first event, which the figures for a whole run would bury. */
+  private void addCalm() {
+    double until = run.workload.events().stream().mapToDouble(Event::at).min().orElse(0);
+    if (until < 2) {
+      return;
+    }
+    Totals calm = new Totals();
+    run.starts.stream()
+        .flatMap(start -> start.all(Result.Sample.class))
+        .filter(sample -> sample.second() >= 0 && sample.second() + 2 <= until)
+        .forEach(calm::add);
+    ObjectNode entry = json.putObject("calm");
+    entry.set("latency_ms", percentiles(calm.latency(Totals.MEASURED)));
+    if (run.hasSeparateClocks()) {
+      entry.set("round_trip_ms", percentiles(calm.latency(EnumSet.of(Series.ROUND_TRIP))));
+    }
+    entry
+        .put("cpu_cores_per_node", round(calm.cores()))
+        .put("heap_mb_per_node", Math.round(calm.heapMb()));
   }
 
   /** Each timing is given for each fault, and at the top level for the worst of them. */
