@@ -176,8 +176,22 @@ final class ThreadHost<M> implements Host<M> {
     if (stream == null) {
       return false;
     }
-    codec.encode(message, output.clear().writeInt(tagOf(name)));
+    encode(message);
     return stream.send(lane, Channel.PROTOCOLS, output.array(), 0, output.size());
+  }
+
+  @Override
+  public boolean sendUnhurried(NodeId to, Lane lane, M message) {
+    Stream stream = known.get(to);
+    if (stream == null) {
+      return send(to, lane, message);
+    }
+    encode(message);
+    return stream.sendUnhurried(lane, Channel.PROTOCOLS, output.array(), 0, output.size());
+  }
+
+  private void encode(M message) {
+    codec.encode(message, output.clear().writeInt(tagOf(name)));
   }
 
   @Override

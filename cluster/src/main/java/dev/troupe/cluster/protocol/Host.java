@@ -35,6 +35,14 @@ public interface Host<M> {
    */
   boolean send(NodeId to, Lane lane, M message);
 
+  /**
+   * As {@link #send}, for what goes to every peer again and again: it may wait up to 100 ms to
+   * share a packet.
+   */
+  default boolean sendUnhurried(NodeId to, Lane lane, M message) {
+    return send(to, lane, message);
+  }
+
   /** The bytes sent on a lane that the peer has not acknowledged, for pacing. */
   long backlog(NodeId to, Lane lane);
 

@@ -44,6 +44,9 @@ final class OpenStream implements Stream {
   private final Pacer pacer;
   private final Pings pings;
 
+  /** While this is set, frames may wait. The tick that clears it sends them. */
+  private volatile boolean flushedInLastTick;
+
   private Carrier carrier;
   private boolean finished;
   private long stamp;
@@ -81,6 +84,23 @@ final class OpenStream implements Stream {
 
   @Override
   public boolean send(Lane lane, Channel channel, byte[] bytes, int offset, int length) {
+    boolean queued = queue(lane, channel, bytes, offset, length);
+    if (queued) {
+      pacer.request();
+    }
+    return queued;
+  }
+
+  @Override
+  public boolean sendUnhurried(Lane lane, Channel channel, byte[] bytes, int offset, int length) {
+    boolean queued = queue(lane, channel, bytes, offset, length);
+    if (queued && !flushedInLastTick) {
+      pacer.request();
+    }
+    return queued;
+  }
+
+  private boolean queue(Lane lane, Channel channel, byte[] bytes, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, bytes.length);
     if (length > MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
@@ -93,7 +113,6 @@ final class OpenStream implements Stream {
     if (!isOpen() || !outboxes[lane.ordinal()].append(channel.ordinal(), bytes, offset, length)) {
       return false;
     }
-    pacer.request();
     if (budget.isExceeded()) {
       owner.shed();
     }
@@ -210,10 +229,11 @@ final class OpenStream implements Stream {
       answeredAt = heardAt;
     }
     for (int lane = 0; lane < outboxes.length; lane++) {
+      boolean mayHaveBeenFull = outboxes[lane].backlog() >= Progress.SMALLEST_WINDOW_BYTES;
       if (outboxes[lane].acknowledge(status.received()[lane]) > 0) {
         answeredAt = heardAt;
         waiters[lane].releaseIfClear();
-        if (outboxes[lane].canTake(progress[lane].window())) {
+        if (mayHaveBeenFull && outboxes[lane].canTake(progress[lane].window())) {
           pacer.request();
         }
       }
@@ -303,7 +323,8 @@ final class OpenStream implements Stream {
       return;
     }
     pacer.tick(now, stamp);
-    if (now - sentAt >= Timing.PING) {
+    flushedInLastTick = now - sentAt < Timing.TICK;
+    if (now - sentAt >= Timing.PING || (!flushedInLastTick && hasBytesToSend())) {
       flush();
     }
     // The mark moves with what other streams hold.

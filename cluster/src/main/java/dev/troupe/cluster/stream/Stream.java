@@ -25,6 +25,14 @@ public interface Stream {
    */
   boolean send(Lane lane, Channel channel, byte[] bytes, int offset, int length);
 
+  /**
+   * As {@link #send}, but on a stream that is in use the frame waits up to 100 ms for a packet that
+   * leaves anyway.
+   */
+  default boolean sendUnhurried(Lane lane, Channel channel, byte[] bytes, int offset, int length) {
+    return send(lane, channel, bytes, offset, length);
+  }
+
   /** The bytes sent on a lane that the peer has not acknowledged. */
   long backlog(Lane lane);
 

@@ -68,13 +68,24 @@ public final class Recorder {
       this.stream = stream;
     }
 
-    public synchronized boolean send(Lane lane, int length) {
+    public boolean send(Lane lane, int length) {
+      return send(lane, length, false);
+    }
+
+    public boolean sendUnhurried(Lane lane, int length) {
+      return send(lane, length, true);
+    }
+
+    private synchronized boolean send(Lane lane, int length, boolean unhurried) {
       long number = sent.get(lane.ordinal());
       var frame = ByteBuffer.allocate(length).put((byte) lane.ordinal()).putLong(number);
       while (frame.hasRemaining()) {
         frame.put(contentAt(number, frame.position()));
       }
-      boolean accepted = stream.send(lane, Channel.PROCESSES, frame.array(), 0, length);
+      boolean accepted =
+          unhurried
+              ? stream.sendUnhurried(lane, Channel.PROCESSES, frame.array(), 0, length)
+              : stream.send(lane, Channel.PROCESSES, frame.array(), 0, length);
       sent.addAndGet(lane.ordinal(), accepted ? 1 : 0);
       return accepted;
     }

@@ -62,6 +62,36 @@ class StreamStoriesTest {
   }
 
   @Test
+  void unhurriedFramesRideOnData() {
+    End here = near.to(far);
+    talk(200, 20);
+    long before = near.board.statistics().total().flushes();
+
+    for (int round = 0; round < 100; round++) {
+      here.send(LIVE, 100);
+      world.run(10);
+      here.sendUnhurried(URGENT, 100);
+      world.run(10);
+    }
+
+    assertThat(near.board.statistics().total().flushes() - before).isEqualTo(100);
+    assertThat(far.to(near).received(URGENT)).isGreaterThanOrEqualTo(99);
+  }
+
+  @Test
+  void anUnhurriedFrameWaitsATenthOfASecondAtMost() {
+    End here = near.to(far);
+    End there = far.to(near);
+    for (int sinceData = 1; sinceData < 150; sinceData++) {
+      talk(100, 20);
+      world.run(sinceData);
+      here.sendUnhurried(URGENT, 100);
+
+      assertThat(world.runUntil(() -> there.received(URGENT) == here.sent(URGENT), 101)).isTrue();
+    }
+  }
+
+  @Test
   void aBusyStreamGathersFramesButNotForASenderWhoWaitsForEachAnswer() {
     End here = near.to(far);
     End there = far.to(near);

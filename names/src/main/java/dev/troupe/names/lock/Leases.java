@@ -114,6 +114,11 @@ final class Leases {
   }
 
   private void renew(Lease lease) {
-    site.sendUrgently(lease.replica, new NamesMessage.Renew(lease.number, site.now()));
+    var renew = new NamesMessage.Renew(lease.number, site.now());
+    if (lease.isOpen()) {
+      site.sendRoutinely(lease.replica, renew);
+    } else {
+      site.sendUrgently(lease.replica, renew);
+    }
   }
 }

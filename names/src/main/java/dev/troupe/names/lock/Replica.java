@@ -98,7 +98,7 @@ public final class Replica {
     if (tenant.number == renew.lease() && tenant.renew(now)) {
       settlement.onRenewalsUntil(now + Terms.AT_REPLICA);
       long view = site.view().number();
-      site.sendUrgently(from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view));
+      site.sendRoutinely(from, new NamesMessage.Renewed(renew.lease(), renew.sentAt(), view));
     } else {
       site.sendUrgently(from, new NamesMessage.Expired(renew.lease()));
     }

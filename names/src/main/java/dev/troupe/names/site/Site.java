@@ -98,6 +98,11 @@ public final class Site {
     return List.copyOf(conversations.keySet());
   }
 
+  /** No data can delay it, but it may wait a moment to share a packet. */
+  public void sendRoutinely(NodeId to, NamesMessage message) {
+    host.sendUnhurried(to, Lane.URGENT, message);
+  }
+
   public void sendUrgently(NodeId to, NamesMessage message) {
     host.send(to, Lane.URGENT, message);
   }

@@ -206,7 +206,7 @@ public final class Feeds {
           1,
           _ -> new Updates(List.of()),
           none -> {
-            byFollower.keySet().forEach(follower -> host.send(follower, Lane.LIVE, none));
+            byFollower.keySet().forEach(follower -> host.sendUnhurried(follower, Lane.LIVE, none));
             signOfLife.set();
           },
           signOfLife::set);

@@ -110,6 +110,16 @@ final class SimulatedHost<M> implements Host<M> {
   }
 
   @Override
+  public boolean sendUnhurried(NodeId to, Lane lane, M message) {
+    Stream stream = streams.get(to);
+    if (stream == null) {
+      return send(to, lane, message);
+    }
+    byte[] frame = Dispatcher.frame(simulation.codec(), name, message);
+    return stream.sendUnhurried(lane, Channel.PROTOCOLS, frame, 0, frame.length);
+  }
+
+  @Override
   public long backlog(NodeId to, Lane lane) {
     Stream stream = streams.get(to);
     return stream == null ? 0 : stream.backlog(lane);
