@@ -31,8 +31,9 @@ sealed interface Control {
    * @param stamp counts the sender's packets on this stream
    * @param echo the newest stamp that the sender has seen
    * @param received for each lane, how many bytes the sender has delivered
+   * @param newestLiveFrame where the last frame that the sender has queued on the live lane starts
    */
-  record Status(long stamp, long echo, long[] received) implements Control {}
+  record Status(long stamp, long echo, long[] received, long newestLiveFrame) implements Control {}
 
   /** The stream on this connection has ended. */
   record End(String reason) implements Control {}

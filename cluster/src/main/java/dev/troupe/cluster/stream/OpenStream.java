@@ -43,6 +43,7 @@ final class OpenStream implements Stream {
   private final AtomicReference<@Nullable Ending> ending = new AtomicReference<>();
   private final Pacer pacer;
   private final Pings pings;
+  private final RoundTrips roundTrips;
 
   /** While this is set, frames may wait. The tick that clears it sends them. */
   private volatile boolean flushedInLastTick;
@@ -75,6 +76,7 @@ final class OpenStream implements Stream {
       waiters[index] = new Waiters(() -> isCongested(lane));
       inboxes[index] = new Inbox(this::deliver);
     }
+    roundTrips = new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()]);
   }
 
   @Override
@@ -220,6 +222,7 @@ final class OpenStream implements Stream {
 
   void onStatus(Control.Status status) {
     peersStamp = Math.max(peersStamp, status.stamp());
+    roundTrips.onStatus(status);
     if (status.echo() > stamp) {
       throw new MalformedException("it answered a ping that was never sent");
     }
@@ -301,7 +304,8 @@ final class OpenStream implements Stream {
     for (int lane = 0; lane < received.length; lane++) {
       received[lane] = inboxes[lane].received();
     }
-    carrier.write(new Control.Status(++stamp, peersStamp, received));
+    long newestLiveFrame = outboxes[Lane.LIVE.ordinal()].newestFrame();
+    carrier.write(new Control.Status(++stamp, peersStamp, received, newestLiveFrame));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].take(
           progress[lane.ordinal()].window(),
@@ -318,6 +322,10 @@ final class OpenStream implements Stream {
     endIfUnanswered(now);
     for (Lane lane : LANES) {
       endIfStuck(lane, now);
+    }
+    roundTrips.tick(now);
+    if (roundTrips.isLate(now)) {
+      finish(new Ending(Cause.STUCK, "an answer would take over 4.5 s; the link is too slow"));
     }
     if (!isOpen()) {
       return;

@@ -22,6 +22,9 @@ final class Timing {
   /** A live frame may wait this long behind others: it may be a signal that is due within 5 s. */
   static final long QUEUEING = 4_000 * MILLISECOND;
 
+  /** For a live frame to arrive and its answer to come back: it may watch a dead process. */
+  static final long ROUND_TRIP = 4_500 * MILLISECOND;
+
   /** TCP takes a second to repeat a lost SYN; a fresh attempt sees a healed cut sooner. */
   static final long REDIAL = 200 * MILLISECOND;
 

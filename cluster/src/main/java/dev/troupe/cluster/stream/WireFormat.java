@@ -46,13 +46,13 @@ final class WireFormat {
 
   static byte[] encode(Control control) {
     return switch (control) {
-      case Control.Status(long stamp, long echo, long[] received) -> {
-        var out = record(STATUS, Long.BYTES * (2 + received.length), 0);
+      case Control.Status(long stamp, long echo, long[] received, long newestLiveFrame) -> {
+        var out = record(STATUS, Long.BYTES * (3 + received.length), 0);
         out.putLong(stamp).putLong(echo);
         for (long position : received) {
           out.putLong(position);
         }
-        yield out.array();
+        yield out.putLong(newestLiveFrame).array();
       }
       case Control.Hello hello -> encodeHello(hello);
       case Control.Ready _ -> record(READY, 0, 0).array();
@@ -68,7 +68,10 @@ final class WireFormat {
       return switch (type) {
         case STATUS ->
             new Control.Status(
-                in.getLong(), in.getLong(), new long[] {in.getLong(), in.getLong(), in.getLong()});
+                in.getLong(),
+                in.getLong(),
+                new long[] {in.getLong(), in.getLong(), in.getLong()},
+                in.getLong());
         case HELLO -> decodeHello(in);
         case READY -> new Control.Ready();
         case ATTACH -> new Control.Attach(in.getLong(), in.getLong());

@@ -84,7 +84,7 @@ class HostilePeerTest {
     var end = node.recorder.all().getFirst();
 
     world.run(2_800);
-    peer.say(WireFormat.encode(new Control.Status(1, 1, new long[3])));
+    peer.say(WireFormat.encode(new Control.Status(1, 1, new long[3], 0)));
     world.run(2_000);
 
     assertThat(end.ending().cause()).isEqualTo(Cause.SILENT);
@@ -97,7 +97,7 @@ class HostilePeerTest {
     end.send(LIVE, 100);
 
     for (int echo = 1; echo <= 12; echo++) {
-      peer.say(WireFormat.encode(new Control.Status(echo, echo, new long[3])));
+      peer.say(WireFormat.encode(new Control.Status(echo, echo, new long[3], 0)));
       world.run(260);
     }
 
@@ -109,7 +109,7 @@ class HostilePeerTest {
     var peer = new Peer().say(greeting(1, 1));
 
     for (int stamp = 1; stamp <= 12; stamp++) {
-      peer.say(WireFormat.encode(new Control.Status(stamp, 1, new long[3])));
+      peer.say(WireFormat.encode(new Control.Status(stamp, 1, new long[3], 0)));
       world.run(260);
     }
 
@@ -137,7 +137,7 @@ class HostilePeerTest {
     byte[] conversation =
         join(
             greeting(1, 1),
-            WireFormat.encode(new Control.Status(1, 1, new long[3])),
+            WireFormat.encode(new Control.Status(1, 1, new long[3], 0)),
             segment(0, frame),
             WireFormat.encode(new Control.End("bye")));
 

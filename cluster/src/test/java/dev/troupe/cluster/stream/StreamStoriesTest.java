@@ -303,6 +303,25 @@ class StreamStoriesTest {
   }
 
   @Test
+  void aWatchAndItsSignalThatWouldEachQueueForThreeSecondsEndTheStreamWithinFive() {
+    world.bytesPerSecond = 1_000_000;
+    End here = near.to(far);
+    End there = far.to(near);
+    long start = world.millis();
+    here.send(LIVE, 3_000_000);
+    here.send(LIVE, 20);
+    world.run(2_900);
+    there.send(LIVE, 3_000_000);
+    assertThat(world.runUntil(() -> there.received(LIVE) == 2, 1_000)).isTrue();
+    there.send(LIVE, 20);
+
+    world.runUntil(() -> here.hasEnded() || here.received(LIVE) == 2, 10_000);
+
+    assertThat(world.millis() - start).isLessThan(5_000);
+    assertThat(here.ending().cause()).isEqualTo(Cause.STUCK);
+  }
+
+  @Test
   void sendersAreAskedToHoldBackUntilTheLaneClears() {
     End end = near.to(far);
     var cleared = new AtomicBoolean();

@@ -1,0 +1,54 @@
+package dev.troupe.cluster.stream;
+
+import java.util.ArrayDeque;
+
+/**
+ * Tells when a live frame and its answer together take too long. A watch on a dead process is due
+ * within 5 s, but queues twice: on its way there, and as a signal on its way back. {@link Progress}
+ * bounds only each way by itself.
+ *
+ * <p>A signal is queued as its watch is delivered. So it is no later than the newest frame that the
+ * peer has when it acknowledges the watch, and has all but arrived once that frame is reached.
+ */
+final class RoundTrips {
+  /**
+   * Enough for any watch or link. A large message may take its time, if nothing waits behind it.
+   */
+  private static final int WATCH_BYTES = 256;
+
+  private record Mark(long since, long position) {}
+
+  private final Outbox outbox;
+  private final Inbox inbox;
+  private final ArrayDeque<Mark> outward = new ArrayDeque<>(0);
+  private final ArrayDeque<Mark> homeward = new ArrayDeque<>(0);
+  private long peersNewestFrame;
+
+  RoundTrips(Outbox outbox, Inbox inbox) {
+    this.outbox = outbox;
+    this.inbox = inbox;
+  }
+
+  void onStatus(Control.Status status) {
+    peersNewestFrame = Math.max(peersNewestFrame, status.newestLiveFrame());
+  }
+
+  void tick(long now) {
+    long acknowledged = outbox.acknowledged();
+    while (!outward.isEmpty() && outward.getFirst().position() <= acknowledged) {
+      homeward.addLast(new Mark(outward.removeFirst().since(), peersNewestFrame));
+    }
+    while (!homeward.isEmpty() && homeward.getFirst().position() <= inbox.received()) {
+      homeward.removeFirst();
+    }
+    long newest = Math.min(outbox.written(), outbox.newestFrame() + WATCH_BYTES);
+    if (newest > acknowledged) {
+      outward.addLast(new Mark(now, newest));
+    }
+  }
+
+  boolean isLate(long now) {
+    Mark oldest = homeward.isEmpty() ? outward.peekFirst() : homeward.getFirst();
+    return oldest != null && now - oldest.since() > Timing.ROUND_TRIP;
+  }
+}
