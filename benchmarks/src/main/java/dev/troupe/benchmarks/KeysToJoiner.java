@@ -35,6 +35,8 @@ final class KeysToJoiner {
       Node joiner = nodes.near();
       await(() -> joiner.cluster().view().isPresent());
       long admitted = System.nanoTime();
+      await(() -> homes(joiner) > 0);
+      long seated = System.nanoTime();
       await(() -> hasItsShare(joiner));
       long done = System.nanoTime();
       return Map.of(
@@ -42,6 +44,8 @@ final class KeysToJoiner {
           (done - admitted) / 1e9,
           "keys_to_joiner_from_start_s",
           (done - started) / 1e9,
+          "keys_to_joiner_from_first_seat_s",
+          (done - seated) / 1e9,
           "keys_on_joiner",
           readItsShare(joiner));
     }
@@ -50,10 +54,15 @@ final class KeysToJoiner {
   private static boolean hasItsShare(Node joiner) {
     String name = joiner.id().name();
     var groups = joiner.cluster().view().orElseThrow().groups();
-    long homes = groups.stream().filter(group -> group.homes().contains(name)).count();
     // The figures lag the view a little, but a listing fails until every shard answers.
-    return homes >= groups.size() * 3 / 4
+    return homes(joiner) >= groups.size() * 3 / 4
         && joiner.state().replica(name).keys("none", 1).handle((page, _) -> page != null).join();
+  }
+
+  private static long homes(Node joiner) {
+    return joiner.cluster().view().orElseThrow().groups().stream()
+        .filter(group -> group.homes().contains(joiner.id().name()))
+        .count();
   }
 
   private static int readItsShare(Node joiner) {

@@ -18,6 +18,8 @@ import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.state.Kind;
+import dev.troupe.state.State;
 import dev.troupe.testkit.Probe;
 import dev.troupe.testkit.Testbed;
 import dev.troupe.testkit.TestbedExtension;
@@ -79,6 +81,24 @@ class PagesTest {
       Pid<Say> session = DynamicSupervisor.of(node, sessions).startChild("ada").join();
 
       assertEchoes(session);
+    }
+  }
+
+  @Test
+  void stateIsWrittenAndSubscribedTo() {
+    try (Node node = Node.builder().unsafeSingleCopy().start()) {
+      State state = node.awaitReady(Duration.ofSeconds(30)).state();
+      Pid<Say> session = node.spawn(new Session("ada"));
+
+      var members = state.set("members/lobby", String.class);
+      members.add("ada").join();
+      members.subscribe(change -> IO.println(change.added() + " came, " + change.removed() + " went"));
+
+      state.map("unread/ada", String.class, Kind.counter()).at("lobby").increment().join();
+      state.presence("online/ada", String.class).track(session, "on her phone").join();
+
+      assertThat(state.keys("", 10).join().items())
+          .containsExactly("members/lobby", "online/ada", "unread/ada");
     }
   }
 
