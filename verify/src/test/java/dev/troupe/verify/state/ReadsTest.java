@@ -8,6 +8,7 @@ import dev.troupe.state.Presence;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.verify.simulation.Machine;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -161,6 +162,24 @@ class ReadsTest {
     assertThat(told).isEmpty();
     story.pass(5_000);
     assertThat(story.await(story.on(1).keys("", 1)).items()).isEmpty();
+  }
+
+  @Test
+  void aProcessThatDiesWhileNoDiskIsInReachLeavesNoGhost() {
+    var story = new Story(4, 5);
+    Machine host = story.simulation.machine(0);
+    StandIns processes = host.node().part(StandIns.class);
+    Pid<?> mortal = processes.spawn(_ -> {});
+    story.await(story.on(host).presence(KEY, String.class).track(mortal, "here"));
+    var cut = story.isolate(List.of(host));
+    SimulatedStorage.of(host).become(MemoryStorage.Condition.FULL);
+
+    processes.stop(mortal);
+    story.pass(12_000);
+    cut.heal();
+    story.pass(3_000);
+
+    assertThat(story.await(story.on(1).presence(KEY, String.class).read())).isEmpty();
   }
 
   @Test

@@ -121,6 +121,31 @@ class WritesTest {
   }
 
   @Test
+  void aRemoveSeesTheNodesOwnAddWhenAllWhoConfirmedItAreGone() {
+    var story = new Story(3, 6);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    // In the zone of the one home that it reaches, so the other two copies go to other nodes.
+    Machine writer =
+        others.stream()
+            .filter(m -> m.zone().equals(homes.getFirst().zone()))
+            .findFirst()
+            .orElseThrow();
+    SharedSet<String> set = story.on(writer).set(KEY, String.class);
+    var first = story.isolate(homes.subList(1, 3));
+    story.pass(4_000);
+    story.await(set.add("e"));
+    var second = story.isolate(List.of(writer, homes.get(1), homes.get(2)));
+    story.pass(4_000);
+    first.heal();
+    story.await(set.remove("e").retrying(Duration.ofSeconds(9)));
+    second.heal();
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
   void aRemoveRightAfterAHealSeesAnotherNodesAddThatNoHomeHasYet() {
     var story = new Story(3, 7);
     List<Machine> others = story.others(KEY);
