@@ -3,6 +3,7 @@ module dev.troupe.names {
   requires transitive dev.troupe.process;
   requires dev.troupe.cluster;
   requires dev.troupe.state;
+  requires jdk.jfr;
   requires org.slf4j;
 
   exports dev.troupe.names;

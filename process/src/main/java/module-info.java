@@ -2,6 +2,7 @@
 module dev.troupe.process {
   requires transitive org.jspecify;
   requires org.slf4j;
+  requires jdk.jfr;
   requires jdk.management;
 
   exports dev.troupe.process;

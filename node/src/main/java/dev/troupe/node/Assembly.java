@@ -1,5 +1,14 @@
 package dev.troupe.node;
 
+import dev.troupe.node.metrics.ClusterEvents;
+import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.admin.Commands;
+import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.security.Pem;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
 import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.Security;
@@ -26,6 +35,8 @@ final class Assembly {
   final NamesService names;
   final Admission admission;
   final Roots roots;
+  final Departure departure;
+  final Subject subject;
   private final @Nullable Transport transport;
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
@@ -55,6 +66,10 @@ final class Assembly {
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
     admission =
         new Admission(settings, hosts, folder, this::settledView, names.whenServing(), lifetime);
+    departure = new Departure(names, admission.membership, lifetime);
+    subject = subject(settings, lifetime);
+    remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
+    var commands = lifetime.own(new Commands(subject, hosts, departure::retire));
 
     // Owned again, to close sooner: protocols before their storage, and before them processes,
     // whose signals must still be able to leave the node.
@@ -67,6 +82,34 @@ final class Assembly {
       transport.start();
     }
     hosts.start();
+    if (settings.admin().isPresent()) {
+      Path urlFile = folder.resolve(Endpoint.URL_FILE);
+      lifetime.own(new Endpoint(settings.admin().get(), subject, commands, urlFile)).announce();
+    }
+  }
+
+  private Subject subject(Settings settings, Lifetime lifetime) throws IOException {
+    Optional<Settings.Tls> tls = settings.network().flatMap(Settings.Network::tls);
+    return new Subject(
+        engine,
+        remote,
+        admission.membership,
+        state,
+        names,
+        () -> phase(lifetime),
+        Optional.ofNullable(transport).map(network -> network::statistics),
+        tls.isPresent() ? Optional.of(expiry(tls.get().certificate())) : Optional.empty());
+  }
+
+  private Subject.Phase phase(Lifetime lifetime) {
+    if (departure.hasBegun() || lifetime.isEnding()) {
+      return Subject.Phase.LEAVING;
+    }
+    return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
+  }
+
+  private static Instant expiry(Path certificate) throws IOException {
+    return Pem.readCertificates(certificate).getFirst().getNotAfter().toInstant();
   }
 
   private long settledView() {

@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.node.admin.Token;
 import dev.troupe.cluster.security.CertificateAuthority;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.view.Address;
@@ -16,11 +17,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
- * What {@code bin/troupe init} makes: a certificate authority, and a folder for each node with its
+ * What {@code bin/troupe init} makes: a certificate authority, tokens, and a folder for each node with its
  * settings and certificate, to be copied to its machine. Nothing that exists is overwritten.
  */
 public final class ClusterFolder {
   private static final String SHARED = "cluster.properties";
+
+  /** Each is kept in a file of the setting's name. */
+  private static final List<Setting> TOKENS = List.of(Setting.ADMIN_TOKEN, Setting.METRICS_TOKEN);
 
   /**
    * One node to be.
@@ -84,6 +88,9 @@ public final class ClusterFolder {
       requireUnused(node);
       Security.MutualTls tls = CertificateAuthority.open(folder).issue(node.name, own);
       Path authority = Files.copy(tls.authority(), own.resolve(tls.authority().getFileName()));
+      for (Setting token : TOKENS) {
+        Token.read(folder.resolve(token.key())).write(own.resolve(token.key()));
+      }
       return Files.writeString(
           configuration(node.name),
           line(Setting.NAME, node.name)
@@ -110,8 +117,12 @@ public final class ClusterFolder {
     String seeds =
         founders.stream().map(plan -> plan.address.toString()).collect(Collectors.joining(", "));
     CertificateAuthority.create(folder, name);
-    Files.writeString(
-        folder.resolve(SHARED), line(Setting.CLUSTER, name) + line(Setting.SEEDS, seeds));
+    var shared = new StringBuilder(line(Setting.CLUSTER, name) + line(Setting.SEEDS, seeds));
+    for (Setting token : TOKENS) {
+      Token.generate().write(folder.resolve(token.key()));
+      shared.append(line(token, token.key()));
+    }
+    Files.writeString(folder.resolve(SHARED), shared);
   }
 
   private void requireUnused(Plan node) throws IOException {

@@ -1,5 +1,7 @@
 package dev.troupe.node;
 
+import dev.troupe.node.picture.Portrait;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.names.Names;
 import dev.troupe.process.Processes;
@@ -98,6 +100,12 @@ public interface Node extends Processes, Names, AutoCloseable {
    * @return completes once it is out of the view; fails if it is no member, or is in reach
    */
   CompletableFuture<Void> declareDown(String name);
+
+  /** The node's meters, for a registry of your own: {@code node.metrics().bindTo(registry)}. */
+  MeterBinder metrics();
+
+  /** This node as the live picture shows it. It completes within a second, and never fails. */
+  CompletableFuture<Portrait> portrait();
 
   /** Completes once the node has stopped: with a {@link NodeFailedException} if it failed. */
   CompletableFuture<Void> whenStopped();

@@ -1,5 +1,10 @@
 package dev.troupe.node;
 
+import org.jspecify.annotations.Nullable;
+import dev.troupe.node.picture.Portrait;
+import dev.troupe.node.inspect.Painter;
+import dev.troupe.node.metrics.Meters;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
@@ -36,6 +41,7 @@ final class RunningNode implements Node {
 
   private final Assembly parts;
   private final Lifetime lifetime;
+  private @Nullable Meters meters;
 
   private RunningNode(Assembly parts, Lifetime lifetime) {
     this.parts = parts;
@@ -97,18 +103,30 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> drain() {
-    return parts.names.drain().thenRun(() -> {});
+    return parts.departure.drain();
   }
 
   @Override
   public CompletableFuture<Void> leave() {
-    var membership = parts.admission.membership;
-    return membership.mayLeave().thenCompose(_ -> drain()).thenCompose(_ -> membership.leave());
+    return parts.departure.leave();
   }
 
   @Override
   public CompletableFuture<Void> declareDown(String name) {
     return parts.admission.membership.declareDown(name);
+  }
+
+  @Override
+  public synchronized MeterBinder metrics() {
+    if (meters == null) {
+      meters = new Meters(parts.subject);
+    }
+    return meters;
+  }
+
+  @Override
+  public CompletableFuture<Portrait> portrait() {
+    return Painter.paint(parts.subject);
   }
 
   @Override

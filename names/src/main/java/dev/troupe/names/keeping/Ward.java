@@ -265,6 +265,7 @@ final class Ward extends Resident {
       keeper.giveUpAll(kind, reason);
     } else {
       phase = Simple.RESTARTING;
+      kind.factory.onRestart(name(), reason);
       Restarts counted = restarts;
       keeper.site.after(
           restarts.pause(now, keeper.site.random()),

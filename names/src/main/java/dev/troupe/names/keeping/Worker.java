@@ -10,6 +10,9 @@ public interface Worker extends Occupant {
   interface Factory {
     /** Spawns a process that may act only while {@code hold} is valid. */
     Worker spawn(String name, Hold hold);
+
+    /** A worker has died, and another will take its place on this node. */
+    default void onRestart(String name, Reason reason) {}
   }
 
   /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */

@@ -1,5 +1,6 @@
 package dev.troupe.names.runtime;
 
+import java.util.concurrent.atomic.LongAdder;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Reason;
@@ -40,6 +41,7 @@ final class Desk {
     }
   }
 
+  final LongAdder namesLost = new LongAdder();
   final Engine engine;
 
   /** Its parts may be used only inside a task, unless they say that they are thread-safe. */

@@ -26,7 +26,14 @@ final class KeptRun extends Tenure implements Worker {
 
   static <M> Worker.Factory factory(
       Desk desk, Function<String, ? extends Behavior<M>> behaviors, SpawnOptions options) {
-    return (name, hold) -> {
+    return new Worker.Factory() {
+      @Override
+      public void onRestart(String name, Reason reason) {
+        desk.engine.restarts().add(Keys.kind(name), Keys.id(name), reason);
+      }
+
+      @Override
+      public Worker spawn(String name, Hold hold) {
       var run = new KeptRun(desk, name, hold);
       try {
         run.pid = desk.engine.spawn(new Birth<>(behaviors, Keys.id(name)), options, run);
@@ -34,7 +41,7 @@ final class KeptRun extends Tenure implements Worker {
         run.pid = desk.engine.nobody();
       }
       return run;
-    };
+    }};
   }
 
   @Override
@@ -55,7 +62,7 @@ final class KeptRun extends Tenure implements Worker {
   }
 
   @Override
-  public void release(Pid<?> pid, Reason reason) {
+  void onDeath(Reason reason) {
     desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason));
   }
 

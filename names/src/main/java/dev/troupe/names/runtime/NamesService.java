@@ -1,5 +1,6 @@
 package dev.troupe.names.runtime;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAlive;
@@ -51,14 +52,16 @@ public final class NamesService implements Names, AutoCloseable {
    * @param held names that this node holds or is claiming
    * @param replicated names that it knows as a replica
    * @param undelivered messages dropped so far because no holder could be reached in time
+   * @param lost holders here that have died since they could not prove their hold
    */
-  public record Counts(int held, int replicated, long undelivered) {}
+  public record Counts(int held, int replicated, long undelivered, long lost) {}
 
   private final Desk desk;
   private final Finder finder;
   private final Router router;
   private final NamesProtocol protocol;
   private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
+  private final Map<String, KeepAlive<?>> kinds = new ConcurrentSkipListMap<>();
 
   /**
    * Installs the protocol.
@@ -103,7 +106,9 @@ public final class NamesService implements Names, AutoCloseable {
             KeptRun.factory(desk, factory, spawning),
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));
-    return new Declared<>(kind, local, desk, protocol.keeper, finder, router.routes(kind));
+    var handle = new Declared<M>(kind, local, desk, protocol.keeper, finder, router.routes(kind));
+    kinds.put(kind, handle);
+    return handle;
   }
 
   @Override
@@ -112,6 +117,11 @@ public final class NamesService implements Names, AutoCloseable {
     Kept<M> singleton = this.<M>keepAlive(name, _ -> factory.get(), options).get(SINGLETON_ID);
     desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
+  }
+
+  /** The kinds that this node has declared, by name. */
+  public List<KeepAlive<?>> kinds() {
+    return List.copyOf(kinds.values());
   }
 
   /** The newest view after which a replica group may change again, as far as this node goes. */
@@ -144,7 +154,7 @@ public final class NamesService implements Names, AutoCloseable {
                 new Counts(
                     protocol.directory.residents().size(),
                     protocol.replica.size(),
-                    router.undelivered())));
+                    router.undelivered(), desk.namesLost.sum())));
   }
 
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */

@@ -41,7 +41,7 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   }
 
   @Override
-  public void release(Pid<?> pid, Reason reason) {
+  void onDeath(Reason reason) {
     desk.post(
         () -> {
           desk.protocol.registrar.onDeath(name, this);

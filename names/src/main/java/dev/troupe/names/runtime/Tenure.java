@@ -1,5 +1,7 @@
 package dev.troupe.names.runtime;
 
+import dev.troupe.process.runtime.Labelled;
+import jdk.jfr.FlightRecorder;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -7,7 +9,7 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Attachment;
 
 /** What ties a process to a name: it is checked before all that the process does. */
-abstract class Tenure implements Attachment, Occupant {
+abstract class Tenure implements Attachment, Labelled, Occupant {
   final Desk desk;
   final String name;
 
@@ -17,6 +19,27 @@ abstract class Tenure implements Attachment, Occupant {
   }
 
   abstract Pid<?> pid();
+
+  abstract void onDeath(Reason reason);
+
+  @Override
+  public final void release(Pid<?> pid, Reason reason) {
+    if (reason == Reason.NAME_LOST) {
+      desk.namesLost.increment();
+      if (FlightRecorder.isInitialized()) {
+        var event = new NameLost();
+        event.name = name;
+        event.pid = pid.toString();
+        event.commit();
+      }
+    }
+    onDeath(reason);
+  }
+
+  @Override
+  public final String label() {
+    return name;
+  }
 
   @Override
   public final long number() {

@@ -34,6 +34,7 @@ final class Init implements Runnable {
     founders.forEach(founder -> out.println("  " + cluster.configuration(founder.name())));
     out.println("The cluster forms once all of them have started.");
     out.println("Keep " + folder.resolve("ca.key") + " secret: whoever has it can add nodes.");
+    out.println("So too admin.token, with which the other commands operate the cluster.");
     if (founders.size() < 3) {
       out.println("Shared state acknowledges no write until the cluster has 3 nodes.");
     }

@@ -11,7 +11,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/troupe",
     description = "Sets up and operates a Troupe cluster.",
-    subcommands = {Init.class, Add.class})
+    subcommands = {Init.class, Add.class, ShowStatus.class, ShowTop.class, ShowTree.class, Inspect.class, WhereIs.class, Get.class, Page.class, Drain.class, Down.class})
 public final class Troupe {
   @Option(
       names = {"-h", "--help"},
@@ -27,6 +27,7 @@ public final class Troupe {
 
   static CommandLine commandLine() {
     return new CommandLine(new Troupe())
+        .setExpandAtFiles(false)
         .registerConverter(ClusterFolder.Plan.class, new PlanSyntax())
         .setExecutionExceptionHandler(
             (failure, command, _) -> {

@@ -12,12 +12,14 @@ import java.util.stream.Stream;
  *
  * @param dataFolder absent only for a node on its own, which then uses a temporary one
  * @param network absent for a node on its own
+ * @param admin absent for a node with no admin endpoint
  */
 public record Settings(
     String name,
     String zone,
     Optional<Path> dataFolder,
     Optional<Network> network,
+    Optional<Admin> admin,
     Optional<Integer> shards,
     Optional<Duration> repairAfter,
     Optional<Integer> workers,
@@ -39,6 +41,9 @@ public record Settings(
       Optional<Tls> tls,
       Optional<Integer> founders) {}
 
+  /** Where the admin endpoint listens, and the files of its tokens. */
+  public record Admin(Address address, Path token, Optional<Path> metricsToken) {}
+
   /** PEM files. */
   public record Tls(Path certificate, Path key, Path authority) {}
 
@@ -49,6 +54,7 @@ public record Settings(
         sheet.get(Setting.ZONE, Settings::word).orElse("default"),
         sheet.path(Setting.DATA),
         network(sheet),
+        admin(sheet),
         sheet.get(Setting.SHARDS, text -> number(text, 4_096)),
         sheet.get(Setting.REPAIR_AFTER_S, text -> Duration.ofSeconds(number(text, 1 << 24))),
         sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
@@ -79,6 +85,17 @@ public record Settings(
             sheet.get(Setting.SEEDS, Settings::addresses).orElse(List.of()),
             tls(sheet),
             founders));
+  }
+
+  private static Optional<Admin> admin(SettingsSheet sheet) {
+    Stream.of(Setting.ADMIN_ADDRESS, Setting.METRICS_TOKEN)
+        .filter(sheet::has)
+        .forEach(setting -> require(sheet, Setting.ADMIN_TOKEN, "'" + setting.key() + "' is set"));
+    Address address =
+        sheet.get(Setting.ADMIN_ADDRESS, Address::parse).orElse(new Address("127.0.0.1", 0));
+    return sheet
+        .path(Setting.ADMIN_TOKEN)
+        .map(token -> new Admin(address, token, sheet.path(Setting.METRICS_TOKEN)));
   }
 
   private static Optional<Tls> tls(SettingsSheet sheet) {

@@ -42,6 +42,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
+  private final RestartTally restarts = new RestartTally();
   private volatile boolean closed;
 
   private Engine(EngineSettings settings, Clock clock) {
@@ -258,6 +259,17 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   public List<Pid<?>> linksOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.links() : List.of();
+  }
+
+  /** The names that a local process goes by. */
+  public List<String> labelsOf(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null ? process.labels() : List.of();
+  }
+
+  /** Where supervisors note their restarts. */
+  public RestartTally restarts() {
+    return restarts;
   }
 
   /** Figures for metrics. Calls that await a reply count as processes. */

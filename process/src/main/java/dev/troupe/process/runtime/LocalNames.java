@@ -21,7 +21,7 @@ final class LocalNames {
     return new Name<>(text, type);
   }
 
-  private final class Hold implements Attachment {
+  private final class Hold implements Attachment, Labelled {
     final String text;
     final Class<?> type;
     final Process<?> holder;
@@ -30,6 +30,11 @@ final class LocalNames {
       this.text = text;
       this.type = type;
       this.holder = holder;
+    }
+
+    @Override
+    public String label() {
+      return text;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.troupe.process.runtime;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
@@ -119,6 +121,13 @@ final class Process<M> extends Mortal<M> {
 
   ProcessInfo describe() {
     return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, turn != null);
+  }
+
+  List<String> labels() {
+    return Stream.concat(Stream.of(behavior), attachments().stream())
+        .filter(Labelled.class::isInstance)
+        .map(part -> ((Labelled) part).label())
+        .toList();
   }
 
   @Override

@@ -36,6 +36,7 @@ final class Reports {
 
   void crashed(Process<?> process, @Nullable Letter handling, Throwable thrown) {
     crashes.increment();
+    FlightEvents.crashed(process, thrown);
     String occasion = handling == null ? "" : " handling " + typeOf(handling);
     // Not the exception's text, which often holds an id and would make each crash a kind.
     report(
@@ -46,6 +47,7 @@ final class Reports {
 
   void stopped(Process<?> process, Reason reason) {
     crashes.increment();
+    FlightEvents.crashed(process, reason);
     report(
         new Kind(Level.WARN, nameOf(process) + " stopped abnormally"),
         () -> introduce(process) + " stopped: " + reason,
@@ -63,6 +65,7 @@ final class Reports {
 
   void overflow(Mailbox<?> mailbox, MailboxLimit limit) {
     overflows.increment();
+    FlightEvents.overflowed(mailbox);
     report(
         new Kind(Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW"),
         () ->
@@ -73,6 +76,7 @@ final class Reports {
 
   void overBudget(Mailbox<?> mailbox, long budgetBytes) {
     overflows.increment();
+    FlightEvents.overflowed(mailbox);
     report(
         new Kind(
             Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),

@@ -1,5 +1,7 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.runtime.RestartTally;
+import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * is launched. A child that is not running has one deadline, so nobody waits for it for ever. The
  * end of a process is reported once: by its launch if it never started, otherwise by its link.
  */
-final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
+final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelled {
   private static final Logger LOG = LoggerFactory.getLogger(DynamicSupervisor.class);
 
   /** A message about one child. */
@@ -47,6 +49,11 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
     this.spec = spec;
     this.policy = spec.policy();
     this.budget = new RestartBudget(spec.limit());
+  }
+
+  @Override
+  public String label() {
+    return spec.name();
   }
 
   @Override
@@ -219,6 +226,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request> {
     } else if (!budget.spend(now)) {
       shutDown(self, Escalation.giveUp(spec.name(), spec.limit(), child.key, reason));
     } else {
+      RestartTally.of(self.pid()).add(spec.name(), child.key, reason);
       child.enter(State.RESTARTING, self.sendAfter(delay.get(), new Keyed.Deadline<>(child)));
       spec.listener().onRestarting(child.key, reason);
     }

@@ -1,5 +1,7 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.runtime.RestartTally;
+import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
@@ -20,7 +22,7 @@ import java.util.function.Function;
  * <p>Invariant: a child has at most one process, since the last is known to be gone, or out of
  * reach, before the next starts; and every restart has first been paid for from the budget.
  */
-final class SupervisorProcess implements Behavior<Request> {
+final class SupervisorProcess implements Behavior<Request>, Labelled {
   /** A request about one child. */
   sealed interface Change extends Request {
     Pid<ChildResult> reply();
@@ -44,6 +46,11 @@ final class SupervisorProcess implements Behavior<Request> {
   SupervisorProcess(SupervisorSpec spec) {
     this.spec = spec;
     this.budget = new RestartBudget(spec.limit());
+  }
+
+  @Override
+  public String label() {
+    return spec.name();
   }
 
   @Override
@@ -118,6 +125,7 @@ final class SupervisorProcess implements Behavior<Request> {
       self.stop(Escalation.giveUp(spec.name(), spec.limit(), failed.spec.id(), reason));
       return;
     }
+    RestartTally.of(self.pid()).add(spec.name(), failed.spec.id(), reason);
     List<Child> group = spec.strategy().affected(children, failed);
     stopInReverse(self, group);
     var resume = new Resume();

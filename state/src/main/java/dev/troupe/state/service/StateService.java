@@ -1,5 +1,8 @@
 package dev.troupe.state.service;
 
+import dev.troupe.state.read.Scan;
+import dev.troupe.process.Bytes;
+import java.util.concurrent.CompletableFuture;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.PidMapping;
 import dev.troupe.cluster.protocol.Hosts;
@@ -17,9 +20,13 @@ import java.util.ArrayList;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
 public final class StateService implements AutoCloseable {
+  /** An entry has a row for each writer, so a counter may have very many. */
+  private static final int SPARE_ROWS = 10_000;
+
   private final Storage storage;
   private final Gateway gateway;
   private final State state;
+  private final Codec codec;
 
   /**
    * Installs the protocol over any storage and any processes.
@@ -30,6 +37,7 @@ public final class StateService implements AutoCloseable {
   public StateService(
       Hosts hosts, Storage storage, int copies, Codec codec, ProcessPort processes) {
     this.storage = storage;
+    this.codec = codec;
     var made = new ArrayList<Gateway>(1);
     hosts.install(
         StateProtocol.NAME,
@@ -54,6 +62,13 @@ public final class StateService implements AutoCloseable {
   /** What the application uses. */
   public State state() {
     return state;
+  }
+
+  /** Reads up to {@code limit} entries of a key of any type. */
+  public CompletableFuture<Glimpse> glimpse(String key, int limit) {
+    var _ = state.flag(key); // Checks the key.
+    var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS);
+    return gateway.read(scan, null, slice -> Glimpse.of(slice, limit, codec));
   }
 
   /** See {@link StateProtocol#settledView}. */

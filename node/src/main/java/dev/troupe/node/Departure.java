@@ -1,0 +1,40 @@
+package dev.troupe.node;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.names.runtime.NamesService;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The ways in which a node prepares to go. None can be taken back. */
+final class Departure {
+  private final NamesService names;
+  private final Membership membership;
+  private final Lifetime lifetime;
+  private volatile boolean begun;
+
+  Departure(NamesService names, Membership membership, Lifetime lifetime) {
+    this.names = names;
+    this.membership = membership;
+    this.lifetime = lifetime;
+  }
+
+  boolean hasBegun() {
+    return begun;
+  }
+
+  CompletableFuture<Void> drain() {
+    begun = true;
+    return names.drain().thenRun(() -> {});
+  }
+
+  CompletableFuture<Void> leave() {
+    return membership.mayLeave().thenCompose(_ -> drain()).thenCompose(_ -> membership.leave());
+  }
+
+  /** Leaves, and stops a second later, so that the operator who asked can still be answered. */
+  CompletableFuture<Void> retire() {
+    CompletableFuture<Void> left = leave();
+    left.thenRunAsync(lifetime::stop, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+    return left;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.troupe.node.admin;
+
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.node.inspect.Census;
+import dev.troupe.node.inspect.Inspection;
+import dev.troupe.node.inspect.Painter;
+import dev.troupe.node.inspect.Refusal;
+import dev.troupe.node.inspect.Risk;
+import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.inspect.Survey;
+import dev.troupe.node.inspect.Top;
+import dev.troupe.node.inspect.Tree;
+import dev.troupe.node.inspect.Value;
+import dev.troupe.node.inspect.Vitals;
+import dev.troupe.node.inspect.Whereabouts;
+import dev.troupe.node.picture.Portrait;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Carries out operators' requests, from this node's endpoint or through another node. */
+public final class Commands implements AutoCloseable {
+  /** Those that change something. */
+  static final Set<String> ORDERS = Set.of("drain", "down");
+
+  private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
+  private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
+  private static final Duration FOR_ONE = Duration.ofSeconds(30);
+  private static final Duration FOR_AN_ORDER = Duration.ofMinutes(10);
+  private static final int MOST_AT_ONCE = 16;
+
+  private final Subject subject;
+  private final Supplier<CompletableFuture<Void>> retirement;
+  private final Census census;
+  private final Relay relay;
+  private final ExecutorService threads = Threads.upTo(MOST_AT_ONCE, "troupe-admin-relay");
+
+  /**
+   * Installs the protocol.
+   *
+   * @param retirement has the node leave, and stop a little after the result has completed
+   */
+  public Commands(Subject subject, Hosts hosts, Supplier<CompletableFuture<Void>> retirement) {
+    this.subject = subject;
+    this.retirement = retirement;
+    census = new Census(subject.engine());
+    relay = hosts.install(Relay.NAME, Relay.Message.class, host -> new Relay(host, this::serve));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  /** Blocks. A request is for the node of its {@code pid} or its {@code node}, or else for this. */
+  Reply run(Request request) {
+    String node =
+        request
+            .optional("pid")
+            .map(pid -> PidText.parse(pid).node())
+            .or(() -> request.optional("node"))
+            .orElse(subject.name());
+    if (node.equals(subject.name())) {
+      return Reply.json(answer(request));
+    }
+    Member member =
+        Survey.nodesKnownTo(subject).stream()
+            .filter(each -> each.name().equals(node))
+            .findAny()
+            .orElseThrow(() -> Refusal.unknown("There is no node '" + node + "'. See 'status'"));
+    Duration wait = ORDERS.contains(request.command()) ? FOR_AN_ORDER.plus(FOR_ONE) : FOR_ONE;
+    return relay.ask(member.id(), request, wait).join();
+  }
+
+  private void serve(Request request, Consumer<Reply> then) {
+    try {
+      threads.execute(() -> then.accept(Reply.attempt(() -> Reply.json(answer(request)))));
+    } catch (RejectedExecutionException _) {
+      then.accept(Reply.error(503, subject.name() + " is busy with other requests. Try again"));
+    }
+  }
+
+  private Object answer(Request request) {
+    return switch (request.command()) {
+      case "vitals" -> Vitals.of(subject);
+      case "status" -> survey().status();
+      case "portrait" -> Painter.paint(subject).join();
+      case "picture" -> Map.of("nodes", portraits());
+      case "top" -> top(request.optional("by").orElse("mailbox"), request.limit());
+      case "tree" -> Tree.of(census, request.optional("pid").isEmpty() ? OptionalLong.empty() : OptionalLong.of(number(request)));
+      case "inspect" -> Inspection.of(census, number(request));
+      case "whereis" -> Whereabouts.of(subject, request.required("name"));
+      case "get" -> Value.of(subject, request.required("key"), request.limit());
+      case "risk" -> risk(request);
+      case "down" -> down(request);
+      case "drain" -> drain(request.required("node"));
+      default -> throw Refusal.unknown("There is no command '" + request.command() + "'");
+    };
+  }
+
+  private Object top(String by, int limit) {
+    return switch (by) {
+      case "mailbox" -> Top.byMailbox(census, limit);
+      case "messages" -> Top.byMessages(census, limit);
+      case "restarts" -> Top.byRestarts(census, limit);
+      default -> throw Refusal.invalid("Sort by mailbox, messages or restarts, not '" + by + "'");
+    };
+  }
+
+  private Object drain(String self) {
+    LOG.warn("An operator has told node {} to leave the cluster", self);
+    Refusal.await(retirement.get(), FOR_AN_ORDER, self + " is still leaving. See 'status'");
+    return Map.of("left", self);
+  }
+
+  private Risk risk(Request request) {
+    return survey().riskOfDeclaring(List.of(request.required("nodes").split(",", -1)));
+  }
+
+  private Object down(Request request) {
+    Risk risk = risk(request);
+    if (request.optional("confirm").filter(request.required("nodes")::equals).isEmpty()) {
+      throw Refusal.invalid(String.join(" ", risk.warnings()) + " Repeat the nodes in 'confirm'");
+    }
+    LOG.warn("An operator has declared {} gone for good", risk.nodes());
+    var removals = risk.nodes().stream().map(subject.membership()::declareDown).toList();
+    for (CompletableFuture<Void> removal : removals) {
+      Refusal.await(removal, FOR_AN_ORDER, "They are declared, but not yet removed. See 'status'");
+    }
+    return Map.of("removed", risk.nodes());
+  }
+
+  private Survey survey() {
+    Collection<Member> nodes = Survey.nodesKnownTo(subject);
+    return new Survey(subject, nodes, askAll(nodes, "vitals", Vitals.class));
+  }
+
+  private List<Portrait> portraits() {
+    Collection<Member> nodes = Survey.nodesKnownTo(subject);
+    Map<String, Portrait> answers = askAll(nodes, "portrait", Portrait.class);
+    return nodes.stream()
+        .map(node -> answers.getOrDefault(node.name(), Painter.unreachable(node)))
+        .toList();
+  }
+
+  /** The answers of those that give one in time, by name. */
+  private <T> Map<String, T> askAll(Collection<Member> nodes, String command, Class<T> type) {
+    var asked = new HashMap<String, CompletableFuture<Reply>>();
+    for (Member node : nodes) {
+      if (!node.name().equals(subject.name())) {
+        asked.put(node.name(), relay.ask(node.id(), Request.of(command), FOR_EVERYONE));
+      }
+    }
+    var answers = new HashMap<String, T>();
+    asked.forEach(
+        (name, reply) -> {
+          if (reply.join().status() == Reply.OK) {
+            answers.put(name, reply.join().read(type));
+          }
+        });
+    answers.put(subject.name(), type.cast(answer(Request.of(command))));
+    return answers;
+  }
+
+  private static long number(Request request) {
+    return PidText.parse(request.required("pid")).number();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.troupe.node.admin;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.metrics.ClusterEvents;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Carries a request to another node, and its reply back. It needs a stream, and neither a view nor
+ * a free worker, so it works when little else does.
+ *
+ * <p>Invariant: every request gets one reply, if only to say that the other node gave none.
+ */
+final class Relay implements Protocol<Relay.Message> {
+  static final String NAME = "admin";
+
+  sealed interface Message {
+    record Ask(long id, Request request) implements Message {}
+
+    record Answer(long id, Reply reply) implements Message {}
+  }
+
+  private record Waiting(NodeId node, CompletableFuture<Reply> reply) {}
+
+  private final Host<Message> host;
+  private final BiConsumer<Request, Consumer<Reply>> server;
+  private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
+  private final AtomicLong ids = new AtomicLong();
+
+  /** {@code server} must not block. */
+  Relay(Host<Message> host, BiConsumer<Request, Consumer<Reply>> server) {
+    this.host = host;
+    this.server = server;
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<Reply> ask(NodeId node, Request request, Duration timeout) {
+    long id = ids.incrementAndGet();
+    var reply = new CompletableFuture<Reply>();
+    waiting.put(id, new Waiting(node, reply));
+    host.execute(
+        () -> {
+          if (!host.send(node, Lane.LIVE, new Message.Ask(id, request))) {
+            reply.complete(Reply.error(503, node.name() + " is out of reach"));
+          }
+        });
+    return reply
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> Reply.error(503, node.name() + " did not answer in time"))
+        .whenComplete((_, _) -> waiting.remove(id));
+  }
+
+  @Override
+  public void onMessage(NodeId from, Message message) {
+    switch (message) {
+      case Message.Ask(long id, Request request) ->
+          server.accept(
+              request,
+              reply -> host.execute(() -> host.send(from, Lane.LIVE, new Message.Answer(id, reply))));
+      case Message.Answer(long id, Reply reply) -> {
+        Waiting asker = waiting.get(id);
+        if (asker != null && asker.node().equals(from)) {
+          asker.reply().complete(reply);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    for (Waiting asker : waiting.values()) {
+      if (asker.node().equals(peer)) {
+        asker.reply().complete(Reply.error(503, peer.name() + " went out of reach. See 'status'"));
+      }
+    }
+  }
+
+  @Override
+  public void onView(View view) {
+    ClusterEvents.record(view);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.troupe.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.troupe.node.inspect.Refusal;
+import dev.troupe.process.Bytes;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** An answer as HTTP has it. */
+record Reply(int status, String type, Bytes body) {
+  static final int OK = 200;
+
+  static Reply text(int status, String type, String text) {
+    return new Reply(status, type, Bytes.copyOf(text.getBytes(UTF_8)));
+  }
+
+  static Reply json(Object value) {
+    return json(OK, value);
+  }
+
+  /** What {@code work} gives, or else why it did not. */
+  static Reply attempt(Supplier<Reply> work) {
+    try {
+      return work.get();
+    } catch (Refusal refusal) {
+      return error(refusal.status(), refusal.getMessage());
+    } catch (IllegalArgumentException mistake) {
+      return error(400, mistake.getMessage());
+    } catch (RuntimeException bug) {
+      LoggerFactory.getLogger(Endpoint.class).error("An admin request has failed", bug);
+      return error(500, bug);
+    }
+  }
+
+  static Reply error(int status, @Nullable Object why) {
+    return json(status, Map.of("error", String.valueOf(why)));
+  }
+
+  <T> T read(Class<T> as) {
+    return Json.MAPPER.readValue(body.toArray(), as);
+  }
+
+  private static Reply json(int status, Object value) {
+    return new Reply(status, "application/json", Bytes.copyOf(Json.MAPPER.writeValueAsBytes(value)));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.troupe.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** A secret that is kept in a file, and shown as {@code Authorization: Bearer}. */
+public final class Token {
+  private static final int RANDOM_BYTES = 32;
+
+  private final String text;
+
+  private Token(String text) {
+    this.text = text;
+  }
+
+  /** A fresh one. */
+  public static Token generate() {
+    byte[] random = new byte[RANDOM_BYTES];
+    new SecureRandom().nextBytes(random);
+    return new Token(HexFormat.of().formatHex(random));
+  }
+
+  /** Refuses one that is short enough to be guessed. */
+  public static Token read(Path file) throws IOException {
+    String text = Files.readString(file).strip();
+    if (!text.matches("[A-Za-z0-9._~+/=-]{32,512}")) {
+      throw new IOException(
+          file + " holds no token. Make one with 'head -c 32 /dev/urandom | base64'");
+    }
+    return new Token(text);
+  }
+
+  /** Makes a new file that only its owner can read. */
+  public void write(Path file) throws IOException {
+    if (file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+    Files.writeString(file, text + "\n");
+  }
+
+  /** The secret itself. */
+  public String reveal() {
+    return text;
+  }
+
+  /** Takes as long whatever the header is. */
+  boolean isShownIn(@Nullable String header) {
+    return header != null
+        && MessageDigest.isEqual(("Bearer " + text).getBytes(UTF_8), header.getBytes(UTF_8));
+  }
+}

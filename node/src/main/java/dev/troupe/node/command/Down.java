@@ -1,0 +1,48 @@
+package dev.troupe.node.command;
+
+import dev.troupe.node.admin.Json;
+import dev.troupe.node.inspect.Risk;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Scanner;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bin/troupe down}. */
+@Command(
+    name = "down",
+    description =
+        "Declares nodes gone for good, so that the cluster stops waiting for them. It says what"
+            + " that risks, and asks.")
+final class Down extends Operation {
+  @Parameters(arity = "1..*", paramLabel = "NODE", description = "All that are gone, at once.")
+  private List<String> nodes = new ArrayList<>();
+
+  @Option(names = "--yes", description = "Do not ask.")
+  private boolean yes;
+
+  @Override
+  public Integer call() {
+    String list = String.join(",", nodes);
+    Risk risk = Json.MAPPER.treeToValue(target.ask("risk", Map.of("nodes", list)), Risk.class);
+    PrintWriter err = command.commandLine().getErr();
+    err.println("Declaring " + list + " down cannot be undone.");
+    risk.warnings().forEach(err::println);
+    if (!yes && !isConfirmed(list, err)) {
+      throw new IllegalArgumentException("Not confirmed, so nothing was done");
+    }
+    show(
+        target.order("down", Map.of("nodes", list, "confirm", list)),
+        () -> say("Removed from the cluster: %s", list));
+    return 0;
+  }
+
+  private static boolean isConfirmed(String list, PrintWriter err) {
+    err.println("If you have made sure that they cannot be running, type: " + list);
+    var input = new Scanner(System.in);
+    return input.hasNextLine() && input.nextLine().strip().equals(list);
+  }
+}

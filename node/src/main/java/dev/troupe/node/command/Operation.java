@@ -1,0 +1,50 @@
+package dev.troupe.node.command;
+
+import dev.troupe.node.admin.Json;
+import java.io.PrintWriter;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** A command that talks to a running node. */
+abstract class Operation implements Callable<Integer> {
+  @Mixin final Target target = new Target();
+  @Spec CommandSpec command = CommandSpec.create();
+
+  @Option(names = "--json", description = "Print the answer as one line of JSON.")
+  private boolean json;
+
+  /** Asks, and prints the answer with {@code inWords} unless JSON is wanted. */
+  final <T> T show(String question, Map<String, String> arguments, Class<T> type, Consumer<T> inWords) {
+    JsonNode answer = target.ask(question, arguments);
+    T typed = Json.MAPPER.treeToValue(answer, type);
+    show(answer, () -> inWords.accept(typed));
+    return typed;
+  }
+
+  final void show(JsonNode answer, Runnable inWords) {
+    if (json) {
+      out().println(answer);
+    } else {
+      inWords.run();
+    }
+  }
+
+  /** Prints a line. Names and values come from clients, so they must not steer the terminal. */
+  final void say(String format, Object... values) {
+    out().println(format.formatted(values).replaceAll("\\p{Cc}", "?"));
+  }
+
+  final void say(Table table) {
+    table.lines().forEach(line -> say("%s", line));
+  }
+
+  private PrintWriter out() {
+    return command.commandLine().getOut();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.troupe.node.command;
+
+import dev.troupe.node.inspect.Status;
+import dev.troupe.node.inspect.Vitals;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+
+/** {@code bin/troupe status}. */
+@Command(
+    name = "status",
+    description =
+        "Shows the members, who cannot reach whom, and shards short of copies. Exits with 3 if"
+            + " there is a problem.")
+final class ShowStatus extends Operation {
+  private static final int HAS_PROBLEMS = 3;
+
+  @Override
+  public Integer call() {
+    Status status = show("status", Map.of(), Status.class, this::print);
+    return status.problems().isEmpty() ? 0 : HAS_PROBLEMS;
+  }
+
+  private void print(Status status) {
+    say(
+        "Seen from %s: view %d, leader %s, %d shards",
+        status.node(),
+        status.view(),
+        Objects.requireNonNullElse(status.leader(), "unknown"),
+        status.shards().total());
+    var table = new Table("NODE", "STATE", "ZONE", "ADDRESS", "VOTER", "SHARDS", "PROCESSES");
+    for (Status.Row row : status.members()) {
+      Vitals vitals = row.vitals();
+      table.add(
+          row.name(),
+          row.state(),
+          row.zone(),
+          row.address(),
+          row.voter() ? "yes" : "no",
+          row.homes(),
+          vitals == null ? "?" : vitals.processes());
+    }
+    say(table);
+    Map<String, List<String>> missedBy =
+        status.unreachable().stream()
+            .collect(
+                Collectors.groupingBy(
+                    Status.Pair::to,
+                    TreeMap::new,
+                    Collectors.mapping(Status.Pair::from, Collectors.toList())));
+    missedBy.forEach((node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
+    status.problems().forEach(problem -> say("Problem: %s", problem));
+    if (status.problems().isEmpty()) {
+      say("All is well.");
+    }
+  }
+}

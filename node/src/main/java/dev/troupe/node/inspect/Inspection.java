@@ -1,0 +1,37 @@
+package dev.troupe.node.inspect;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.ProcessInfo;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that can be said of a process from outside. Its state and its messages stay private.
+ *
+ * @param handled messages and signals so far, modulo 2^32
+ * @param running whether it is inside a handler
+ * @param links the first few of {@code linkCount}
+ */
+public record Inspection(
+    Glance process,
+    @Nullable String parent,
+    long handled,
+    boolean running,
+    int linkCount,
+    List<String> links) {
+  private static final int MOST_LINKS = 20;
+
+  /** Of the local process with this number. */
+  public static Inspection of(Census census, long number) {
+    ProcessInfo process = census.find(number);
+    List<Pid<?>> links = census.engine.linksOf(process.pid());
+    return new Inspection(
+        census.glance(process),
+        Objects.toString(process.parent(), null),
+        Integer.toUnsignedLong(process.handled()),
+        process.running(),
+        links.size(),
+        links.stream().limit(MOST_LINKS).map(Object::toString).toList());
+  }
+}

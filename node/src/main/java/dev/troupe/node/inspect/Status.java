@@ -1,0 +1,48 @@
+package dev.troupe.node.inspect;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster, as far as one node can see.
+ *
+ * @param view 0 until that node has been admitted
+ * @param unreachable what each node that answered cannot reach
+ * @param problems in words; none if any one node may be restarted now
+ */
+public record Status(
+    String node,
+    long view,
+    @Nullable String leader,
+    List<Row> members,
+    List<Pair> unreachable,
+    Shards shards,
+    List<String> problems) {
+  /**
+   * A member, or a node in reach that is none yet.
+   *
+   * @param state {@code starting}, {@code up}, {@code leaving}, {@code unreachable} or {@code down}
+   * @param homes how many shards it stores
+   * @param vitals null if it did not answer
+   */
+  public record Row(
+      String name,
+      String address,
+      String zone,
+      String state,
+      boolean voter,
+      int homes,
+      @Nullable Vitals vitals) {}
+
+  /** One node has no stream to another. */
+  public record Pair(String from, String to) {}
+
+  /**
+   * Counts of shards.
+   *
+   * @param shortOfCopies with fewer than 3 homes that answer and have a working disk
+   * @param withoutCopy with no such home, so they cannot be read from here
+   * @param withoutMajority whose names cannot be held from here
+   */
+  public record Shards(int total, int shortOfCopies, int withoutCopy, int withoutMajority) {}
+}

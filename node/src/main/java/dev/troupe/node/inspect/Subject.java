@@ -1,0 +1,40 @@
+package dev.troupe.node.inspect;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.names.runtime.NamesService;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.service.StateService;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The parts of the node that is looked at.
+ *
+ * @param streams absent on a node that is on its own
+ * @param certificateExpiry absent without TLS
+ */
+public record Subject(
+    Engine engine,
+    Cluster cluster,
+    Membership membership,
+    StateService state,
+    NamesService names,
+    Supplier<Phase> phase,
+    Optional<Supplier<StreamStatistics>> streams,
+    Optional<Instant> certificateExpiry) {
+  /** Where a node is in its life. */
+  public enum Phase {
+    STARTING,
+    UP,
+    /** Draining or stopping. */
+    LEAVING
+  }
+
+  /** The node's name. */
+  public String name() {
+    return engine.id().name();
+  }
+}

@@ -1,0 +1,182 @@
+package dev.troupe.node.inspect;
+
+import dev.troupe.cluster.membership.MembershipStatus;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Judges a cluster by its view, and by what those of its nodes say that answer. */
+public final class Survey {
+  private static final Duration RENEW_WITHIN = Duration.ofDays(30);
+  private static final View NO_VIEW = new View(0, Map.of(), Set.of(), List.of());
+
+  private final String self;
+  private final View view;
+  private final MembershipStatus membership;
+  private final Collection<Member> nodes;
+  private final Map<String, Vitals> answers;
+
+  /** The answers are by the name of the node. */
+  public Survey(Subject subject, Collection<Member> nodes, Map<String, Vitals> answers) {
+    self = subject.name();
+    view = subject.cluster().view().orElse(NO_VIEW);
+    membership = subject.membership().status();
+    this.nodes = nodes;
+    this.answers = new TreeMap<>(answers);
+  }
+
+  /** Whom to ask, by name: the members, and whoever is in reach without being one yet. */
+  public static Collection<Member> nodesKnownTo(Subject subject) {
+    var nodes = new TreeMap<>(subject.cluster().view().orElse(NO_VIEW).members());
+    subject.cluster().reachable().forEach(member -> nodes.put(member.name(), member));
+    nodes.put(subject.name(), subject.cluster().self());
+    return nodes.values();
+  }
+
+  /** How things stand. */
+  public Status status() {
+    List<Status.Row> rows = nodes.stream().map(this::row).toList();
+    var unreachable = new ArrayList<Status.Pair>();
+    answers.forEach(
+        (name, vitals) ->
+            nodes.stream()
+                .map(Member::name)
+                .filter(other -> !other.equals(name) && !vitals.reaches().contains(other))
+                .forEach(other -> unreachable.add(new Status.Pair(name, other))));
+    var shards =
+        new Status.Shards(
+            view.groups().size(),
+            count(group -> copies(group) < Group.HOMES),
+            count(group -> copies(group) == 0),
+            count(this::lacksMajority));
+    String leader = membership.leader().map(NodeId::name).orElse(null);
+    return new Status(
+        self, view.number(), leader, rows, unreachable, shards, problems(rows, unreachable, shards));
+  }
+
+  /** Refuses outright if any node that answers has a stream to one of them. */
+  public Risk riskOfDeclaring(List<String> names) {
+    names.forEach(this::requireSilentMember);
+    var warnings = new ArrayList<String>();
+    warnings.add(
+        "If one of them is in fact running behind a cut, there may be two clusters, and two"
+            + " holders of one name.");
+    if (view.number() == 0) {
+      warnings.add("This node has no view yet, so it cannot tell what data only they have.");
+      return new Risk(names, warnings);
+    }
+    Predicate<Group> theirs = group -> !Collections.disjoint(group.homes(), names);
+    int last = count(theirs.and(group -> copies(group) == 0));
+    warnings.add(
+        "They store %d of the %d shards. %s"
+            .formatted(
+                count(theirs),
+                view.groups().size(),
+                last == 0
+                    ? "Each of those has another home in reach."
+                    : last + " of those have no other home in reach: THEIR DATA MAY BE LOST."));
+    if (2 * answers.size() <= view.members().size()) {
+      warnings.add(
+          "Only %d of %d members answer. It may be this side that is cut off."
+              .formatted(answers.size(), view.members().size()));
+    }
+    return new Risk(names, warnings);
+  }
+
+  private void requireSilentMember(String name) {
+    if (view.number() > 0 && !view.members().containsKey(name)) {
+      throw Refusal.unknown("'" + name + "' is not a member");
+    }
+    answers.forEach(
+        (witness, vitals) -> {
+          if (witness.equals(name) || vitals.reaches().contains(name)) {
+            throw Refusal.unavailable(
+                "%s is running: %s reaches it. Drain it; or stop it, and wait 3 s"
+                    .formatted(name, witness));
+          }
+        });
+  }
+
+  private Status.Row row(Member member) {
+    String name = member.name();
+    Vitals vitals = answers.get(name);
+    String silent = view.declared().contains(name) ? "down" : "unreachable";
+    return new Status.Row(
+        name,
+        member.address().toString(),
+        member.zone(),
+        vitals == null ? silent : vitals.phase().name().toLowerCase(Locale.ROOT),
+        membership.voters().contains(member.id()),
+        count(group -> group.homes().contains(name)),
+        vitals);
+  }
+
+  private List<String> problems(
+      List<Status.Row> rows, List<Status.Pair> unreachable, Status.Shards shards) {
+    var problems = new ArrayList<String>();
+    for (Status.Row row : rows) {
+      if (!row.state().equals("up")) {
+        problems.add(row.name() + " is " + row.state());
+      }
+    }
+    answers.forEach((name, vitals) -> ailments(vitals).forEach(it -> problems.add(name + it)));
+    if (unreachable.stream().anyMatch(pair -> answers.containsKey(pair.to()))) {
+      problems.add("Some running nodes cannot reach each other");
+    }
+    if (shards.shortOfCopies() > 0) {
+      problems.add(shards.shortOfCopies() + " shards are short of copies");
+    }
+    if (shards.withoutCopy() > 0) {
+      problems.add(shards.withoutCopy() + " shards cannot be read from here");
+    }
+    if (shards.withoutMajority() > 0) {
+      problems.add(shards.withoutMajority() + " shards have no majority for their names here");
+    }
+    return problems;
+  }
+
+  private static List<String> ailments(Vitals vitals) {
+    var ailments = new ArrayList<String>();
+    if (vitals.waitingFor() != null) {
+      ailments.add(" is waiting for " + vitals.waitingFor());
+    }
+    if (!vitals.diskHealthy()) {
+      ailments.add(" cannot use its disk");
+    }
+    if (vitals.catchingUp() > 0) {
+      ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
+    }
+    Instant expiry = vitals.certificateExpiry();
+    if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
+      ailments.add(" has a certificate that ends at " + expiry);
+    }
+    return ailments;
+  }
+
+  private long copies(Group group) {
+    return group.homes().stream()
+        .map(answers::get)
+        .filter(vitals -> vitals != null && vitals.diskHealthy())
+        .count();
+  }
+
+  private boolean lacksMajority(Group group) {
+    return group.seats().stream().filter(answers::containsKey).count() < group.majority();
+  }
+
+  private int count(Predicate<Group> condition) {
+    return (int) view.groups().stream().filter(condition).count();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.troupe.node.inspect;
+
+import dev.troupe.cluster.membership.MembershipStatus;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.state.StateMetrics;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node says of itself.
+ *
+ * @param view the number of the newest that it has heard of
+ * @param waitingFor why it is no member, or has no leader
+ * @param catchingUp shards that it is a home of, and cannot answer for yet
+ * @param handingOver shards of which it has data that their homes may lack
+ */
+public record Vitals(
+    Subject.Phase phase,
+    int processes,
+    long mailboxBytes,
+    long view,
+    List<String> reaches,
+    @Nullable String waitingFor,
+    int catchingUp,
+    int handingOver,
+    boolean diskHealthy,
+    @Nullable Instant certificateExpiry) {
+  /** Of this node. It waits for nothing. */
+  public static Vitals of(Subject subject) {
+    var counts = subject.engine().counts();
+    MembershipStatus membership = subject.membership().status();
+    StateMetrics state = subject.state().state().metrics();
+    return new Vitals(
+        subject.phase().get(),
+        counts.processes(),
+        counts.mailboxBytes(),
+        membership.view(),
+        subject.cluster().reachable().stream().map(Member::name).toList(),
+        membership.waitingFor().orElse(null),
+        state.shardsCatchingUp(),
+        state.shardsToHandOver(),
+        state.diskHealthy(),
+        subject.certificateExpiry().orElse(null));
+  }
+}

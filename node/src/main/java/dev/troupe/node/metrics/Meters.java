@@ -1,0 +1,144 @@
+package dev.troupe.node.metrics;
+
+import dev.troupe.cluster.membership.MembershipStatus;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.stream.Ending;
+import dev.troupe.cluster.stream.StreamStatistics;
+import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.inspect.Subject;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.state.StateMetrics;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Each meter reads, when it is scraped, a figure that some part keeps anyway. {@code
+ * docs/operations.md} lists them.
+ */
+public final class Meters implements MeterBinder {
+  private final Subject subject;
+
+  /** A registry refers to the source of a counter only weakly. */
+  private final List<DoubleSupplier> counted = new ArrayList<>();
+
+  /** Of one node. */
+  public Meters(Subject subject) {
+    this.subject = subject;
+  }
+
+  @Override
+  public synchronized void bindTo(MeterRegistry registry) {
+    processes(registry);
+    cluster(registry);
+    subject.streams().ifPresent(streams -> streams(new Source<>(registry, streams)));
+    state(new Source<>(registry, subject.state().state()::metrics));
+    names(registry);
+  }
+
+  private void processes(MeterRegistry registry) {
+    var engine = new Source<>(registry, subject::engine);
+    engine.gauge("processes", it -> it.counts().processes());
+    engine.gauge("mailbox.bytes", it -> it.counts().mailboxBytes());
+    engine.counter("crashes", it -> it.counts().crashes());
+    engine.counter("mailbox.overflows", it -> it.counts().overflows());
+    engine.counter("restarts", (Engine it) -> it.restarts().total());
+  }
+
+  private void cluster(MeterRegistry registry) {
+    var node = new Source<>(registry, () -> subject);
+    node.gauge("ready", it -> it.phase().get() == Subject.Phase.UP ? 1 : 0);
+    node.gauge("members", it -> it.cluster().view().map(view -> view.members().size()).orElse(0));
+    node.gauge("peers.reachable", it -> it.cluster().reachable().size());
+    subject
+        .certificateExpiry()
+        .ifPresent(end -> node.gauge("certificate.expiry.seconds", _ -> end.getEpochSecond()));
+    var membership = new Source<>(registry, subject.membership()::status);
+    membership.gauge("view", MembershipStatus::view);
+    membership.gauge("leader.known", it -> it.leader().isPresent() ? 1 : 0);
+  }
+
+  private static void streams(Source<StreamStatistics> streams) {
+    streams.gauge("stream.backlog.bytes", StreamStatistics::backlogBytes);
+    streams.counter("stream.resumptions", StreamStatistics::resumptions);
+    streams.counter("stream.turned.away", StreamStatistics::turnedAway);
+    for (Ending.Cause cause : Ending.Cause.values()) {
+      streams.counter(
+          "stream.endings", it -> it.endings().getOrDefault(cause, 0L), "cause", word(cause));
+    }
+    for (Lane lane : Lane.values()) {
+      String[] tag = {"lane", word(lane)};
+      streams.counter("stream.sent.bytes", it -> it.total().lane(lane).bytesSent(), tag);
+      streams.counter("stream.sent.frames", it -> it.total().lane(lane).framesSent(), tag);
+      streams.counter("stream.received.bytes", it -> it.total().lane(lane).bytesReceived(), tag);
+    }
+  }
+
+  private static void state(Source<StateMetrics> state) {
+    state.counter("writes", StateMetrics::writesAcknowledged, "outcome", "acknowledged");
+    state.counter("writes", StateMetrics::writesRefused, "outcome", "refused");
+    state.counter("writes", StateMetrics::writesUnknown, "outcome", "unknown");
+    state.gauge("writes.in.flight", StateMetrics::writesInFlight);
+    state.counter("repair.bytes", StateMetrics::repairBytes);
+    state.gauge("rows", StateMetrics::rows);
+    state.gauge("shards.catching.up", StateMetrics::shardsCatchingUp);
+    state.gauge("shards.short.of.copies", StateMetrics::shardsShortOfCopies);
+    state.gauge("shards.to.hand.over", StateMetrics::shardsToHandOver);
+    state.gauge("disk.healthy", it -> it.diskHealthy() ? 1 : 0);
+  }
+
+  private void names(MeterRegistry registry) {
+    var names =
+        new Source<>(registry, () -> subject.names().counts().orTimeout(1, TimeUnit.SECONDS).join());
+    names.gauge("names.held", NamesService.Counts::held);
+    names.counter("names.lost", NamesService.Counts::lost);
+    names.counter("names.undelivered", NamesService.Counts::undelivered);
+  }
+
+  private static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** The meters that read one part. */
+  private final class Source<T> {
+    private final MeterRegistry registry;
+    private final Supplier<T> part;
+
+    Source(MeterRegistry registry, Supplier<T> part) {
+      this.registry = registry;
+      this.part = part;
+    }
+
+    void gauge(String name, ToDoubleFunction<T> figure) {
+      Gauge.builder("troupe." + name, reading(figure), DoubleSupplier::getAsDouble)
+          .strongReference(true)
+          .register(registry);
+    }
+
+    void counter(String name, ToDoubleFunction<T> figure, String... tags) {
+      counted.add(reading(figure));
+      FunctionCounter.builder("troupe." + name, counted.getLast(), DoubleSupplier::getAsDouble)
+          .tags(tags)
+          .register(registry);
+    }
+
+    /** A part that is stopping or stalled must not cost the scrape its other figures. */
+    private DoubleSupplier reading(ToDoubleFunction<T> figure) {
+      return () -> {
+        try {
+          return figure.applyAsDouble(part.get());
+        } catch (RuntimeException _) {
+          return Double.NaN;
+        }
+      };
+    }
+  }
+}

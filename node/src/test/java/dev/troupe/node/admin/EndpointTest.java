@@ -1,0 +1,130 @@
+package dev.troupe.node.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.node.Node;
+import dev.troupe.node.NodeBuilder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("NullAway.Init")
+class EndpointTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final String ADMIN = "a".repeat(32);
+  private static final String METRICS = "m".repeat(32);
+
+  @TempDir Path folder;
+  private Node node;
+  private URI url;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = builder("data", ADMIN).start().awaitReady(Duration.ofMinutes(1));
+    url = URI.create(Files.readString(folder.resolve("data").resolve(Endpoint.URL_FILE)).strip());
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void eachTokenOpensOnlyWhatItIsFor() throws Exception {
+    assertThat(url.getHost()).isEqualTo("127.0.0.1");
+    for (String open : List.of("live", "ready", "", "page.js", "picture.js")) {
+      assertThat(send("GET", open, "").statusCode()).as(open).isEqualTo(200);
+    }
+    for (String wrong : List.of("", "a", ADMIN + "a", METRICS)) {
+      assertThat(send("GET", "api/status", wrong).statusCode()).isEqualTo(401);
+      assertThat(send("POST", "api/drain?node=local", wrong).statusCode()).isEqualTo(401);
+    }
+    assertThat(send("GET", "metrics", "").statusCode()).isEqualTo(401);
+    assertThat(send("GET", "metrics", METRICS).statusCode()).isEqualTo(200);
+    assertThat(send("GET", "api/picture", ADMIN).body()).contains("\"state\":\"up\"");
+  }
+
+  @Test
+  void aDrainingNodeIsLiveButNotReady() throws Exception {
+    node.drain().join();
+    assertThat(send("GET", "ready", "").statusCode()).isEqualTo(503);
+    assertThat(send("GET", "live", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void metricsCountWhatHappensAlsoAfterACollection() throws Exception {
+    var own = new SimpleMeterRegistry();
+    node.metrics().bindTo(own);
+    assertThat(send("GET", "metrics", METRICS).body()).contains("troupe_crashes_total 0");
+    System.gc();
+
+    node.state().flag("open").enable().join();
+    assertThat(send("GET", "metrics", METRICS).body())
+        .contains("troupe_writes_total{outcome=\"acknowledged\"} 1", "jvm_memory_used_bytes")
+        .doesNotContain("NaN");
+    assertThat(own.get("troupe.writes").tag("outcome", "acknowledged").functionCounter().count())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void nonsenseIsRefusedAndHarmsNothing() throws Exception {
+    for (String bad :
+        List.of("top?limit=0", "top?limit=x", "inspect", "get?key=", "get?key=%00", "whereis?name=")) {
+      assertThat(send("GET", "api/" + bad, ADMIN).statusCode()).as(bad).isEqualTo(400);
+    }
+    assertThat(send("GET", "api/drain?node=local", ADMIN).statusCode()).isEqualTo(405);
+    assertThat(send("GET", "api/explode", ADMIN).statusCode()).isEqualTo(404);
+    assertThat(send("GET", "Token.class", ADMIN).statusCode()).isEqualTo(404);
+    assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void aStrangerWhoNeverFinishesARequestIsDropped() throws Exception {
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket.setSoTimeout(25_000);
+      socket.getOutputStream().write("GET /live HT".getBytes(UTF_8));
+      assertThat(send("GET", "live", "").statusCode()).isEqualTo(200);
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aShortTokenOrATakenPortStopsTheStart() {
+    assertThatThrownBy(() -> builder("other", "secret").start()).hasMessageContaining("no token");
+    assertThatThrownBy(() -> builder("other", ADMIN).set("admin.address", url.getAuthority()).start())
+        .hasMessageContaining("change 'admin.address'");
+  }
+
+  private NodeBuilder builder(String data, String token) throws IOException {
+    return Node.builder()
+        .unsafeSingleCopy()
+        .dataFolder(folder.resolve(data))
+        .set("admin.token", Files.writeString(folder.resolve("a"), token).toString())
+        .set("metrics.token", Files.writeString(folder.resolve("m"), METRICS).toString());
+  }
+
+  private HttpResponse<String> send(String method, String path, String token) throws Exception {
+    var request =
+        HttpRequest.newBuilder(url.resolve(path))
+            .timeout(Duration.ofMinutes(1))
+            .method(method, HttpRequest.BodyPublishers.noBody());
+    if (!token.isEmpty()) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

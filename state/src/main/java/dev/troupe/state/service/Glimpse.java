@@ -1,0 +1,82 @@
+package dev.troupe.state.service;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.store.Slice;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The beginning of what a key holds, as text, for an operator who need not know its type.
+ *
+ * @param more whether entries were left out
+ */
+public record Glimpse(List<Entry> entries, boolean more) {
+  /**
+   * One element, process, counter, register or flag.
+   *
+   * @param path the keys of the maps above it, and then the element or the process
+   * @param values several only for a register that was written concurrently
+   */
+  public record Entry(String type, List<String> path, List<String> values) {}
+
+  static Glimpse of(Slice slice, int limit, Codec codec) {
+    Map<Bytes, List<Row>> byPlace = new LinkedHashMap<>();
+    for (Row row : slice.rows()) {
+      // Part of a counter's rows would add up to a wrong number.
+      if (!slice.hasMore() || !Places.isWithin(slice.next(), row.place())) {
+        byPlace.computeIfAbsent(row.place(), _ -> new ArrayList<>()).add(row);
+      }
+    }
+    return new Glimpse(
+        byPlace.values().stream().limit(limit).map(rows -> entry(rows, codec)).toList(),
+        slice.hasMore() || byPlace.size() > limit);
+  }
+
+  private static Entry entry(List<Row> rows, Codec codec) {
+    Row first = rows.getFirst();
+    String type = Places.type(first.place());
+    String leaf = type.substring(type.lastIndexOf(',') + 1).split("[<>]")[0];
+    if (Row.isEphemeral(first.writer())) {
+      Attendee process = Attendee.of(first);
+      return new Entry(
+          type,
+          List.of("<" + process.node().name() + "." + process.number() + ">"),
+          leaf.equals("presence") ? List.of(text(Attendee.metadata(first), codec)) : List.of());
+    }
+    return new Entry(type, path(first.place(), codec), values(leaf, rows, codec));
+  }
+
+  private static List<String> values(String leaf, List<Row> rows, Codec codec) {
+    var values = rows.stream().map(Row::value);
+    return switch (leaf) {
+      case "counter" -> List.of("" + values.mapToLong(value -> value.asBuffer().getLong()).sum());
+      case "register" -> values.map(value -> text(value.toArray(), codec)).distinct().toList();
+      case "flag" -> List.of("true");
+      default -> List.of();
+    };
+  }
+
+  private static List<String> path(Bytes place, Codec codec) {
+    var path = new ArrayList<String>();
+    for (int at = Places.rootLength(place); at < place.length(); ) {
+      path.add(text(Places.segment(place, at), codec));
+      at = Places.childToward(place, at).length();
+    }
+    return path;
+  }
+
+  private static String text(byte[] encoded, Codec codec) {
+    try {
+      return codec.decode(encoded, Object.class).toString();
+    } catch (DecodeException _) {
+      return "(" + encoded.length + " bytes of a class that this node has not registered)";
+    }
+  }
+}
