@@ -1,16 +1,9 @@
 package dev.troupe.node;
 
-import dev.troupe.node.metrics.ClusterEvents;
-import dev.troupe.node.inspect.Subject;
-import dev.troupe.node.admin.Endpoint;
-import dev.troupe.node.admin.Commands;
 import dev.troupe.cluster.NodeEvent;
-import dev.troupe.cluster.security.Pem;
-import java.nio.file.Path;
-import java.time.Instant;
-import java.util.Optional;
 import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.remote.RemoteProcesses;
+import dev.troupe.cluster.security.Pem;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.stream.Streams;
@@ -19,12 +12,19 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.admin.Commands;
+import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.state.service.StateService;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one node, put together. The {@link Lifetime} owns each from its making. */

@@ -1,9 +1,9 @@
 package dev.troupe.node;
 
-import dev.troupe.node.admin.Token;
 import dev.troupe.cluster.security.CertificateAuthority;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.node.admin.Token;
 import dev.troupe.node.settings.Setting;
 import dev.troupe.node.settings.Settings;
 import java.io.IOException;
@@ -17,8 +17,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
- * What {@code bin/troupe init} makes: a certificate authority, tokens, and a folder for each node with its
- * settings and certificate, to be copied to its machine. Nothing that exists is overwritten.
+ * What {@code bin/troupe init} makes: a certificate authority, tokens, and a folder for each node
+ * with its settings and certificate, to be copied to its machine. Nothing that exists is
+ * overwritten.
  */
 public final class ClusterFolder {
   private static final String SHARED = "cluster.properties";

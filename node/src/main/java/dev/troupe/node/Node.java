@@ -1,15 +1,15 @@
 package dev.troupe.node;
 
-import dev.troupe.node.picture.Portrait;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.names.Names;
+import dev.troupe.node.picture.Portrait;
 import dev.troupe.process.Processes;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,14 @@
 package dev.troupe.node;
 
-import org.jspecify.annotations.Nullable;
-import dev.troupe.node.picture.Portrait;
-import dev.troupe.node.inspect.Painter;
-import dev.troupe.node.metrics.Meters;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Names;
+import dev.troupe.node.inspect.Painter;
+import dev.troupe.node.metrics.Meters;
+import dev.troupe.node.picture.Portrait;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Launch;
@@ -26,6 +24,7 @@ import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the part that it is for. */
 final class RunningNode implements Node {

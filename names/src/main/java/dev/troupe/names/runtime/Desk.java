@@ -1,6 +1,5 @@
 package dev.troupe.names.runtime;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Reason;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**

@@ -34,14 +34,15 @@ final class KeptRun extends Tenure implements Worker {
 
       @Override
       public Worker spawn(String name, Hold hold) {
-      var run = new KeptRun(desk, name, hold);
-      try {
-        run.pid = desk.engine.spawn(new Birth<>(behaviors, Keys.id(name)), options, run);
-      } catch (IllegalStateException closed) {
-        run.pid = desk.engine.nobody();
+        var run = new KeptRun(desk, name, hold);
+        try {
+          run.pid = desk.engine.spawn(new Birth<>(behaviors, Keys.id(name)), options, run);
+        } catch (IllegalStateException closed) {
+          run.pid = desk.engine.nobody();
+        }
+        return run;
       }
-      return run;
-    }};
+    };
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.troupe.names.runtime;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAlive;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -154,7 +154,8 @@ public final class NamesService implements Names, AutoCloseable {
                 new Counts(
                     protocol.directory.residents().size(),
                     protocol.replica.size(),
-                    router.undelivered(), desk.namesLost.sum())));
+                    router.undelivered(),
+                    desk.namesLost.sum())));
   }
 
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */

@@ -1,12 +1,12 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.process.runtime.Labelled;
-import jdk.jfr.FlightRecorder;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Attachment;
+import dev.troupe.process.runtime.Labelled;
+import jdk.jfr.FlightRecorder;
 
 /** What ties a process to a name: it is checked before all that the process does. */
 abstract class Tenure implements Attachment, Labelled, Occupant {

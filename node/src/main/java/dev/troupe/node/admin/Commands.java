@@ -99,7 +99,12 @@ public final class Commands implements AutoCloseable {
       case "portrait" -> Painter.paint(subject).join();
       case "picture" -> Map.of("nodes", portraits());
       case "top" -> top(request.optional("by").orElse("mailbox"), request.limit());
-      case "tree" -> Tree.of(census, request.optional("pid").isEmpty() ? OptionalLong.empty() : OptionalLong.of(number(request)));
+      case "tree" ->
+          Tree.of(
+              census,
+              request.optional("pid").isEmpty()
+                  ? OptionalLong.empty()
+                  : OptionalLong.of(number(request)));
       case "inspect" -> Inspection.of(census, number(request));
       case "whereis" -> Whereabouts.of(subject, request.required("name"));
       case "get" -> Value.of(subject, request.required("key"), request.limit());

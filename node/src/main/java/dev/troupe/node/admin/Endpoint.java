@@ -45,7 +45,8 @@ public final class Endpoint implements AutoCloseable {
       server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
     } catch (IOException failure) {
       throw new IOException(
-          "cannot listen on %s (%s); change 'admin.address'".formatted(address, failure.getMessage()),
+          "cannot listen on %s (%s); change 'admin.address'"
+              .formatted(address, failure.getMessage()),
           failure);
     }
     server.createContext("/", this::handle);
@@ -61,7 +62,8 @@ public final class Endpoint implements AutoCloseable {
     String url =
         "http://%s:%d/"
             .formatted(
-                literal.contains(":") ? "[" + literal + "]" : literal, server.getAddress().getPort());
+                literal.contains(":") ? "[" + literal + "]" : literal,
+                server.getAddress().getPort());
     Files.writeString(urlFile, url + "\n");
     LOG.info("The admin endpoint is at {}", url);
     if (!bound.isLoopbackAddress()) {

@@ -66,7 +66,8 @@ final class Relay implements Protocol<Relay.Message> {
       case Message.Ask(long id, Request request) ->
           server.accept(
               request,
-              reply -> host.execute(() -> host.send(from, Lane.LIVE, new Message.Answer(id, reply))));
+              reply ->
+                  host.execute(() -> host.send(from, Lane.LIVE, new Message.Answer(id, reply))));
       case Message.Answer(long id, Reply reply) -> {
         Waiting asker = waiting.get(id);
         if (asker != null && asker.node().equals(from)) {

@@ -44,6 +44,7 @@ record Reply(int status, String type, Bytes body) {
   }
 
   private static Reply json(int status, Object value) {
-    return new Reply(status, "application/json", Bytes.copyOf(Json.MAPPER.writeValueAsBytes(value)));
+    return new Reply(
+        status, "application/json", Bytes.copyOf(Json.MAPPER.writeValueAsBytes(value)));
   }
 }

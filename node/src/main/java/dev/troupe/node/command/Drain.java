@@ -16,7 +16,9 @@ final class Drain extends Operation {
 
   @Override
   public Integer call() {
-    show(target.order("drain", Map.of("node", node)), () -> say("%s has left, and is stopping.", node));
+    show(
+        target.order("drain", Map.of("node", node)),
+        () -> say("%s has left, and is stopping.", node));
     return 0;
   }
 }

@@ -30,7 +30,9 @@ final class Get extends Operation {
     say("%s holds %s, on %s", value.key(), type, String.join(" ", value.homes()));
     for (Value.Entry entry : value.entries()) {
       String between = entry.path().isEmpty() || entry.values().isEmpty() ? "" : " = ";
-      say("  %s%s%s", String.join(" > ", entry.path()), between, String.join(" | ", entry.values()));
+      say(
+          "  %s%s%s",
+          String.join(" > ", entry.path()), between, String.join(" | ", entry.values()));
     }
     if (value.more()) {
       say("  ... and more");

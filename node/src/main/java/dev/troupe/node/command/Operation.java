@@ -20,7 +20,8 @@ abstract class Operation implements Callable<Integer> {
   private boolean json;
 
   /** Asks, and prints the answer with {@code inWords} unless JSON is wanted. */
-  final <T> T show(String question, Map<String, String> arguments, Class<T> type, Consumer<T> inWords) {
+  final <T> T show(
+      String question, Map<String, String> arguments, Class<T> type, Consumer<T> inWords) {
     JsonNode answer = target.ask(question, arguments);
     T typed = Json.MAPPER.treeToValue(answer, type);
     show(answer, () -> inWords.accept(typed));

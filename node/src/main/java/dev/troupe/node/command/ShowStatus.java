@@ -51,7 +51,8 @@ final class ShowStatus extends Operation {
                     Status.Pair::to,
                     TreeMap::new,
                     Collectors.mapping(Status.Pair::from, Collectors.toList())));
-    missedBy.forEach((node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
+    missedBy.forEach(
+        (node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
     status.problems().forEach(problem -> say("Problem: %s", problem));
     if (status.problems().isEmpty()) {
       say("All is well.");

@@ -39,7 +39,8 @@ final class ShowTop extends Operation {
 
   private void print(Top top) {
     say("%s has %d processes.", top.node(), top.processes());
-    var table = new Table(by.equals("mailbox") ? "WAITING" : "PER SECOND", "PID", "BEHAVIOR", "NAME");
+    var table =
+        new Table(by.equals("mailbox") ? "WAITING" : "PER SECOND", "PID", "BEHAVIOR", "NAME");
     for (Top.Row row : top.rows()) {
       Glance process = row.process();
       table.add(row.score(), process.pid(), process.behavior(), String.join(" ", process.names()));
@@ -50,7 +51,8 @@ final class ShowTop extends Operation {
   private void print(Top.Restarts top) {
     say("%s has had %d restarts.", top.node(), top.restarts());
     var table = new Table("RESTARTS", "SUPERVISOR", "CHILD", "LAST REASON");
-    top.rows().forEach(it -> table.add(it.restarts(), it.supervisor(), it.child(), it.lastReason()));
+    top.rows()
+        .forEach(it -> table.add(it.restarts(), it.supervisor(), it.child(), it.lastReason()));
     say(table);
   }
 }

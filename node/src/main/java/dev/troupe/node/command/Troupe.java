@@ -11,7 +11,19 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/troupe",
     description = "Sets up and operates a Troupe cluster.",
-    subcommands = {Init.class, Add.class, ShowStatus.class, ShowTop.class, ShowTree.class, Inspect.class, WhereIs.class, Get.class, Page.class, Drain.class, Down.class})
+    subcommands = {
+      Init.class,
+      Add.class,
+      ShowStatus.class,
+      ShowTop.class,
+      ShowTree.class,
+      Inspect.class,
+      WhereIs.class,
+      Get.class,
+      Page.class,
+      Drain.class,
+      Down.class
+    })
 public final class Troupe {
   @Option(
       names = {"-h", "--help"},

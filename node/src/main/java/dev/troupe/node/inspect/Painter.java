@@ -38,11 +38,13 @@ public final class Painter {
   }
 
   private static CompletableFuture<Portrait.Kind> paint(KeepAlive<?> kind, boolean named) {
-    var ids = named ? kind.localIds(MOST_NAMED) : CompletableFuture.completedFuture(List.<String>of());
+    var ids =
+        named ? kind.localIds(MOST_NAMED) : CompletableFuture.completedFuture(List.<String>of());
     return ids.orTimeout(1, TimeUnit.SECONDS)
         .exceptionally(_ -> List.of())
         .thenApply(
-            all -> new Portrait.Kind(kind.kind(), kind.localCount(), all.stream().sorted().toList()));
+            all ->
+                new Portrait.Kind(kind.kind(), kind.localCount(), all.stream().sorted().toList()));
   }
 
   private static String detail(Member member) {

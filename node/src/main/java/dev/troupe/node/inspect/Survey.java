@@ -63,7 +63,13 @@ public final class Survey {
             count(this::lacksMajority));
     String leader = membership.leader().map(NodeId::name).orElse(null);
     return new Status(
-        self, view.number(), leader, rows, unreachable, shards, problems(rows, unreachable, shards));
+        self,
+        view.number(),
+        leader,
+        rows,
+        unreachable,
+        shards,
+        problems(rows, unreachable, shards));
   }
 
   /** Refuses outright if any node that answers has a stream to one of them. */

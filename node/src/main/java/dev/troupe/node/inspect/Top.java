@@ -53,7 +53,10 @@ public record Top(String node, int processes, List<Row> rows) {
         tally.entries().stream()
             .sorted(Comparator.comparingLong(RestartTally.Entry::restarts).reversed())
             .limit(limit)
-            .map(it -> new Child(it.restarts(), it.supervisor(), "" + it.child(), "" + it.lastReason()))
+            .map(
+                it ->
+                    new Child(
+                        it.restarts(), it.supervisor(), "" + it.child(), "" + it.lastReason()))
             .toList();
     return new Restarts(census.engine.id().name(), tally.total(), rows);
   }

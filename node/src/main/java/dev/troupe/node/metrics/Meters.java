@@ -97,7 +97,8 @@ public final class Meters implements MeterBinder {
 
   private void names(MeterRegistry registry) {
     var names =
-        new Source<>(registry, () -> subject.names().counts().orTimeout(1, TimeUnit.SECONDS).join());
+        new Source<>(
+            registry, () -> subject.names().counts().orTimeout(1, TimeUnit.SECONDS).join());
     names.gauge("names.held", NamesService.Counts::held);
     names.counter("names.lost", NamesService.Counts::lost);
     names.counter("names.undelivered", NamesService.Counts::undelivered);

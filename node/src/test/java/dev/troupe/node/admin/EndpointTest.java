@@ -83,7 +83,8 @@ class EndpointTest {
   @Test
   void nonsenseIsRefusedAndHarmsNothing() throws Exception {
     for (String bad :
-        List.of("top?limit=0", "top?limit=x", "inspect", "get?key=", "get?key=%00", "whereis?name=")) {
+        List.of(
+            "top?limit=0", "top?limit=x", "inspect", "get?key=", "get?key=%00", "whereis?name=")) {
       assertThat(send("GET", "api/" + bad, ADMIN).statusCode()).as(bad).isEqualTo(400);
     }
     assertThat(send("GET", "api/drain?node=local", ADMIN).statusCode()).isEqualTo(405);
@@ -105,7 +106,8 @@ class EndpointTest {
   @Test
   void aShortTokenOrATakenPortStopsTheStart() {
     assertThatThrownBy(() -> builder("other", "secret").start()).hasMessageContaining("no token");
-    assertThatThrownBy(() -> builder("other", ADMIN).set("admin.address", url.getAuthority()).start())
+    assertThatThrownBy(
+            () -> builder("other", ADMIN).set("admin.address", url.getAuthority()).start())
         .hasMessageContaining("change 'admin.address'");
   }
 

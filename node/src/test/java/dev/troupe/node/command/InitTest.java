@@ -21,7 +21,14 @@ class InitTest {
     assertThat(run("add", "c=10.0.0.3:7400")).isZero();
 
     assertThat(folder.resolve("a").toFile().list())
-        .containsExactlyInAnyOrder("troupe.properties", "a.pem", "a.key", "ca.pem", "admin.token", "metrics.token", "data");
+        .containsExactlyInAnyOrder(
+            "troupe.properties",
+            "a.pem",
+            "a.key",
+            "ca.pem",
+            "admin.token",
+            "metrics.token",
+            "data");
     assertThat(folder.resolve("a/troupe.properties")).content().contains("zone = east");
     assertThat(folder.resolve("c/troupe.properties"))
         .content()

@@ -1,7 +1,5 @@
 package dev.troupe.process.runtime;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
@@ -9,6 +7,8 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.schedule.Worker;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a behaviour: takes letters from the mailbox, a bounded turn at a time, and calls it. */

@@ -1,7 +1,5 @@
 package dev.troupe.process.supervision;
 
-import dev.troupe.process.runtime.RestartTally;
-import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -11,6 +9,8 @@ import dev.troupe.process.Launch;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.runtime.RestartTally;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,12 +1,12 @@
 package dev.troupe.process.supervision;
 
-import dev.troupe.process.runtime.RestartTally;
-import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Labelled;
+import dev.troupe.process.runtime.RestartTally;
 import dev.troupe.process.supervision.ChildResult.Plain;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;

@@ -1,11 +1,9 @@
 package dev.troupe.state.service;
 
-import dev.troupe.state.read.Scan;
-import dev.troupe.process.Bytes;
-import java.util.concurrent.CompletableFuture;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.PidMapping;
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import dev.troupe.state.disk.RocksStorage;
@@ -15,8 +13,10 @@ import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.handle.NodeState;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.protocol.StateProtocol;
+import dev.troupe.state.read.Scan;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
 public final class StateService implements AutoCloseable {

@@ -59,8 +59,9 @@ public record JavaCommand(
     // The JVM's own warnings would otherwise be taken for answers.
     words.addAll(List.of("-Xlog:disable", "-Xlog:all=warning:stderr"));
     words.add("-XX:+DisplayVMOutputToStderr");
+    words.addAll(List.of("-cp", System.getProperty("java.class.path")));
     words.addAll(jvmOptions);
-    words.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+    words.add(mainClass);
     words.addAll(arguments);
     return words;
   }

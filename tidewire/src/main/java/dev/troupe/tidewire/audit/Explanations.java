@@ -124,8 +124,7 @@ public final class Explanations {
   }
 
   private static boolean addsNodes(Fault fault) {
-    return fault instanceof Event.Join
-        || (fault instanceof Event.Kill kill && kill.restartAfter().isPresent());
+    return fault instanceof Event.Join || fault.restartAfter().isPresent();
   }
 
   private static boolean disrupts(Fault fault) {

@@ -50,7 +50,9 @@ record ProbeAudit(Workload workload, Circumstances circumstances, Findings findi
   /** A node that starts in mid-run sees earlier writes only then. */
   private boolean isAway(int node, Fault fault) {
     return node >= workload.nodes()
-        || workload.events(Event.Kill.class).stream().anyMatch(kill -> kill.nodes().contains(node))
+        || workload.events(Fault.class).stream()
+            .filter(any -> any instanceof Event.Kill || any.restartAfter().isPresent())
+            .anyMatch(stop -> stop.nodes().contains(node))
         || (fault instanceof Event.Drain && fault.nodes().contains(node));
   }
 

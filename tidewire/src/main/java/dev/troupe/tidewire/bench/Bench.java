@@ -14,6 +14,7 @@ import dev.troupe.tidewire.workload.Popularity;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  * @param folder gets the logs, the results and the report; the nodes' data is deleted afterwards
  * @param nodeMain the class that runs the command {@code node}
  * @param jvmOptions for the nodes, after the defaults; {@code {node}} stands for a node's name
+ * @param upgrade classes that come first on the class path of a node that starts in mid-run
  */
 public record Bench(
     WorkloadFile file,
@@ -43,6 +45,7 @@ public record Bench(
     Machine machine,
     Class<?> nodeMain,
     List<String> jvmOptions,
+    Optional<Path> upgrade,
     Consumer<String> progress) {
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
@@ -101,7 +104,8 @@ public record Bench(
     clock.set(start, workload.warmup());
     Faults.Starter starter =
         (node, disk) ->
-            node.start(command(cluster, node, List.of("--start", start.toString())), disk);
+            node.start(
+                upgraded(command(cluster, node, List.of("--start", start.toString()))), disk);
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
       List<Future<Event>> faults =
@@ -160,6 +164,13 @@ public record Bench(
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
         .withJvmOptions(options.toArray(String[]::new))
         .onCpus(machine.cpusOf(node.index(), workload));
+  }
+
+  private JavaCommand upgraded(JavaCommand command) {
+    String usual = File.pathSeparator + System.getProperty("java.class.path");
+    return upgrade
+        .map(classes -> command.withJvmOptions("-cp", classes.toAbsolutePath() + usual))
+        .orElse(command);
   }
 
   private static boolean areOver(List<Future<Event>> faults) throws InterruptedException {

@@ -6,6 +6,7 @@ import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.tidewire.load.RunClock;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Workload;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -18,6 +19,8 @@ final class Faults {
   interface Starter {
     void start(LocalNode node, LocalNode.Disk disk);
   }
+
+  private static final Duration TO_STOP = Duration.ofMinutes(3);
 
   private final LocalCluster cluster;
   private final RunClock clock;
@@ -76,7 +79,18 @@ final class Faults {
         joining.forEach(node -> starter.start(node, LocalNode.Disk.KEPT));
         announce("started " + joining);
       }
-      case Event.Drain _ -> announce(nodes + " begin to drain"); // They do that by themselves.
+      case Event.Drain drain -> drain(drain, nodes);
+    }
+  }
+
+  private void drain(Event.Drain drain, List<LocalNode> nodes) throws InterruptedException {
+    announce(nodes + " begin to drain"); // They do that by themselves.
+    if (drain.restartAfter().isPresent()) {
+      nodes.forEach(node -> node.jvm().awaitExit(TO_STOP));
+      announce(nodes + " have stopped");
+      clock.sleepUntil(drain.until());
+      nodes.forEach(node -> starter.start(node, LocalNode.Disk.KEPT));
+      announce("restarted " + nodes);
     }
   }
 

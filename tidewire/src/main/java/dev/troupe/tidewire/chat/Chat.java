@@ -110,16 +110,6 @@ public final class Chat {
     return users.localCount() + rooms.localCount();
   }
 
-  /** Up to {@code limit} of the rooms that run on this node. */
-  public CompletableFuture<List<String>> localRooms(int limit) {
-    return rooms.localIds(limit);
-  }
-
-  /** How many users run on this node. */
-  public int localUserCount() {
-    return users.localCount();
-  }
-
   /** Whether {@code text} may name a user or a room. */
   public static boolean isName(String text) {
     for (int i = 0; i < text.length(); i++) {

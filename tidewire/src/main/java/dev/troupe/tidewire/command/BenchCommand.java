@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,30 @@ final class BenchCommand implements Callable<Integer> {
           "For each node's JVM, such as -J-XX:+UseZGC. {node} stands for the node's name.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--upgrade",
+      paramLabel = "CLASSES",
+      description = "A folder or jar with a newer version, for nodes that restart or join.")
+  @Nullable Path upgrade;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkloadFile file = workload.read();
     file.workload();
+    if (upgrade != null && !Files.exists(upgrade)) {
+      throw new IllegalArgumentException("There is no " + upgrade + " to upgrade to");
+    }
     Machine machine = cpus == null ? Machine.available() : Machine.of(cpus);
     Path folder = folder();
-    Bench bench = new Bench(file, folder, machine, Tidewire.class, jvmOptions, console::progress);
+    Bench bench =
+        new Bench(
+            file,
+            folder,
+            machine,
+            Tidewire.class,
+            jvmOptions,
+            Optional.ofNullable(upgrade),
+            console::progress);
     return console.conclude(bench.run(), folder);
   }
 

@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.demo;
 
-import dev.troupe.cluster.view.Member;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
@@ -15,7 +14,6 @@ import tools.jackson.databind.json.JsonMapper;
 /** What {@code bin/tidewire serve} runs, with a {@link NodeReport} on each line of its output. */
 final class DemoNode {
   private static final Duration BETWEEN_REPORTS = Duration.ofMillis(200);
-  private static final int MOST_ROOMS = 1000;
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
 
@@ -43,11 +41,6 @@ final class DemoNode {
 
   private static NodeReport report(Server server) {
     return new NodeReport(
-        server.node().isReady(),
-        server.gateway().uri(),
-        server.node().cluster().reachable().stream().map(Member::name).toList(),
-        server.chat().localRooms(MOST_ROOMS).exceptionally(_ -> List.of()).join(),
-        server.chat().localUserCount(),
-        server.gateway().clientCount());
+        server.node().portrait().join(), server.gateway().uri(), server.gateway().clientCount());
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.demo;
 
+import dev.troupe.node.picture.Portrait;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.Jvm;
 import dev.troupe.testkit.cluster.LocalNode;
@@ -8,11 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The JVM of one {@link DemoNode}, over its kills and starts. Thread-safe. */
 final class NodeProcess {
@@ -72,25 +73,22 @@ final class NodeProcess {
     }
   }
 
-  /** In the form that {@code <troupe-picture>} shows. */
-  synchronized ObjectNode picture() {
-    ObjectNode node = JSON.createObjectNode().put("name", name());
+  /** The node's own portrait, with only its rooms named, and with its sessions. */
+  synchronized Portrait picture() {
     if (!machine.isAlive()) {
-      return node.put("state", "down");
+      return new Portrait(name(), "down", "", 0, List.of(), List.of());
     }
-    node.put("state", report != null && report.ready() ? "up" : "starting");
-    node.put("detail", "JVM " + machine.jvm().pid());
-    if (report != null) {
-      var rooms = report.rooms();
-      node.put("processes", rooms.size() + report.users() + report.sessions());
-      node.putPOJO("reaches", report.reaches());
-      ArrayNode kinds = node.putArray("kinds");
-      var named = rooms.stream().sorted().toList();
-      kinds.addObject().put("kind", "room").put("count", rooms.size()).putPOJO("names", named);
-      kinds.addObject().put("kind", "user").put("count", report.users());
-      kinds.addObject().put("kind", "session").put("count", report.sessions());
+    String jvm = "JVM " + machine.jvm().pid();
+    if (report == null) {
+      return new Portrait(name(), "starting", jvm, 0, List.of(), List.of());
     }
-    return node;
+    Portrait own = report.portrait();
+    var kinds = new ArrayList<>(own.kinds());
+    kinds.replaceAll(
+        it -> it.kind().equals("room") ? it : new Portrait.Kind(it.kind(), it.count(), List.of()));
+    kinds.add(new Portrait.Kind("session", report.sessions(), List.of()));
+    int processes = kinds.stream().mapToInt(Portrait.Kind::count).sum();
+    return new Portrait(name(), own.state(), jvm, processes, own.reaches(), kinds);
   }
 
   private void follow(Jvm jvm) {

@@ -1,13 +1,11 @@
 package dev.troupe.tidewire.demo;
 
+import dev.troupe.node.picture.Portrait;
 import java.net.URI;
-import java.util.List;
 
 /** What a node says of itself, several times a second. */
-record NodeReport(
-    boolean ready,
-    URI gateway,
-    List<String> reaches,
-    List<String> rooms,
-    int users,
-    int sessions) {}
+record NodeReport(Portrait portrait, URI gateway, int sessions) {
+  boolean ready() {
+    return portrait.state().equals("up");
+  }
+}

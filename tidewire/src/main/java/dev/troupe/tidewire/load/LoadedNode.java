@@ -107,11 +107,14 @@ public final class LoadedNode {
     Optional<Event.Drain> drain =
         workload.events(Event.Drain.class).stream()
             .filter(event -> event.nodes().contains(plan.index()))
+            .filter(event -> !late || event.restartAfter().isEmpty() || event.at() > from)
             .findFirst();
-    if (drain.isPresent()) {
-      leave(drain.get());
-    } else {
+    if (drain.isEmpty()) {
       finish();
+    } else if (drain.get().restartAfter().isPresent()) {
+      terminate(drain.get());
+    } else {
+      leave(drain.get());
     }
   }
 
@@ -162,6 +165,17 @@ public final class LoadedNode {
       files.accept(new Result.Drained(stage.clock().seconds() - drain.at()));
     }
     stage.node().close();
+  }
+
+  /** As in a deployment: the clients are sent elsewhere, and then the JVM gets a real SIGTERM. */
+  private void terminate(Event.Drain drain) throws IOException, InterruptedException {
+    stage.clock().sleepUntil(drain.at());
+    stage.crew().stop();
+    RunClock.await(traffic.crowd().requests()::areAllAnswered, Duration.ofSeconds(1));
+    traffic.crowd().closeAll();
+    stopRecording();
+    new ProcessBuilder("sh", "-c", "kill -TERM " + ProcessHandle.current().pid()).start();
+    Thread.sleep(SET_UP_PATIENCE); // The JVM ends once the node has drained and closed.
   }
 
   private void finish() throws IOException, InterruptedException {

@@ -36,6 +36,11 @@ public sealed interface Event {
       return List.of();
     }
 
+    /** When the nodes that it stops are started again, in seconds from its beginning. */
+    default OptionalDouble restartAfter() {
+      return OptionalDouble.empty();
+    }
+
     /** Whether it touches either node, or the way between them. */
     default boolean comesBetween(int one, int other) {
       return nodes().contains(one) || nodes().contains(other);
@@ -91,7 +96,13 @@ public sealed interface Event {
   /** The new nodes are numbered from {@code firstNode} on. */
   record Join(double at, int firstNode, int count) implements Fault {}
 
-  record Drain(double at, List<Integer> nodes) implements Fault {}
+  /** With {@code restartAfter} the nodes stop on SIGTERM and return. Without, they leave. */
+  record Drain(double at, List<Integer> nodes, OptionalDouble restartAfter) implements Fault {
+    @Override
+    public double lasts() {
+      return restartAfter.orElse(0);
+    }
+  }
 
   record SlowReceivers(double at, int count, double handleMillis, double lasts) implements Event {}
 

@@ -47,7 +47,7 @@ final class EventList {
           new Event.Partition(at, sides(fields), fields.positive("for_s"), fields.flag("one_way"));
       case "reset" -> new Event.Reset(at, nodes(fields));
       case "join" -> join(at, fields);
-      case "drain" -> new Event.Drain(at, nodes(fields));
+      case "drain" -> new Event.Drain(at, nodes(fields), restartAfter(fields));
       case "slow_receivers" ->
           new Event.SlowReceivers(
               at,
@@ -75,15 +75,17 @@ final class EventList {
     };
   }
 
+  private static OptionalDouble restartAfter(Fields fields) {
+    return fields.has("restart_after_s")
+        ? OptionalDouble.of(fields.number("restart_after_s"))
+        : OptionalDouble.empty();
+  }
+
   private Event kill(double at, Fields fields) {
-    OptionalDouble restartAfter =
-        fields.has("restart_after_s")
-            ? OptionalDouble.of(fields.number("restart_after_s"))
-            : OptionalDouble.empty();
     return new Event.Kill(
         at,
         nodes(fields),
-        restartAfter,
+        restartAfter(fields),
         fields.choice("disk", Event.Disk.KEPT),
         fields.flag("silent"));
   }

@@ -33,7 +33,8 @@ public final class Hosting {
             Arrays.fill(presentFrom, join.firstNode(), join.firstNode() + join.count(), join.at());
         case Event.Kill kill ->
             move(kill, kill.at() + kill.restartAfter().orElse(NEVER), presentFrom);
-        case Event.Drain drain -> move(drain, NEVER, presentFrom);
+        case Event.Drain drain ->
+            move(drain, drain.at() + drain.restartAfter().orElse(NEVER), presentFrom);
         default -> {}
       }
     }

@@ -85,8 +85,8 @@ public record Workload(
   public SortedSet<Integer> survivors() {
     SortedSet<Integer> running = new TreeSet<>(IntStream.range(0, nodesEver()).boxed().toList());
     for (Event.Fault fault : events(Event.Fault.class)) {
-      if (fault instanceof Event.Kill kill && kill.restartAfter().isPresent()) {
-        running.addAll(kill.nodes());
+      if (fault.restartAfter().isPresent()) {
+        running.addAll(fault.nodes());
       } else if (fault instanceof Event.Kill || fault instanceof Event.Drain) {
         fault.nodes().forEach(running::remove);
       }

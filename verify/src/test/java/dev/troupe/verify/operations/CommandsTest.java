@@ -74,7 +74,8 @@ class CommandsTest {
   void topCountsTheRestartsOfKeptProcesses() throws Exception {
     String node = "--node=" + cluster.node(2).ask("till faulty").substring(1, 3);
     cluster.node(2).ask("tell-till faulty crash");
-    eventually(() -> operator.run("top", node, "--by=restarts").out().matches("(?s).*1 +till +faulty.*"));
+    eventually(
+        () -> operator.run("top", node, "--by=restarts").out().matches("(?s).*1 +till +faulty.*"));
   }
 
   @Test
@@ -187,7 +188,8 @@ class CommandsTest {
   void aDrainedNodeLeavesAndStopsButTheLastThreeStay() throws Exception {
     assertThat(operator.run("drain", "n3").succeeded()).contains("n3 has left");
     eventually(() -> operator.run("status", "--json").json().path("members").size() == 3);
-    assertThat(new Operator(cluster, cluster.node(3)).run("status").failed()).contains("not running");
+    assertThat(new Operator(cluster, cluster.node(3)).run("status").failed())
+        .contains("not running");
     assertThat(get("stock")).contains("fig = 42");
     assertThat(operator.run("drain", "n2").failed()).contains("3");
     eventually(() -> operator.run("status").status() == 0);

@@ -40,7 +40,8 @@ final class Shop implements NodeProgram {
     var recording = new Recording();
     recording.start();
     var tills = node.keepAlive("till", _ -> new Clerk());
-    var clerks = node.supervise(DynamicSupervisorSpec.<Integer, String>of("clerks", _ -> new Clerk()));
+    var clerks =
+        node.supervise(DynamicSupervisorSpec.<Integer, String>of("clerks", _ -> new Clerk()));
     console.on("till", id -> tills.get(id.getFirst()).start());
     console.on("tell-till", words -> tills.get(words.getFirst()).sendTracked(words.getLast()));
     console.on(
@@ -49,7 +50,9 @@ final class Shop implements NodeProgram {
           IntStream.range(0, CLERKS).forEach(clerk -> clerks.startChild(clerk).join());
           clerks.startChild(1).join().send("bustle");
           clerks.startChild(2).join().send("crash");
-          stall(node.spawn(new Clerk(), SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(10, 1 << 20))));
+          stall(
+              node.spawn(
+                  new Clerk(), SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(10, 1 << 20))));
           return stall(clerks.startChild(0).join());
         });
     console.on(
