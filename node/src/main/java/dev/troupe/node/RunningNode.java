@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the part that it is for. */
 final class RunningNode implements Node {
-  private static final Duration DRAIN_BEFORE_EXIT = Duration.ofSeconds(20);
+  private static final Duration DRAIN_BEFORE_EXIT = Duration.ofMinutes(1);
 
   private final Assembly parts;
   private final Lifetime lifetime;

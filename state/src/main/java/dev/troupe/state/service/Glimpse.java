@@ -30,8 +30,9 @@ public record Glimpse(List<Entry> entries, boolean more) {
     Map<Bytes, List<Row>> byPlace = new LinkedHashMap<>();
     for (Row row : slice.rows()) {
       // Part of a counter's rows would add up to a wrong number.
-      if (!slice.hasMore() || !Places.isWithin(slice.next(), row.place())) {
-        byPlace.computeIfAbsent(row.place(), _ -> new ArrayList<>()).add(row);
+      Bytes place = placeOf(row);
+      if (!slice.hasMore() || !Places.isWithin(slice.next(), place)) {
+        byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(row);
       }
     }
     return new Glimpse(
@@ -42,7 +43,7 @@ public record Glimpse(List<Entry> entries, boolean more) {
   private static Entry entry(List<Row> rows, Codec codec) {
     Row first = rows.getFirst();
     String type = Places.type(first.place());
-    String leaf = type.substring(type.lastIndexOf(',') + 1).split("[<>]")[0];
+    String leaf = leafOf(type);
     if (Row.isEphemeral(first.writer())) {
       Attendee process = Attendee.of(first);
       return new Entry(
@@ -50,7 +51,20 @@ public record Glimpse(List<Entry> entries, boolean more) {
           List.of("<" + process.node().name() + "." + process.number() + ">"),
           leaf.equals("presence") ? List.of(text(Attendee.metadata(first), codec)) : List.of());
     }
-    return new Entry(type, path(first.place(), codec), values(leaf, rows, codec));
+    return new Entry(type, path(placeOf(first), codec), values(leaf, rows, codec));
+  }
+
+  /** The kind of value at the bottom of any maps. */
+  private static String leafOf(String type) {
+    return type.substring(type.lastIndexOf(',') + 1).split("[<>]")[0];
+  }
+
+  /** A counter's rows lie below its place, each under the number of a share. */
+  private static Bytes placeOf(Row row) {
+    Bytes place = row.place();
+    return leafOf(Places.type(place)).equals("counter")
+        ? Bytes.copyOf(place.toArray(), 0, place.length() - Long.BYTES)
+        : place;
   }
 
   private static List<String> values(String leaf, List<Row> rows, Codec codec) {

@@ -55,10 +55,12 @@ class RollingRestartTest {
     assertThat(run.number("/deliveries")).isGreaterThan(50_000);
     assertThat(run.number("/writes_acknowledged")).isGreaterThan(1000);
     for (int node = 0; node < NODES; node++) {
-      assertThat(out.resolve("n" + node).resolve("log"))
-          .content()
-          .containsOnlyOnce("Posts have a language")
-          .doesNotContain("Draining took", "cannot be read", "Dropped");
+      String log = Files.readString(out.resolve("n" + node).resolve("log"));
+      assertThat(log).doesNotContain("Draining took", "cannot be read", "Dropped");
+      // Nothing moves back to a restarted node, so the last never sees a post.
+      if (node < NODES - 1) {
+        assertThat(log).containsOnlyOnce("Posts have a language");
+      }
     }
   }
 

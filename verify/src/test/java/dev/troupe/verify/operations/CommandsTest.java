@@ -3,6 +3,7 @@ package dev.troupe.verify.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.verify.nodes.RealCluster;
 import dev.troupe.verify.nodes.RealNode;
@@ -40,6 +41,7 @@ class CommandsTest {
     operator = new Operator(cluster, cluster.node(0));
     stalled = cluster.node(1).ask("staff");
     cluster.node(1).ask("write");
+    cluster.node(2).ask("restock");
     eventually(() -> operator.run("status").status() == 0);
   }
 
@@ -193,6 +195,20 @@ class CommandsTest {
     assertThat(get("stock")).contains("fig = 42");
     assertThat(operator.run("drain", "n2").failed()).contains("3");
     eventually(() -> operator.run("status").status() == 0);
+  }
+
+  @Test
+  @Order(LATE + 4)
+  void aBackupOfAllRunningNodesCanBeRestored() throws Exception {
+    List<RealNode> nodes = cluster.living();
+    nodes.forEach(node -> node.machine().backUpDisk());
+    cluster.node(0).ask("restock");
+    nodes.forEach(node -> node.machine().kill());
+    nodes.forEach(node -> node.restart(Disk.OLD));
+    nodes.forEach(RealNode::awaitReady);
+    eventually(() -> operator.run("status").status() == 0);
+    assertThat(get("stock")).contains("fig = 42");
+    assertThat(operator.run("page").succeeded()).matches("http://127.0.0.1:\\d+/#\\w{64}\n");
   }
 
   private String get(String key) throws Exception {

@@ -61,6 +61,7 @@ final class Shop implements NodeProgram {
           Pid<String> holder = node.spawn(new Clerk());
           return node.name(name.getFirst(), String.class).register(holder).thenApply(_ -> holder);
         });
+    console.on("restock", _ -> node.state().map("stock", String.class, Kind.counter()).at("fig").add(2));
     console.on("write", _ -> write(node.state(), node.spawn(new Clerk())));
     console.on(
         "dump",
@@ -83,7 +84,6 @@ final class Shop implements NodeProgram {
     return CompletableFuture.allOf(
         state.set("fruit", String.class).addAll(List.of("fig", "yam & co", "\033[2J")),
         state.map("stock", String.class, Kind.counter()).at("fig").add(40),
-        state.map("stock", String.class, Kind.counter()).at("fig").add(2),
         state.register("motto", String.class).set("fresh"),
         state.flag("open").enable(),
         state.presence("here", String.class).track(present, "early"));
