@@ -3,8 +3,8 @@ package dev.troupe.verify.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.Damage;
+import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.verify.nodes.RealCluster;
 import dev.troupe.verify.nodes.RealNode;
 import java.nio.file.Files;

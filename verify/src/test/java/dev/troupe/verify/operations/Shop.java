@@ -61,7 +61,8 @@ final class Shop implements NodeProgram {
           Pid<String> holder = node.spawn(new Clerk());
           return node.name(name.getFirst(), String.class).register(holder).thenApply(_ -> holder);
         });
-    console.on("restock", _ -> node.state().map("stock", String.class, Kind.counter()).at("fig").add(2));
+    console.on(
+        "restock", _ -> node.state().map("stock", String.class, Kind.counter()).at("fig").add(2));
     console.on("write", _ -> write(node.state(), node.spawn(new Clerk())));
     console.on(
         "dump",
