@@ -19,8 +19,8 @@ final class Ballot {
 
   final List<Seat> refusals = new ArrayList<>(0);
 
-  /** How many of the granters knew the name already. */
-  int known;
+  /** Whether every granter so far knew of a kept process that should be running. */
+  boolean known = true;
 
   private long majoritySince = Long.MAX_VALUE;
 
@@ -29,7 +29,7 @@ final class Ballot {
     if (!granted) {
       refusals.add(seat);
     }
-    known += wasKnown ? 1 : 0;
+    known &= wasKnown || !granted;
   }
 
   /** Call this while the claim has a majority. */

@@ -65,6 +65,15 @@ public final class Grants {
     table.removeIf(grant -> isOrphan(grant, now));
   }
 
+  /** In a changed group, the replicas that missed a stop could come to be a majority. */
+  void doubtOrphans(long now) {
+    table.replaceAll(
+        grant -> {
+          Standing before = grant.before() == Standing.SURE ? Standing.DOUBTFUL : grant.before();
+          return grant.tenant().grant(before, isOrphan(grant, now) ? Standing.DOUBTFUL : grant.standing());
+        });
+  }
+
   int size() {
     return table.size();
   }

@@ -132,7 +132,7 @@ public final class Holder {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
-      hold.owner.onWon(ballot.known >= hold.shard.group().majority());
+      hold.owner.onWon(ballot.known);
     }
   }
 

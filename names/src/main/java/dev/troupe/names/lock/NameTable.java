@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,15 @@ final class NameTable<V> {
       }
     }
     shrinkIfSparse();
+  }
+
+  void replaceAll(UnaryOperator<V> replacement) {
+    for (int slot = 0; slot < values.length; slot++) {
+      V value = valueAt(slot);
+      if (value != null) {
+        values[slot] = replacement.apply(value);
+      }
+    }
   }
 
   List<String> namesWhere(Predicate<V> condition) {

@@ -40,6 +40,7 @@ public final class Replica {
 
   private final List<Tenant> running = new ArrayList<>();
   private long servesFrom = Long.MAX_VALUE;
+  private long lastView;
   private long fencingToken;
 
   public Replica(Site site, Listener listener) {
@@ -82,6 +83,12 @@ public final class Replica {
       settlement.onRenewalsUntil(servesFrom);
     }
     settlement.onView(view.number(), site.now());
+    for (int shard = 0; shard < shards.size(); shard++) {
+      if (view.group(shard).since() > lastView) {
+        grants(shard).doubtOrphans(site.now());
+      }
+    }
+    lastView = view.number();
   }
 
   public void onRenew(NodeId from, NamesMessage.Renew renew) {

@@ -1,0 +1,48 @@
+# Bringing processes back, and keeping them stopped
+
+When a node dies, its 83,000 kept processes must run elsewhere within 5 s, of which the lease takes 3.
+
+## The replicas remember
+The design read the ids from shared state. But the replicas already have each name in memory, so a kept name stays in their tables as an
+*orphan* when its lease runs out. Each seat, 500 ms after the one before, sends the orphans to the node that a hash picks. Everybody picks the same
+one, so requests meet and do not race. Shared state, the *ledger*, is read only when the replicas have forgotten or disagree. We did not build
+recovery from the ledger alone, so there is no figure for it.
+
+A replica that was paused sees every lease lapse. It looks up one orphan per lease first, which tells that from a death.
+
+| five nodes, 83,000 kept and 166,000 other processes each, on a shared machine (`bin/verify names`) | |
+| --- | --- |
+DRILLS
+
+These processes do next to nothing when they start. Tidewire's do much more, and take longer.
+
+They are supervised inside the protocol, with the supervisors' own limits and backoff, and not under a `DynamicSupervisor`: the name must
+stay on the node through a restart and after giving up, or the next message would start the process again elsewhere.
+
+## A stop that came undone
+Two holders never appeared. What the simulator found, again and again, was a process that ran after its stop had been confirmed.
+
+| cause | seen in | remedy |
+| --- | --- | --- |
+| A node claimed a stale orphan and died before it read the ledger. Its grants then looked like those of a process that had run | 6 of 1,000 seeds (one traced) | such a claim is marked *tentative* |
+| A start was retried elsewhere, confirmed and stopped, and then the first request won | 1 traced | a request dies with its stream |
+| The ledger is an add-wins set. A revived process's id was added again, or the remove had seen no add | 4 of 160, with the real ledger | below |
+| The two replicas that had missed the stop became a majority when the group shrank | 1 of 300 | a change of group casts doubt on orphans, and one dissenting replica is enough to ask the ledger |
+
+One seed of the first thousand lost a process the other way: we believe an audit found its id while a claim had the name, and the claim was
+withdrawn. An audit now marks such a name too.
+
+For the ledger we considered tombstones ordered by fencing tokens. They are exact, but could never be deleted, and every idle stop would leave
+one. Instead: the ledger is read from a majority of its homes; an id that may be there is added again only if it is absent *and* every member
+has been in touch for 4 s; and a stop is confirmed only if it saw the row go, or the cluster has been that calm. What remains is an id that was
+written twice, with one write on a node that has been unreachable since. `Kept.stop` says so.
+
+SEEDS
+
+## Order between a name and a pid
+A message that waits for a look-up could be overtaken by a later one to the pid, or by the news of its sender's end. Blocking every first
+send would have held up bystanders during a recovery. So a process is held only if it sends on to the holder's node, or ends.
+
+The first version waited for any holder. Two processes that wrote to each other while both were stopped then each waited for the other's
+successor, until their messages were dropped 10 s later. We found that by reading, and the test showed it. Now a process waits only for a holder
+that is running.
