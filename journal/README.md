@@ -20,6 +20,10 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Founding a cluster once](founding-a-cluster-once.md): why empty disks never make a second one.
 - [Moving seats](moving-seats.md): changing a group without losing its majority.
 
+**Names**
+- [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
+- [Bringing processes back](bringing-processes-back.md), and keeping them stopped.
+
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).

@@ -12,7 +12,11 @@ A replica that was paused sees every lease lapse. It looks up one orphan per lea
 
 | five nodes, 83,000 kept and 166,000 other processes each, on a shared machine (`bin/verify names`) | |
 | --- | --- |
-DRILLS
+| start them all, with their ids on disk | 5.0 and 6.0 s |
+| from a silent death until the last runs elsewhere | 3.34 s |
+| a second death 3.0 s after the first: from that one | 3.31 s |
+| three nodes: the longest drain, which hands over up to 83,000 | 1.1 s |
+| four nodes, all killed: from their start until all 83,000 run | 10.7 s |
 
 These processes do next to nothing when they start. Tidewire's do much more, and take longer.
 
@@ -30,14 +34,18 @@ Two holders never appeared. What the simulator found, again and again, was a pro
 | The two replicas that had missed the stop became a majority when the group shrank | 1 of 300 | a change of group casts doubt on orphans, and one dissenting replica is enough to ask the ledger |
 
 One seed of the first thousand lost a process the other way: we believe an audit found its id while a claim had the name, and the claim was
-withdrawn. An audit now marks such a name too.
+withdrawn. An audit now marks such a name too. Another, with the real ledger, was forgotten because the ledger was read at the instant of a heal,
+before the id had reached its homes. An absence is now believed only in a calm cluster, and every shard is audited each 5 minutes in case that
+was too soon.
 
 For the ledger we considered tombstones ordered by fencing tokens. They are exact, but could never be deleted, and every idle stop would leave
 one. Instead: the ledger is read from a majority of its homes; an id that may be there is added again only if it is absent *and* every member
 has been in touch for 4 s; and a stop is confirmed only if it saw the row go, or the cluster has been that calm. What remains is an id that was
 written twice, with one write on a node that has been unreachable since. `Kept.stop` says so.
 
-SEEDS
+## A joiner's share
+Each node gave a joiner its share once. On a loaded machine the joiner came up short, and a story showed why: while it stalls, the wardens take
+its orphans for lost and start them elsewhere (11 of 38 arrived). Now the givers look again, up to three times.
 
 ## Order between a name and a pid
 A message that waits for a look-up could be overtaken by a later one to the pid, or by the news of its sender's end. Blocking every first

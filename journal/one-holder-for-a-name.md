@@ -44,4 +44,11 @@ Both are under 100. But a node is a replica of five times what it holds, so the 
 take. On a real replica it is 28 bytes at the worst size.
 
 ## Cost
-MICRO
+| three nodes on 12 cores of a busy machine | Troupe | Erlang's `global` |
+| --- | --- | --- |
+| registrations a second, 1,024 in flight | 125,000 | 649 with one caller, 242 with one on each node |
+| with one in flight | 2,400 | 649 |
+
+So the factor of about 200 comes from names not waiting for each other; one at a time it is under 4. A message that a named process handles and
+passes on costs 124 ns against 63 for an unnamed one: its lease check reads the clock twice. A clock that another thread keeps would be cheaper,
+but is stale just when it matters, on waking from a pause. Sending by a cached name adds 19 ns, for the count that lets a move lose nothing.

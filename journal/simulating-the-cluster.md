@@ -56,8 +56,7 @@ stream also ends when no ping of the last 4.5 s has been answered. 3,000 seeds t
 Each protocol was first simulated against stand-ins for the others. The `stack` scenario removes them, and failed at once:
 in 4 of 160 seeds a kept process ran again after its stop was confirmed. The stand-in for the ledger was slow and flaky, but
 linearizable; the real one is an add-wins set on sloppy quorums. Three times a node that had revived the process added its id
-again, and the remove did not see that add. Once the remove was acknowledged without having undone the only add. This is
-open. The check is kept as `stack-stops`, and `stack` runs without stops so that it can guard everything else meanwhile.
+again, and the remove did not see that add. Once the remove was acknowledged without having undone the only add. [Bringing processes back](bringing-processes-back.md) tells how that was mended.
 
 ## What it cannot see
 A class-initialization cycle left `Reason.SHUTDOWN` null on any node whose codec loaded the enum first. No simulation has

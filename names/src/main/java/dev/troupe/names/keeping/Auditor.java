@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the kept processes that every replica has forgotten, as after a restart of the whole
- * cluster. When a shard's seats have changed or restarted, its first seat within reach compares the
- * ledger with its grants.
+ * cluster. When a shard's seats have changed or restarted, and every few minutes, its first seat
+ * within reach compares the ledger with its grants.
  */
 final class Auditor {
   private static final int AUDITS_AT_ONCE = 4;
@@ -24,6 +24,9 @@ final class Auditor {
 
   /** A seat stands in for an earlier one only after the worst of a recovery is over. */
   private static final long TO_STAND_IN = Duration.ofSeconds(5).toNanos();
+
+  /** For a process that was forgotten on the word of a ledger that was slow to converge. */
+  private static final long BETWEEN_ROUTINES = Duration.ofMinutes(5).toNanos();
 
   private final Site site;
   private final Keeper keeper;
@@ -37,6 +40,8 @@ final class Auditor {
   private long[] due = {};
   private @Nullable View last;
   private int running;
+  private long nextRoutine;
+  private int routineShard;
 
   Auditor(Keeper keeper, Replica replica, IntConsumer onAudited) {
     this.site = keeper.site;
@@ -63,7 +68,10 @@ final class Auditor {
 
   void tick() {
     long now = site.now();
-    if (keeper.bookkeeper.isCalm()) {
+    if (last != null && keeper.bookkeeper.isCalm()) {
+      if (now >= nextRoutine) {
+        planRoutine(now);
+      }
       pending.or(provisional);
       provisional.clear();
     }
@@ -77,6 +85,15 @@ final class Auditor {
       } else if (due[shard] <= now) {
         audit(shard);
       }
+    }
+  }
+
+  /** One shard at a time, so that the work is spread thin. */
+  private void planRoutine(long now) {
+    nextRoutine = now + BETWEEN_ROUTINES / due.length;
+    routineShard = (routineShard + 1) % due.length;
+    if (isFirstWithinReach(routineShard)) {
+      pending.set(routineShard);
     }
   }
 

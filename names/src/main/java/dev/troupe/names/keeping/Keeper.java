@@ -197,6 +197,6 @@ public final class Keeper {
 
   private boolean isStale(Load load) {
     Kind kind = kinds.get(load.kind());
-    return kind != null && Math.abs(kind.running() - load.count()) > load.count() / 16;
+    return kind != null && Math.abs(kind.running() - load.count()) > load.count() / 64;
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which nodes offer to host which kinds, and the choice among them. */
@@ -83,6 +84,14 @@ final class Market {
   @Nullable NodeId heir(String name) {
     Stall heir = favourite(name, null);
     return heir == null ? null : heir.node;
+  }
+
+  /** How many of a kind these nodes run, as far as this node knows. */
+  int load(String kind, Predicate<NodeId> nodes) {
+    return byKind.getOrDefault(kind, List.of()).stream()
+        .filter(stall -> nodes.test(stall.node))
+        .mapToInt(stall -> stall.load)
+        .sum();
   }
 
   boolean hosts(NodeId node, String kind) {

@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,26 @@ import org.jspecify.annotations.Nullable;
 final class Mover {
   private static final int MOVES_AT_ONCE = 256;
 
+  /** A new node can be so slow that the wardens start some of its share elsewhere. */
+  private static final int ROUNDS_PER_SHARE = 4;
+
+  /** Time for the moves to end, and for the new member to say what it has. */
+  private static final long BETWEEN_ROUNDS = Duration.ofSeconds(5).toNanos();
+
   /** With no {@code heir}, any node will do. */
   private record Move(Ward ward, @Nullable NodeId heir) {}
 
-  /** What a new member gets, once it has declared the kind. */
-  private record Share(String member, Kind kind, int count) {}
+  /**
+   * What a new member gets, once it has declared the kind.
+   *
+   * @param fair how many it should have in all
+   * @param ours the part of that which this node gives
+   */
+  private record Share(String member, Kind kind, double fair, double ours, int round, long due) {
+    Share again(long later) {
+      return new Share(member, kind, fair, ours, round + 1, later);
+    }
+  }
 
   private final Keeper keeper;
   private final ArrayDeque<Move> planned = new ArrayDeque<>();
@@ -41,7 +57,10 @@ final class Mover {
     for (String member : next) {
       for (Kind kind : keeper.kinds()) {
         if (!members.contains(member) && kind.options.rebalance() && kind.running() > 0) {
-          owed.add(new Share(member, kind, shareOf(kind.running(), next.size())));
+          double own = kind.running();
+          double all =
+              own + keeper.market.load(kind.name, node -> !node.equals(keeper.site.self()));
+          owed.add(new Share(member, kind, all / next.size(), own / all, 1, 0));
         }
       }
     }
@@ -59,23 +78,27 @@ final class Mover {
     }
   }
 
-  /** Rounds at random, so that many nodes with few processes each still give their share. */
-  private int shareOf(int count, int nodes) {
-    return (count + keeper.site.random().nextInt(nodes)) / nodes;
-  }
-
   private boolean isReady(Share share) {
     NodeId heir = keeper.site.reachable(share.member());
-    return heir != null && keeper.market.hosts(heir, share.kind().name);
+    return keeper.site.now() >= share.due()
+        && heir != null
+        && keeper.market.hosts(heir, share.kind().name);
   }
 
   private void planShare(Share share) {
     owed.remove(share);
     NodeId heir = keeper.site.reachable(share.member());
+    double missing =
+        share.fair() - keeper.market.load(share.kind().name, node -> node.equals(heir));
+    // Rounded at random, so that many nodes with few processes each still give their part.
+    long count = (long) (Math.max(0, missing) * share.ours() + keeper.site.random().nextDouble());
+    if (share.round() < ROUNDS_PER_SHARE && missing >= 1) {
+      owed.add(share.again(keeper.site.now() + BETWEEN_ROUNDS));
+    }
     keeper
         .wards(share.kind())
         .filter(ward -> ward.isRunning() && ward.mayMove())
-        .limit(share.count())
+        .limit(count)
         .forEach(ward -> planned.add(new Move(ward, heir)));
   }
 

@@ -70,7 +70,9 @@ public final class Grants {
     table.replaceAll(
         grant -> {
           Standing before = grant.before() == Standing.SURE ? Standing.DOUBTFUL : grant.before();
-          return grant.tenant().grant(before, isOrphan(grant, now) ? Standing.DOUBTFUL : grant.standing());
+          return grant
+              .tenant()
+              .grant(before, isOrphan(grant, now) ? Standing.DOUBTFUL : grant.standing());
         });
   }
 

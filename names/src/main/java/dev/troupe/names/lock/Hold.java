@@ -16,7 +16,10 @@ public final class Hold {
       return false;
     }
 
-    /** {@code known}: all that granted it knew of a kept process of this name that was never stopped. */
+    /**
+     * {@code known}: all that granted it knew of a kept process of this name that was never
+     * stopped.
+     */
     void onWon(boolean known);
 
     /** The claim cannot win: there is a rival, or no majority within reach. */

@@ -21,12 +21,7 @@ final class Scenarios {
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
     all.put("names", NamesScenario::new);
-    all.put("stack", simulation -> new StackScenario(simulation, false));
+    all.put("stack", StackScenario::new);
     return all;
-  }
-
-  /** Those that show a bug which is still open; see docs/simulator.md. They run only by name. */
-  static Map<String, Function<Simulation, Scenario>> failing() {
-    return Map.of("stack-stops", simulation -> new StackScenario(simulation, true));
   }
 }

@@ -26,7 +26,6 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class Simulate implements Callable<Integer> {
   private final Map<String, Function<Simulation, Scenario>> known;
-  private final List<String> byDefault;
 
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -63,19 +62,17 @@ final class Simulate implements Callable<Integer> {
 
   Simulate() {
     this(Scenarios.all());
-    known.putAll(Scenarios.failing());
   }
 
   Simulate(Map<String, Function<Simulation, Scenario>> known) {
     this.known = new LinkedHashMap<>(known);
-    byDefault = List.copyOf(known.keySet());
   }
 
   @Override
   public Integer call() {
     int count = seeds != null ? seeds : seed != null ? 1 : 100;
     long first = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
-    List<String> names = scenarios != null ? scenarios : byDefault;
+    List<String> names = scenarios != null ? scenarios : List.copyOf(known.keySet());
     require(count > 0 && seconds > 0, "--seeds and --seconds must be at least 1");
     require(nodes == null || nodes > 0, "--nodes must be at least 1");
     require(!trace || count == 1, "--trace needs a single --seed");

@@ -60,11 +60,9 @@ final class Herd {
     protocol.site.soon(() -> protocol.keeper.declare(kind));
   }
 
-  void start(boolean stopping) {
+  void start() {
     sometimes(Duration.ofMillis(400), this::startOne);
-    if (stopping) {
-      sometimes(Duration.ofSeconds(1), this::stopOne);
-    }
+    sometimes(Duration.ofSeconds(1), this::stopOne);
     sometimes(Duration.ofMillis(500), this::useOne);
     sometimes(Duration.ofSeconds(1), this::crashOne);
   }

@@ -19,7 +19,6 @@ public class NamesLoad implements Scenario {
   private final Stage stage;
   private final Race race;
   private final Herd herd;
-  private boolean stopping = true;
   private long healedAt;
 
   /** {@code ledgers} gives a booting node its way to the ids of kept processes. */
@@ -29,11 +28,6 @@ public class NamesLoad implements Scenario {
     stage = new Stage(simulation);
     race = new Race(simulation, stage);
     herd = new Herd(simulation, stage);
-  }
-
-  /** Has the clients stop no kept process. */
-  public void neverStop() {
-    stopping = false;
   }
 
   /** A node's part in the protocol. */
@@ -53,7 +47,7 @@ public class NamesLoad implements Scenario {
   @Override
   public void startLoad() {
     race.start(Duration.ofMillis(simulation.pick(List.of(50, 200))));
-    herd.start(stopping);
+    herd.start();
   }
 
   @Override

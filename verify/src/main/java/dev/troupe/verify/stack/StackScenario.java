@@ -35,17 +35,14 @@ public final class StackScenario implements Scenario {
   private final List<Scenario> layers;
   private final Set<Machine> askedToGo = new HashSet<>();
 
-  /** If {@code stopping}, clients also stop kept processes, which must then stay down. */
-  public StackScenario(Simulation simulation, boolean stopping) {
+  /** A scenario for one simulation. */
+  public StackScenario(Simulation simulation) {
     this.simulation = simulation;
     var repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 20, 60)));
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
     state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
     var names = new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node)));
-    if (!stopping) {
-      names.neverStop();
-    }
     layers = List.of(state, names, membership);
   }
 

@@ -2,7 +2,9 @@ package dev.troupe.verify.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.wire.Keys;
 import dev.troupe.verify.simulation.Machine;
+import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +86,28 @@ class NamesStoriesTest {
 
       checkNobodyWasHurt(simulation, scenario);
     }
+  }
+
+  @Test
+  void aJoinerThatIsSlowToStartStillGetsItsShare() {
+    var simulation = new Simulation(1);
+    NamesScenario scenario = racing(simulation, 3);
+    simulation.runFor(Duration.ofSeconds(100));
+    checkNobodyWasHurt(simulation, scenario);
+    long all = simulation.nodes().stream().mapToLong(NamesStoriesTest::keptOn).sum();
+
+    SimulatedNode joiner = simulation.join().node();
+    simulation.runUntil(Duration.ofSeconds(10), () -> keptOn(joiner) > 0);
+    joiner.pause(Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(25));
+
+    assertThat(keptOn(joiner)).isBetween(all / 4 - 2, all / 4 + 4);
+  }
+
+  private static long keptOn(SimulatedNode node) {
+    return NamesLoad.protocolOf(node).directory.residents().stream()
+        .filter(resident -> Keys.isKept(resident.name()))
+        .count();
   }
 
   private static NamesScenario racing(Simulation simulation, int nodes) {

@@ -67,7 +67,11 @@ public final class RestartDrill {
   private String join() {
     RealNode joiner = cluster.join().awaitReady();
     Events.await(
-        () -> check(count(joiner) >= rooms / (NODES + 1) - NODES, "the joiner has no share"));
+        () ->
+            check(
+                count(joiner) >= rooms / (NODES + 1) - NODES,
+                "the joiner has only %d",
+                count(joiner)));
     awaitRunning(rooms);
     return "the joiner took %,d of %,d".formatted(count(joiner), rooms);
   }
