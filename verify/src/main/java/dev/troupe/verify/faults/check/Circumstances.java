@@ -22,6 +22,9 @@ final class Circumstances {
   /** The longest pause or stall that excuses nothing. The documents say 1.5 s. */
   static final long HARMLESS_STALL = SECOND;
 
+  /** No stream may end before 3 s have passed, so less cannot explain it. */
+  private static final long HARMLESS_STARVATION = 3 * SECOND;
+
   /** For so long after a fault, streams may still end or be missing. */
   static final long AFTERMATH = 10 * SECOND;
 
@@ -135,7 +138,8 @@ final class Circumstances {
   private static boolean isUnsteady(Life life, Span span) {
     return life.began() > span.from()
         || life.ended() < span.to() + 5 * SECOND
-        || life.stalled(span) > HARMLESS_STALL;
+        || life.stalled(span) > HARMLESS_STALL
+        || life.starved(span) > HARMLESS_STARVATION;
   }
 
   private static boolean hinders(Fact.Hindered fault, Life from, Life to) {

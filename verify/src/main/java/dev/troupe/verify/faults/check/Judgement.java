@@ -1,6 +1,7 @@
 package dev.troupe.verify.faults.check;
 
 import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.history.Life;
 import dev.troupe.verify.faults.history.Span;
 import java.time.Duration;
 import java.util.List;
@@ -33,12 +34,24 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new ProgressCheck(history, weather).judge());
     List<Span> fair = weather.fairSpans();
     String summary =
-        "%,d events; %.0f s of fair weather, in %.0f s of which some node stalled"
+        "%,d events; %.0f s of fair weather, in %.0f s of which some node stalled; nodes were starved of cores for %.0f%% of their time"
             .formatted(
                 history.size(),
                 fair.stream().mapToLong(Span::length).sum() / 1e6,
-                fair.stream().mapToLong(weather::stalled).sum() / 1e6);
+                fair.stream().mapToLong(weather::stalled).sum() / 1e6,
+                starvedPercent(history));
     return new Judgement(verdicts, summary);
+  }
+
+  private static double starvedPercent(History history) {
+    long starved = 0;
+    long lived = 1;
+    for (Life life : history.nodes()) {
+      Span presence = Circumstances.presence(life);
+      starved += life.starved(presence);
+      lived += presence.length();
+    }
+    return 100.0 * starved / lived;
   }
 
   /** Whether nothing was found against any promise. */

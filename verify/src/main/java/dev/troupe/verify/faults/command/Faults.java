@@ -32,6 +32,9 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--nodes", description = "From 5 to 9. Default: 5 to 7, by the seed.")
   private @Nullable Integer nodes;
 
+  @Option(names = "--slowdown", description = "Divides the load. Default: what the cores can bear.")
+  private int slowdown;
+
   @Option(
       names = "--only",
       split = ",",
@@ -55,8 +58,11 @@ public final class Faults implements Callable<Integer> {
     Path folder =
         keep == null ? Files.createTempDirectory("troupe-faults-") : keep.toAbsolutePath();
     List<Fault> faults = only == null ? List.of(Fault.values()) : only;
-    var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults);
-    IO.println("Seed %d: %d nodes, %d s of faults, in %s".formatted(seed, size, seconds, folder));
+    int divisor = slowdown > 0 ? slowdown : LocalRun.slowdownFor(size);
+    var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults, divisor);
+    IO.println(
+        "Seed %d: %d nodes, %d s of faults, 1/%d of the load, in %s"
+            .formatted(seed, size, seconds, divisor, folder));
     History history = run.run();
     printFaults(history);
     Judgement judgement = Judgement.of(history, Duration.ZERO);

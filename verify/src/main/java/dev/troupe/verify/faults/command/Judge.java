@@ -36,6 +36,12 @@ final class Judge implements Callable<Integer> {
       description = "When a node came back with an old or empty disk.")
   private Map<String, Long> disksLost = new HashMap<>();
 
+  @Option(
+      names = "--gone",
+      paramLabel = "NODE=SECOND",
+      description = "By when a destroyed node had been removed from the cluster.")
+  private Map<String, Long> gone = new HashMap<>();
+
   @Override
   public Integer call() {
     History history = History.read(folder);
@@ -46,6 +52,8 @@ final class Judge implements Callable<Integer> {
         });
     disksLost.forEach(
         (node, second) -> history.add(OPERATOR, second * RunClock.SECOND, new Fact.DiskLost(node)));
+    gone.forEach(
+        (node, second) -> history.add(OPERATOR, second * RunClock.SECOND, new Fact.Retired(node)));
     Judgement judgement = Judgement.of(history, Duration.ofMillis(clockError));
     IO.println(judgement);
     return judgement.holds() ? 0 : 1;

@@ -19,9 +19,15 @@ import java.util.List;
 import java.util.UUID;
 
 /** Nodes, clients and faults on this machine, in a private network. */
-record LocalRun(Path folder, long seed, int nodes, Duration duration, List<Fault> faults) {
+record LocalRun(
+    Path folder, long seed, int nodes, Duration duration, List<Fault> faults, int slowdown) {
   /** With fewer cores, compiling would take most of them after each restart. */
   private static final int CORES_FOR_THE_OPTIMIZER = 8;
+
+  /** The full load takes about 0.8 of a core for each node. */
+  static int slowdownFor(int nodes) {
+    return Math.ceilDiv(4 * nodes, 5 * Runtime.getRuntime().availableProcessors());
+  }
 
   /** Odd seeds remove a silent node quickly, so that seats and data move all the time. */
   int repairAfterSeconds() {
@@ -49,6 +55,7 @@ record LocalRun(Path folder, long seed, int nodes, Duration duration, List<Fault
   private JavaCommand part(String role, List<String> arguments) {
     var words = new ArrayList<>(List.of(role, "--histories", histories().toString()));
     words.addAll(List.of("--secret", secret().toString(), "--origin", "0"));
+    words.addAll(List.of("--slowdown", Integer.toString(slowdown)));
     words.addAll(arguments);
     boolean small = Runtime.getRuntime().availableProcessors() < CORES_FOR_THE_OPTIMIZER;
     return JavaCommand.of(Part.class, words.toArray(String[]::new))

@@ -21,7 +21,10 @@ final class RunClients implements Runnable {
   public void run() {
     List<URI> gateways = nodes.stream().map(node -> URI.create("ws://" + node + "/chat")).toList();
     Chatter.startAll(
-        gateways, site.tokens(), new Recorder(site.histories, "clients", site.clock()));
+        gateways,
+        site.tokens(),
+        new Recorder(site.histories, "clients", site.clock()),
+        site.slowdown);
     new CompletableFuture<>().join();
   }
 }

@@ -32,7 +32,9 @@ final class RunNode implements Runnable {
   public void run() {
     Address address = Address.parse(listen);
     var socket = new InetSocketAddress(address.host(), address.port());
-    var node = LoadedNode.start(settings, site.tokens(), socket, site.histories, site.clock());
+    var node =
+        LoadedNode.start(
+            settings, site.tokens(), socket, site.histories, site.clock(), site.slowdown);
     for (String line; (line = IO.readln()) != null; ) {
       List<String> words = List.of(line.split(" "));
       Thread.ofPlatform().daemon().start(() -> answer(node, words));

@@ -29,6 +29,9 @@ final class Site {
       description = "When the run began, as by 'date +%%s'; the same on every machine.")
   private long origin;
 
+  @Option(names = "--slowdown", description = "Divides the load. Default: 1.")
+  int slowdown = 1;
+
   RunClock clock() {
     return RunClock.of(histories, Instant.ofEpochSecond(origin));
   }

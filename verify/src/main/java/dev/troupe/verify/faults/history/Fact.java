@@ -9,6 +9,9 @@ public sealed interface Fact {
   /** The JVM is running. A gap between beats is a pause, or a stall of the machine. */
   record Beat() implements Fact {}
 
+  /** Lately one of the node's own threads waited for a core most of the time. */
+  record Starved(long since, long waited) implements Fact {}
+
   /** What a node says of itself, whenever that changes. */
   record Health(boolean ready, String reachable) implements Fact {}
 

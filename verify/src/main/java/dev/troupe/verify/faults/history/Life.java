@@ -10,6 +10,7 @@ public final class Life {
 
   private final String name;
   private final List<Span> stalls = new ArrayList<>();
+  private final List<Span> starvation = new ArrayList<>();
   private long began = Long.MAX_VALUE;
   private long ended = Long.MIN_VALUE;
   private long lastBeat = Long.MAX_VALUE;
@@ -21,7 +22,9 @@ public final class Life {
   void note(long time, Fact fact) {
     began = Math.min(began, time);
     ended = Math.max(ended, time);
-    if (fact instanceof Fact.Beat) {
+    if (fact instanceof Fact.Starved starved) {
+      starvation.add(new Span(starved.since(), time));
+    } else if (fact instanceof Fact.Beat) {
       if (time - PUNCTUAL > lastBeat) {
         stalls.add(new Span(lastBeat + Recorder.BEAT, time));
       }
@@ -54,12 +57,17 @@ public final class Life {
     return ended;
   }
 
-  /** When it was paused or starved. */
+  /** When it did not run at all. */
   public List<Span> stalls() {
     return stalls;
   }
 
-  /** For how much of a span it was paused or starved. */
+  /** For how much of a span it ran, but mostly waited for a core. That moves no deadline. */
+  public long starved(Span span) {
+    return starvation.stream().mapToLong(span::overlap).sum();
+  }
+
+  /** For how much of a span it did not run at all. */
   public long stalled(Span span) {
     return stalls.stream().mapToLong(span::overlap).sum();
   }

@@ -41,11 +41,11 @@ public final class Chatter {
   }
 
   /** Starts them all, for as long as the JVM lives. Some users have two connections. */
-  public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder) {
+  public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder, int slowdown) {
     HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
     for (int seat = 0; seat < SEATS; seat++) {
       var chatter = new Chatter(seat, tokens, gateways, http, recorder);
-      Pulse.every(100, "chatter " + seat, recorder, chatter::step);
+      new Pulse(recorder, slowdown).every(100, "chatter " + seat, chatter::step);
     }
   }
 

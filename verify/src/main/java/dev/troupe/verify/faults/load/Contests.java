@@ -39,9 +39,9 @@ final class Contests {
     kept.complete(node.keepAlive("kept", this::keptHolder, KeepAliveOptions.DEFAULT));
   }
 
-  void start() {
-    Pulse.every(50, "contests", recorder, () -> node.spawn(new Contender(draw(NAMES))));
-    Pulse.every(1_000, "kept", recorder, this::keepOneMore);
+  void start(Pulse pulse) {
+    pulse.every(50, "contests", () -> node.spawn(new Contender(draw(NAMES))));
+    pulse.every(1_000, "kept", this::keepOneMore);
   }
 
   private Behavior<Message> keptHolder(String id) {

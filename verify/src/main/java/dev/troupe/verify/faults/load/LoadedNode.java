@@ -24,10 +24,12 @@ public final class LoadedNode {
   private final Node node;
   private final Recorder recorder;
   private final Masses masses;
+  private final Offices offices;
   private Fact.Health health = new Fact.Health(false, "");
   private long viewNumber;
 
-  private LoadedNode(Node node, Recorder recorder) {
+  private LoadedNode(Node node, Recorder recorder, Path settings) {
+    offices = new Offices(settings);
     this.node = node;
     this.recorder = recorder;
     masses = new Masses(node, recorder);
@@ -35,33 +37,45 @@ public final class LoadedNode {
 
   /** Starts the node and its load, which run until the JVM ends. */
   public static LoadedNode start(
-      Path settings, Tokens tokens, InetSocketAddress listen, Path histories, RunClock clock) {
+      Path settings,
+      Tokens tokens,
+      InetSocketAddress listen,
+      Path histories,
+      RunClock clock,
+      int slowdown) {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
     Node node = Server.start(builder, tokens, listen, Limits.DEFAULT).node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
-    var loaded = new LoadedNode(node, recorder);
-    Pulse.every(50, "health", recorder, loaded::recordChanges);
-    new Talks(node, recorder).start();
-    new Contests(node, recorder).start();
-    new Writes(node.state(), recorder).start();
-    new Reads(node, recorder).start();
-    Pulse.every(500, "crash loops", recorder, () -> node.spawn(new CrashLoop(recorder)));
+    var loaded = new LoadedNode(node, recorder, settings);
+    var watching = new Pulse(recorder, 1);
+    watching.every(50, "health", loaded::recordChanges);
+    watching.every(1_000, "starvation", new Starvation(recorder));
+    new Reads(node, recorder).start(watching);
+    var working = new Pulse(recorder, slowdown);
+    new Talks(node, recorder).start(working);
+    new Contests(node, recorder).start(working);
+    new Writes(node.state(), recorder).start(working);
+    working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
     return loaded;
   }
 
-  /** Carries out {@code status}, {@code leave}, {@code crowd NODE} or {@code flood NODE}. */
+  /** Carries out an order from whoever inflicts the faults, and answers when it is done. */
   public String obey(List<String> words) {
-    switch (words.getFirst()) {
-      case "status" -> {
-        return status();
-      }
-      case "leave" -> node.leave().join();
-      case "crowd" -> masses.watchCrowd(words.get(1));
-      case "flood" -> masses.flood(words.get(1));
+    return switch (words.getFirst()) {
+      case "status" -> status();
+      case "leader" -> offices.leader();
+      case "voters" -> offices.voters();
+      case "leave" -> done(() -> node.leave().join());
+      case "crowd" -> done(() -> masses.watchCrowd(words.get(1)));
+      case "flood" -> done(() -> masses.flood(words.get(1)));
       default -> throw new IllegalArgumentException("there is no command " + words);
-    }
+    };
+  }
+
+  private static String done(Runnable order) {
+    order.run();
     return "done";
   }
 

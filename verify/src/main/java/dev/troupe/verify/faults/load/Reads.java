@@ -31,10 +31,10 @@ final class Reads {
     this.recorder = recorder;
   }
 
-  void start() {
-    Pulse.every(250, "recent reads", recorder, this::readRecent);
-    Pulse.every(80, "sweep", recorder, this::sweep);
-    Pulse.every(3_000, "subscriptions", recorder, this::subscribe);
+  void start(Pulse pulse) {
+    pulse.every(250, "recent reads", this::readRecent);
+    pulse.every(80, "sweep", this::sweep);
+    pulse.every(3_000, "subscriptions", this::subscribe);
   }
 
   private void readRecent() {

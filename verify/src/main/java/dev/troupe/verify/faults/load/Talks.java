@@ -38,11 +38,11 @@ final class Talks {
     node.cluster().define(GUEST, part -> new Talker(recorder, part, null));
   }
 
-  void start() {
-    Pulse.every(400, "talks", recorder, () -> invite(draw(6_000), 0));
-    Pulse.every(400, "last words", recorder, () -> invite(draw(400), LONG_SILENCE));
-    Pulse.every(200, "racing deaths", recorder, () -> invite(draw(3), 0));
-    Pulse.every(1_000, "old incarnations", recorder, this::watchOldIncarnation);
+  void start(Pulse pulse) {
+    pulse.every(400, "talks", () -> invite(draw(6_000), 0));
+    pulse.every(400, "last words", () -> invite(draw(400), LONG_SILENCE));
+    pulse.every(200, "racing deaths", () -> invite(draw(3), 0));
+    pulse.every(1_000, "old incarnations", this::watchOldIncarnation);
   }
 
   private void invite(int speaking, int silent) {

@@ -27,10 +27,10 @@ final class Writes {
     this.recorder = recorder;
   }
 
-  void start() {
-    Pulse.every(40, "adds", recorder, this::addAndPerhapsRemove);
-    Pulse.every(SLOT_MILLIS, "contested elements", recorder, this::contest);
-    Pulse.every(50, "increments", recorder, this::increment);
+  void start(Pulse pulse) {
+    pulse.every(40, "adds", this::addAndPerhapsRemove);
+    pulse.every(SLOT_MILLIS, "contested elements", this::contest);
+    pulse.every(50, "increments", this::increment);
   }
 
   private void addAndPerhapsRemove() {

@@ -243,6 +243,9 @@ final class Strike {
     List<String> names = List.of(answer.split(","));
     List<Machine> found =
         victims.stream().filter(machine -> names.contains(machine.name())).limit(count).toList();
+    if (found.size() < count) {
+      announce("at random, as nobody named the " + role);
+    }
     return found.size() == count ? found : first(count);
   }
 
