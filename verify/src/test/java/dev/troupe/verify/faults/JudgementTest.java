@@ -1,0 +1,121 @@
+package dev.troupe.verify.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.verify.faults.check.Judgement;
+import dev.troupe.verify.faults.check.Verdict;
+import dev.troupe.verify.faults.history.Fact;
+import dev.troupe.verify.faults.history.History;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The judge draws its lines where the documents do: each story differs just across one. */
+class JudgementTest {
+  private static final String A = "a#1";
+  private static final String B = "b#1";
+  private static final String C = "c#1";
+  private static final int END_MILLIS = 60_000;
+
+  private final History history = new History();
+  private int stallFrom;
+  private int stallTo;
+
+  @Test
+  void aSignalAfterSixSecondsIsLate() {
+    signalSixSecondsAfterADeath();
+
+    assertThat(violated()).containsExactly("P2 signals");
+  }
+
+  @Test
+  void unlessTheWatcherWasPausedForTwoOfThem() {
+    stallFrom = 21_000;
+    stallTo = 23_000;
+    signalSixSecondsAfterADeath();
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void starvationMovesNoDeadline() {
+    record(26_000, A, new Fact.Starved(20_000_000, 5_000_000));
+    signalSixSecondsAfterADeath();
+
+    assertThat(violated()).containsExactly("P2 signals");
+  }
+
+  @Test
+  void aHolderMayRecordAnOldProofLate() {
+    handOverAName(10_100);
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void butMayNotProveLifeAfterItsSuccessorHas() {
+    handOverAName(15_000);
+
+    assertThat(violated()).containsExactly("P3 names");
+  }
+
+  @Test
+  void aReadMayBeBehindForLessThanThreeSeconds() {
+    readWithoutAWrite("Acknowledged", 12_900);
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void butNoLonger() {
+    readWithoutAWrite("Acknowledged", 13_500);
+
+    assertThat(violated()).containsExactly("P4 state");
+  }
+
+  @Test
+  void anUnknownWriteMayVanish() {
+    readWithoutAWrite("Unknown", 30_000);
+
+    assertThat(violated()).isEmpty();
+  }
+
+  private void signalSixSecondsAfterADeath() {
+    record(19_000, A, new Fact.Watching(1, 1, false, B));
+    record(20_000, B, new Fact.Ending(-1));
+    record(26_000, A, new Fact.Signalled(1, 1, "NORMAL"));
+  }
+
+  private void handOverAName(long lastProofMillis) {
+    record(10_000, A, new Fact.Holding("name", 1, 9_900_000));
+    record(14_000, B, new Fact.Holding("name", 2, 13_900_000));
+    record(15_100, A, new Fact.Holding("name", 1, lastProofMillis * 1_000));
+  }
+
+  private void readWithoutAWrite(String outcome, long millis) {
+    record(9_990, A, new Fact.Writing(1, "key", "add", 7));
+    record(10_000, A, new Fact.Written(1, outcome, 0));
+    record(millis + 10, B, new Fact.ReadSet("key", "b", millis * 1_000, ""));
+  }
+
+  private void record(long millis, String life, Fact fact) {
+    history.add(life, millis * 1_000, fact);
+  }
+
+  /** These stories have no load, so they always lack progress. */
+  private List<String> violated() {
+    for (String life : List.of(A, B, C)) {
+      record(0, life, new Fact.Health(true, "a,b,c"));
+      for (int millis = 0; millis <= END_MILLIS; millis += 100) {
+        if (!life.equals(A) || millis <= stallFrom || millis >= stallTo) {
+          record(millis, life, new Fact.Beat());
+        }
+      }
+    }
+    return Judgement.of(history, Duration.ZERO).verdicts().stream()
+        .filter(verdict -> !verdict.holds())
+        .map(Verdict::promise)
+        .filter(promise -> !promise.equals("Progress"))
+        .toList();
+  }
+}
