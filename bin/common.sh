@@ -23,8 +23,10 @@ maven() {
 }
 
 # Builds a module and what it uses, unless no source has changed since its last build.
-build() {
+build() (
   local stamp=$root/$1/target/built
+  # Nodes are often started in several terminals at once, and only one may build.
+  if command -v flock >/dev/null; then exec 9<"$root/pom.xml" && flock 9; fi
   if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
     "$root"/*/src/main -newer "$stamp" -print -quit)" ]; }; then
     return
@@ -33,7 +35,7 @@ build() {
   rm -rf "$root/$1/target/lib"
   maven --quiet --projects "$1" --also-make -Dmaven.test.skip package >&2
   touch "$stamp"
-}
+)
 
 # launch MODULE MAIN_CLASS [ARGUMENT...]
 launch() {

@@ -1,5 +1,6 @@
 /** Messages, links and monitors between nodes, and who those nodes are. */
-module dev.troupe.cluster {
+// Open, since messages are read and made by reflection, and its protocols have their own.
+open module dev.troupe.cluster {
   requires transitive dev.troupe.process;
   requires io.netty.buffer;
   requires io.netty.codec;

@@ -1,5 +1,6 @@
 /** Names with one holder, and processes that the cluster keeps alive. */
-module dev.troupe.names {
+// Open, since messages are read and made by reflection, and its protocols have their own.
+open module dev.troupe.names {
   requires transitive dev.troupe.process;
   requires dev.troupe.cluster;
   requires dev.troupe.state;

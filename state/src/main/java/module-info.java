@@ -1,5 +1,6 @@
 /** Durable delta-CRDTs, their replication, and presence. */
-module dev.troupe.state {
+// Open, since messages are read and made by reflection, and its protocols have their own.
+open module dev.troupe.state {
   requires transitive dev.troupe.cluster;
   requires org.slf4j;
   requires roaringbitmap;

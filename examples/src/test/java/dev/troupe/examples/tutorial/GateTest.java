@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Does what the tutorial's reader does in three terminals. */
+/** Does what the tutorial's reader does in three terminals, with Troupe as modules in two. */
 class GateTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -27,7 +27,8 @@ class GateTest {
       var gates =
           ClusterFolder.init(folder.resolve("gates"), nodes.stream().map(GateTest::plan).toList());
       for (LocalNode node : nodes) {
-        node.start(JavaCommand.of(Gate.class, gates.configuration(node.name()).toString()));
+        var gate = JavaCommand.of(Gate.class, gates.configuration(node.name()).toString());
+        node.start(node.index() == 0 ? gate : asModules(gate));
       }
       nodes.forEach(GateTest::awaitReady);
 
@@ -51,6 +52,11 @@ class GateTest {
       assertThat(ask(holder, "take bob 1")).isEqualTo("allowed, and billed");
       assertThat(ask(holder, "used ada")).isEqualTo("6 tokens");
     }
+  }
+
+  private static JavaCommand asModules(JavaCommand command) {
+    String path = System.getProperty("java.class.path");
+    return command.withJvmOptions("--module-path=" + path, "--add-modules=dev.troupe.node");
   }
 
   private static ClusterFolder.Plan plan(LocalNode node) {
