@@ -92,7 +92,8 @@ class PagesTest {
 
       var members = state.set("members/lobby", String.class);
       members.add("ada").join();
-      members.subscribe(change -> IO.println(change.added() + " came, " + change.removed() + " went"));
+      members.subscribe(
+          change -> IO.println(change.added() + " came, " + change.removed() + " went"));
 
       state.map("unread/ada", String.class, Kind.counter()).at("lobby").increment().join();
       state.presence("online/ada", String.class).track(session, "on her phone").join();

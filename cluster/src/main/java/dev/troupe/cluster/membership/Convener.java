@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this node makes a {@link Call}: to found the cluster, or to restart it once most of
- * its voters have stopped. Nothing here bears on safety; a needless call only costs time.
+ * Decides when this node makes a {@link EpochCall}: to found the cluster, or to restart it once
+ * most of its voters have stopped. Nothing here bears on safety; a needless call only costs time.
  */
 final class Convener {
   private static final long MOST_BACKOFF = Duration.ofSeconds(1).toNanos();
@@ -21,27 +21,27 @@ final class Convener {
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
   private final Peers peers;
-  private final Ledger ledger;
-  private final Roster roster;
+  private final Agreements agreements;
+  private final Heartbeats heartbeats;
   private final Gossip gossip;
   private final Declarations declarations;
   private int expected;
   private long notBefore;
-  private @Nullable Call call;
+  private @Nullable EpochCall call;
 
   Convener(
       Host<MembershipMessage> host,
       MembershipSettings settings,
       Peers peers,
-      Ledger ledger,
-      Roster roster,
+      Agreements agreements,
+      Heartbeats heartbeats,
       Gossip gossip,
       Declarations declarations) {
     this.host = host;
     this.settings = settings;
     this.peers = peers;
-    this.ledger = ledger;
-    this.roster = roster;
+    this.agreements = agreements;
+    this.heartbeats = heartbeats;
     this.gossip = gossip;
     this.declarations = declarations;
     gather();
@@ -52,7 +52,7 @@ final class Convener {
   }
 
   boolean isFounding() {
-    return expected > 0 && !ledger.known().exists();
+    return expected > 0 && !agreements.known().exists();
   }
 
   /** In words, who is missing for a founding or a restart. */
@@ -61,7 +61,7 @@ final class Convener {
   }
 
   void tick() {
-    if (call != null && call.hasFailed(ledger.known())) {
+    if (call != null && call.hasFailed(agreements.known())) {
       call = null;
       notBefore = host.nanoTime() + host.random().nextLong(MOST_BACKOFF);
     }
@@ -83,7 +83,7 @@ final class Convener {
   void onPromised(NodeId from, long id) {
     if (call != null) {
       call.onPromised(from, id);
-      if (!call.hasFailed(ledger.known())) {
+      if (!call.hasFailed(agreements.known())) {
         call.proposeIfPromised();
       }
     }
@@ -109,7 +109,7 @@ final class Convener {
   }
 
   private void considerRestart() {
-    if (roster.leader().isPresent() || turn() < 0) {
+    if (heartbeats.leader().isPresent() || turn() < 0) {
       gather();
     } else if (missing().isPresent()) {
       askAround();
@@ -128,13 +128,13 @@ final class Convener {
 
   private void callIfGathered() {
     if (host.nanoTime() - notBefore >= Math.max(0, turn()) * BETWEEN_TURNS) {
-      call = new Call(host, peers, quorum(), settings.shards());
+      call = new EpochCall(host, peers, quorum(), settings.shards());
     }
   }
 
   private boolean isFirstFounder() {
     String name = host.self().name();
-    return roster.reports().stream()
+    return heartbeats.reports().stream()
         .filter(report -> report.stage() == Stage.FOUNDING)
         .noneMatch(report -> report.member().name().compareTo(name) < 0);
   }
@@ -149,11 +149,11 @@ final class Convener {
 
   /** Whether all the keepers have reported, and too few of them vote to elect a leader. */
   private boolean tooFewVote() {
-    Agreement known = ledger.known();
+    Agreement known = agreements.known();
     List<String> keepers = quorum().keepers();
     List<Report> reports =
         keepers.stream()
-            .flatMap(name -> peers.named(name).map(Member::id).flatMap(roster::report).stream())
+            .flatMap(name -> peers.named(name).map(Member::id).flatMap(heartbeats::report).stream())
             .toList();
     return reports.size() == keepers.size()
         && reports.stream().filter(report -> report.voting() >= known.epoch()).count()
@@ -161,6 +161,7 @@ final class Convener {
   }
 
   private Quorum quorum() {
-    return new Quorum(ledger.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
+    return new Quorum(
+        agreements.known(), Set.copyOf(declarations.names()), settings.seeds(), expected);
   }
 }

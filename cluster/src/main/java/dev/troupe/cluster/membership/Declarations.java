@@ -17,17 +17,17 @@ final class Declarations {
 
   private final Host<?> host;
   private final Peers peers;
-  private final Ledger ledger;
+  private final Agreements agreements;
   private final Map<String, Declaration> open = new TreeMap<>();
 
-  Declarations(Host<?> host, Peers peers, Ledger ledger) {
+  Declarations(Host<?> host, Peers peers, Agreements agreements) {
     this.host = host;
     this.peers = peers;
-    this.ledger = ledger;
+    this.agreements = agreements;
   }
 
   CompletableFuture<Void> declare(String name) {
-    View view = ledger.known().view();
+    View view = agreements.known().view();
     if (!view.members().containsKey(name)) {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException("'" + name + "' is not a member of view " + view.number()));
@@ -50,8 +50,8 @@ final class Declarations {
   private boolean close(Declaration declaration) {
     String name = declaration.name();
     CompletableFuture<Void> removed = declaration.removed();
-    View view = ledger.released().view();
-    if (view.number() == ledger.known().number() && !view.members().containsKey(name)) {
+    View view = agreements.released().view();
+    if (view.number() == agreements.known().number() && !view.members().containsKey(name)) {
       removed.complete(null);
     } else if (peers.reaches(name) && host.nanoTime() - declaration.madeAt() > DOUBT) {
       removed.completeExceptionally(

@@ -16,13 +16,13 @@ import java.util.function.ToIntFunction;
 final class Electorate {
   private static final int FIT = 0;
 
-  private final Roster roster;
+  private final Heartbeats heartbeats;
   private final List<String> incumbents;
   private final View view;
   private final Conditions conditions;
 
-  Electorate(Roster roster, Agreement current, View view, Conditions conditions) {
-    this.roster = roster;
+  Electorate(Heartbeats heartbeats, Agreement current, View view, Conditions conditions) {
+    this.heartbeats = heartbeats;
     this.incumbents = current.voters().stream().map(NodeId::name).toList();
     this.view = view;
     this.conditions = conditions;
@@ -78,7 +78,7 @@ final class Electorate {
     if (conditions.isGone(name)) {
       return FIT + 3;
     }
-    boolean mayBeBack = !roster.hears(member.id()) && !roster.isAbsent(member.id());
+    boolean mayBeBack = !heartbeats.hears(member.id()) && !heartbeats.isAbsent(member.id());
     if (isAble(member) || (isIncumbent(member) && mayBeBack)) {
       return FIT;
     }
@@ -86,7 +86,7 @@ final class Electorate {
   }
 
   private boolean isAble(Member member) {
-    return roster.report(member.id()).filter(report -> !report.diskFailing()).isPresent();
+    return heartbeats.report(member.id()).filter(report -> !report.diskFailing()).isPresent();
   }
 
   private boolean isIncumbent(Member member) {

@@ -28,8 +28,8 @@ final class Gossip {
 
   private final Host<MembershipMessage> host;
   private final Peers peers;
-  private final Ledger ledger;
-  private final Roster roster;
+  private final Agreements agreements;
+  private final Heartbeats heartbeats;
   private final Supplier<Report> ownReport;
   private @Nullable Report reported;
   private long reportedAt;
@@ -39,13 +39,13 @@ final class Gossip {
   Gossip(
       Host<MembershipMessage> host,
       Peers peers,
-      Ledger ledger,
-      Roster roster,
+      Agreements agreements,
+      Heartbeats heartbeats,
       Supplier<Report> ownReport) {
     this.host = host;
     this.peers = peers;
-    this.ledger = ledger;
-    this.roster = roster;
+    this.agreements = agreements;
+    this.heartbeats = heartbeats;
     this.ownReport = ownReport;
     fetchedAt = host.nanoTime() - FETCH_AGAIN_AFTER;
   }
@@ -53,14 +53,14 @@ final class Gossip {
   /** Reports to the voters, if there is news or it is time. */
   void report() {
     Report report = ownReport.get();
-    roster.hear(report);
+    heartbeats.hear(report);
     if (report.equals(reported) && host.nanoTime() - reportedAt < REPORT_EVERY) {
       return;
     }
     reported = report;
     reportedAt = host.nanoTime();
-    SequencedSet<String> audience = ledger.known().keepers();
-    audience.addAll(ledger.released().keepers());
+    SequencedSet<String> audience = agreements.known().keepers();
+    audience.addAll(agreements.released().keepers());
     if (report.stage() == Stage.FOUNDING) {
       peers.others().forEach(peer -> audience.add(peer.name()));
     }
@@ -98,10 +98,10 @@ final class Gossip {
   }
 
   void onAnswer(NodeId from, Report theirs) {
-    roster.hear(theirs);
+    heartbeats.hear(theirs);
     boolean isNewer =
-        theirs.released() > ledger.released().number()
-            || (theirs.saved() > ledger.known().number() && ownReport.get().voting() == 0);
+        theirs.released() > agreements.released().number()
+            || (theirs.saved() > agreements.known().number() && ownReport.get().voting() == 0);
     if (isNewer && theirs.member().id().equals(from)) {
       fetch(from);
     }
@@ -114,27 +114,27 @@ final class Gossip {
   }
 
   void onFetch(NodeId from, Fetch fetch) {
-    Agreement released = ledger.released();
+    Agreement released = agreements.released();
     if (released.number() > fetch.released()) {
       if (whole == null || whole.number() != released.number()) {
         whole = Change.whole(released);
       }
       peers.send(from, new Released(whole));
     }
-    if (ledger.known().number() > Math.max(released.number(), fetch.known())) {
-      peers.send(from, new Found(Change.whole(ledger.known())));
+    if (agreements.known().number() > Math.max(released.number(), fetch.known())) {
+      peers.send(from, new Found(Change.whole(agreements.known())));
     }
   }
 
   void onReleased(NodeId from, Change change) {
-    Agreement released = ledger.released();
-    if (change.number() <= released.number() || ledger.isForeign(change.cluster())) {
+    Agreement released = agreements.released();
+    if (change.number() <= released.number() || agreements.isForeign(change.cluster())) {
       return;
     }
     if (change.base() == 0) {
-      ledger.release(change.applyTo(Agreement.NONE));
+      agreements.release(change.applyTo(Agreement.NONE));
     } else if (change.base() == released.number()) {
-      ledger.release(change.applyTo(released));
+      agreements.release(change.applyTo(released));
     } else {
       fetch(from);
     }
@@ -144,13 +144,13 @@ final class Gossip {
   void release(Agreement base, Agreement agreement) {
     Released news = new Released(Change.between(base, agreement));
     peers.others().forEach(peer -> peers.send(peer.id(), news));
-    ledger.release(agreement);
+    agreements.release(agreement);
   }
 
   private void fetch(NodeId from) {
     if (host.nanoTime() - fetchedAt >= FETCH_AGAIN_AFTER) {
       fetchedAt = host.nanoTime();
-      peers.send(from, new Fetch(ledger.released().number(), ledger.known().number()));
+      peers.send(from, new Fetch(agreements.released().number(), agreements.known().number()));
     }
   }
 }

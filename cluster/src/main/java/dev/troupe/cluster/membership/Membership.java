@@ -39,7 +39,7 @@ import java.util.function.Supplier;
  * committed view is used only once it is on a majority of their disks. To change voters, the leader
  * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
- * Call} to all of them. So does the first.
+ * EpochCall} to all of them. So does the first.
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
@@ -53,8 +53,8 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final MembershipSettings settings;
   private final LongSupplier settledView;
   private final Peers peers;
-  private final Ledger ledger;
-  private final Roster roster;
+  private final Agreements agreements;
+  private final Heartbeats heartbeats;
   private final Standing standing;
   private final Declarations declarations;
   private final Gossip gossip;
@@ -85,16 +85,16 @@ public final class Membership implements Protocol<MembershipMessage> {
     this.settledView = settledView;
     NodeId self = host.self().id();
     peers = new Peers(host);
-    ledger = new Ledger(host, disk, this::onLedgerChange);
-    roster = new Roster(host);
+    agreements = new Agreements(host, disk, this::onLedgerChange);
+    heartbeats = new Heartbeats(host);
     standing = new Standing(self, views, removed);
-    declarations = new Declarations(host, peers, ledger);
-    gossip = new Gossip(host, peers, ledger, roster, this::report);
-    Steward steward = new Steward(self, roster, settings.repairAfter());
-    voting = new Voting(host, peers, ledger, roster, gossip, steward);
-    witness = new Witness(self, peers, ledger, voting);
-    convener = new Convener(host, settings, peers, ledger, roster, gossip, declarations);
-    notices = new Notices(host, ledger, roster, convener);
+    declarations = new Declarations(host, peers, agreements);
+    gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
+    Steward steward = new Steward(self, heartbeats, settings.repairAfter());
+    voting = new Voting(host, peers, agreements, heartbeats, gossip, steward);
+    witness = new Witness(self, peers, agreements, voting);
+    convener = new Convener(host, settings, peers, agreements, heartbeats, gossip, declarations);
+    notices = new Notices(host, agreements, heartbeats, convener);
   }
 
   /**
@@ -111,7 +111,7 @@ public final class Membership implements Protocol<MembershipMessage> {
 
   /** Fails as {@link #leave} would, but changes nothing. */
   public CompletableFuture<Void> mayLeave() {
-    return asStep(() -> standing.mayLeave(ledger.released().view()));
+    return asStep(() -> standing.mayLeave(agreements.released().view()));
   }
 
   /**
@@ -121,7 +121,7 @@ public final class Membership implements Protocol<MembershipMessage> {
    *     giving up on it does not call off the leaving. Fails if fewer than 3 nodes would stay
    */
   public CompletableFuture<Void> leave() {
-    return asStep(() -> standing.leave(ledger.released().view()));
+    return asStep(() -> standing.leave(agreements.released().view()));
   }
 
   /**
@@ -143,7 +143,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   @Override
   public void onStart() {
     peers.dial(settings.seeds());
-    ledger.load(
+    agreements.load(
         () -> {
           loaded = true;
           peers.others().forEach(gossip::tell);
@@ -175,7 +175,7 @@ public final class Membership implements Protocol<MembershipMessage> {
       case Relay relay -> gossip.onRelay(relay);
       case Fetch fetch -> gossip.onFetch(from, fetch);
       case Released(Change change) -> gossip.onReleased(from, change);
-      case Found(Change whole) -> ledger.learn(whole.applyTo(Agreement.NONE));
+      case Found(Change whole) -> agreements.learn(whole.applyTo(Agreement.NONE));
       case Raft raft -> voting.onRaft(from, raft);
       case WhoIsThere() ->
           peers.send(from, new Neighbours(peers.others().stream().map(Member::address).toList()));
@@ -191,7 +191,7 @@ public final class Membership implements Protocol<MembershipMessage> {
 
   /** A node that the base has removed must not promise, or it would be taken back in. */
   private void onConvene(NodeId from, Convene convene) {
-    ledger.learn(convene.base().applyTo(Agreement.NONE));
+    agreements.learn(convene.base().applyTo(Agreement.NONE));
     followLedger();
     if (isActive()) {
       witness.onConvene(from, convene);
@@ -200,7 +200,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   }
 
   private void hear(Report report, Runnable handling) {
-    if (ledger.isForeign(report.cluster())) {
+    if (agreements.isForeign(report.cluster())) {
       notices.noteForeigner(report.member());
       return;
     }
@@ -213,20 +213,20 @@ public final class Membership implements Protocol<MembershipMessage> {
       return;
     }
     host.schedule(TICK, this::tick);
-    roster.forgetStaleReports();
-    ledger.retrySaving();
+    heartbeats.forgetStaleReports();
+    agreements.retrySaving();
     declarations.review();
     gossip.report();
     peers.any().ifPresent(gossip::tell);
-    if (ledger.released().keepers().contains(host.self().name())) {
-      roster.countSilence(ledger.released().view(), TICK);
+    if (agreements.released().keepers().contains(host.self().name())) {
+      heartbeats.countSilence(agreements.released().view(), TICK);
     } else {
-      roster.forgetSilence();
+      heartbeats.forgetSilence();
     }
     voting.releaseIfSaved();
     voting.propose();
     convener.tick();
-    if (ticks++ % 2 == 0 && (standing.published() == 0 || roster.leader().isEmpty())) {
+    if (ticks++ % 2 == 0 && (standing.published() == 0 || heartbeats.leader().isEmpty())) {
       search();
     }
     notices.update(stage());
@@ -235,7 +235,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   /** The host keeps streams open only to the members of a view that is in use. */
   private void search() {
     List<Address> addresses = new ArrayList<>(settings.seeds());
-    ledger.known().view().members().values().forEach(member -> addresses.add(member.address()));
+    agreements.known().view().members().values().forEach(member -> addresses.add(member.address()));
     peers.dial(addresses);
   }
 
@@ -254,9 +254,9 @@ public final class Membership implements Protocol<MembershipMessage> {
   }
 
   private void followLedger() {
-    standing.review(ledger);
+    standing.review(agreements);
     if (isActive()) {
-      voting.follow(ledger.released());
+      voting.follow(agreements.released());
     } else {
       voting.quitThrough(Long.MAX_VALUE);
     }
@@ -274,13 +274,13 @@ public final class Membership implements Protocol<MembershipMessage> {
     return new Report(
         host.self(),
         stage(),
-        ledger.cluster(),
-        ledger.savedNumber(),
-        ledger.released().number(),
+        agreements.cluster(),
+        agreements.savedNumber(),
+        agreements.released().number(),
         Math.min(settledView.getAsLong(), standing.published()),
         voting.epoch(),
         voting.isLeader(),
-        ledger.isDiskFailing(),
+        agreements.isDiskFailing(),
         declarations.names());
   }
 

@@ -15,8 +15,8 @@ final class Notices {
   private static final long PATIENCE = Duration.ofSeconds(10).toNanos();
 
   private final Host<?> host;
-  private final Ledger ledger;
-  private final Roster roster;
+  private final Agreements agreements;
+  private final Heartbeats heartbeats;
   private final Convener convener;
   private volatile MembershipStatus status =
       new MembershipStatus(
@@ -24,10 +24,10 @@ final class Notices {
   private long quietSince;
   private long foreignerNotedAt;
 
-  Notices(Host<?> host, Ledger ledger, Roster roster, Convener convener) {
+  Notices(Host<?> host, Agreements agreements, Heartbeats heartbeats, Convener convener) {
     this.host = host;
-    this.ledger = ledger;
-    this.roster = roster;
+    this.agreements = agreements;
+    this.heartbeats = heartbeats;
     this.convener = convener;
     quietSince = host.nanoTime();
     foreignerNotedAt = quietSince - PATIENCE;
@@ -38,8 +38,8 @@ final class Notices {
   }
 
   void update(Stage stage) {
-    Agreement known = ledger.known();
-    Optional<NodeId> leader = roster.leader();
+    Agreement known = agreements.known();
+    Optional<NodeId> leader = heartbeats.leader();
     Optional<String> waitingFor = waitingFor(stage, leader.isPresent());
     if (known.epoch() != status.epoch()) {
       LOG.info("From view {} on, the voters are {}", known.epoch(), known.voters());
@@ -75,13 +75,13 @@ final class Notices {
   }
 
   private String whyNotJoined(boolean hasLeader) {
-    if (!ledger.known().exists()) {
+    if (!agreements.known().exists()) {
       return "a cluster to join; check the seeds, or found one by saying how many nodes to expect";
     }
     if (!hasLeader) {
       return whyNoLeader();
     }
-    Member namesake = ledger.known().view().members().get(host.self().name());
+    Member namesake = agreements.known().view().members().get(host.self().name());
     return namesake == null || namesake.address().equals(host.self().address())
         ? "the leader to admit it"
         : "the node of the same name at " + namesake.address() + " to stop; or rename this one";

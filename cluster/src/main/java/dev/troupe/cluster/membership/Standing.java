@@ -67,9 +67,9 @@ final class Standing {
             });
   }
 
-  void review(Ledger ledger) {
-    View known = ledger.known().view();
-    View released = ledger.released().view();
+  void review(Agreements agreements) {
+    View known = agreements.known().view();
+    View released = agreements.released().view();
     if (out) {
       return;
     }

@@ -20,20 +20,20 @@ final class Steward {
   private record Situation(long view, Conditions conditions) {}
 
   private final NodeId self;
-  private final Roster roster;
+  private final Heartbeats heartbeats;
   private final Duration repairAfter;
   private @Nullable Situation atRest;
 
-  Steward(NodeId self, Roster roster, Duration repairAfter) {
+  Steward(NodeId self, Heartbeats heartbeats, Duration repairAfter) {
     this.self = self;
-    this.roster = roster;
+    this.heartbeats = heartbeats;
     this.repairAfter = repairAfter;
   }
 
   /** The agreement that should follow {@code current}, if any should. */
   Optional<Agreement> after(Agreement current, boolean needsNewLog) {
     View next = nextView(current);
-    List<NodeId> voters = new Electorate(roster, current, next, conditions(next)).choose(self);
+    List<NodeId> voters = new Electorate(heartbeats, current, next, conditions(next)).choose(self);
     boolean sameVoters = Set.copyOf(voters).equals(Set.copyOf(current.voters()));
     if (!voters.isEmpty() && (!sameVoters || needsNewLog || hasQuitter(current))) {
       return Optional.of(current.sealedBy(next, voters));
@@ -52,7 +52,7 @@ final class Steward {
     List<Group> groups = place(view, conditions);
     members.keySet().removeAll(departed(current, conditions));
     leaving.retainAll(members.keySet());
-    for (Report report : roster.reports()) {
+    for (Report report : heartbeats.reports()) {
       Member member = report.member();
       if (mayJoin(report, view)) {
         members.put(member.name(), member);
@@ -82,7 +82,7 @@ final class Steward {
     // Two nodes cannot listen at one address, so there the earlier start must be over.
     return namesake == null
         || namesake.address().equals(joiner.address())
-        || roster.isAbsent(namesake.id());
+        || heartbeats.isAbsent(namesake.id());
   }
 
   /** The members that are going, and have no duty left. */
@@ -120,12 +120,12 @@ final class Steward {
   /** Whether a voter has stopped voting, for a restart of the cluster that came to nothing. */
   private boolean hasQuitter(Agreement current) {
     return current.voters().stream()
-        .flatMap(voter -> roster.report(voter).stream())
+        .flatMap(voter -> heartbeats.report(voter).stream())
         .anyMatch(report -> report.released() >= current.epoch() && report.voting() == 0);
   }
 
   private Conditions conditions(View view) {
-    return roster.conditions(view, repairAfter);
+    return heartbeats.conditions(view, repairAfter);
   }
 
   private static boolean isAlike(View one, View other) {

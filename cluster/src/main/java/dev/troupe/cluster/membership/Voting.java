@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Voting {
   private final Host<MembershipMessage> host;
   private final Peers peers;
-  private final Ledger ledger;
-  private final Roster roster;
+  private final Agreements agreements;
+  private final Heartbeats heartbeats;
   private final Gossip gossip;
   private final Steward steward;
   private @Nullable ReplicatedLog log;
@@ -31,14 +31,14 @@ final class Voting {
   Voting(
       Host<MembershipMessage> host,
       Peers peers,
-      Ledger ledger,
-      Roster roster,
+      Agreements agreements,
+      Heartbeats heartbeats,
       Gossip gossip,
       Steward steward) {
     this.host = host;
     this.peers = peers;
-    this.ledger = ledger;
-    this.roster = roster;
+    this.agreements = agreements;
+    this.heartbeats = heartbeats;
     this.gossip = gossip;
     this.steward = steward;
   }
@@ -90,7 +90,7 @@ final class Voting {
 
   /** As the leader, offers the next change if one is due and the last has been released. */
   void propose() {
-    boolean isCurrent = committed.number() == ledger.released().number();
+    boolean isCurrent = committed.number() == agreements.released().number();
     if (log != null && log.isLeader() && !log.isProposing() && isCurrent) {
       ReplicatedLog current = log;
       steward
@@ -102,15 +102,15 @@ final class Voting {
   /** As the leader, releases what a majority of the voters have on disk. */
   void releaseIfSaved() {
     if (isLeader()
-        && committed.number() > ledger.released().number()
+        && committed.number() > agreements.released().number()
         && voters.stream().filter(this::hasSaved).count() > voters.size() / 2) {
-      gossip.release(ledger.released(), committed);
+      gossip.release(agreements.released(), committed);
     }
   }
 
   /** A voter that has quit does not count: it may have promised that it had nothing newer. */
   private boolean hasSaved(NodeId voter) {
-    return roster
+    return heartbeats
         .report(voter)
         .filter(report -> report.voting() == epoch && report.saved() == committed.number())
         .isPresent();
@@ -120,7 +120,7 @@ final class Voting {
     Change change = new Change(command);
     if (committed.epoch() == epoch && change.base() == committed.number()) {
       committed = change.applyTo(committed);
-      ledger.learn(committed);
+      agreements.learn(committed);
     }
   }
 }

@@ -22,29 +22,29 @@ final class Witness {
 
   private final NodeId self;
   private final Peers peers;
-  private final Ledger ledger;
+  private final Agreements agreements;
   private final Voting voting;
   private @Nullable Promise promise;
   private @Nullable Reply owed;
 
-  Witness(NodeId self, Peers peers, Ledger ledger, Voting voting) {
+  Witness(NodeId self, Peers peers, Agreements agreements, Voting voting) {
     this.self = self;
     this.peers = peers;
-    this.ledger = ledger;
+    this.agreements = agreements;
     this.voting = voting;
   }
 
   void onConvene(NodeId from, Convene convene) {
-    if (ledger.isForeign(convene.base().cluster())) {
+    if (agreements.isForeign(convene.base().cluster())) {
       return;
     }
-    if (ledger.known().number() > convene.base().number()) {
-      peers.send(from, new Found(Change.whole(ledger.known())));
+    if (agreements.known().number() > convene.base().number()) {
+      peers.send(from, new Found(Change.whole(agreements.known())));
       return;
     }
     Agreement base = convene.base().applyTo(Agreement.NONE);
     voting.quitThrough(base.number());
-    ledger.learn(base);
+    agreements.learn(base);
     promise = new Promise(from, convene.call(), base.number());
     if (base.keepers().contains(self.name())) {
       replyOnceSaved(from, new Promised(convene.call()));
@@ -55,20 +55,20 @@ final class Witness {
 
   void onPropose(NodeId from, Propose propose) {
     Agreement proposal = propose.whole().applyTo(Agreement.NONE);
-    Agreement known = ledger.known();
+    Agreement known = agreements.known();
     if (promise != null
         && promise.convener().equals(from)
         && promise.call() == propose.call()
         && (known.number() == promise.base() || known.equals(proposal))) {
-      ledger.learn(proposal);
+      agreements.learn(proposal);
       replyOnceSaved(from, new Accepted(propose.call()));
     }
   }
 
   /** Sends the reply that was waiting for the disk, unless it has become untrue. */
   void replyIfSaved() {
-    if (owed != null && ledger.isSaved()) {
-      if (ledger.known().equals(owed.once())) {
+    if (owed != null && agreements.isSaved()) {
+      if (agreements.known().equals(owed.once())) {
         peers.send(owed.to(), owed.message());
       }
       owed = null;
@@ -76,7 +76,7 @@ final class Witness {
   }
 
   private void replyOnceSaved(NodeId to, MembershipMessage message) {
-    owed = new Reply(to, message, ledger.known());
+    owed = new Reply(to, message, agreements.known());
     replyIfSaved();
   }
 }

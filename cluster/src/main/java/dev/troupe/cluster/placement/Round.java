@@ -24,7 +24,7 @@ final class Round {
   private final Conditions conditions;
   private final long number;
   private final int wanted;
-  private final List<Node> candidates = new ArrayList<>();
+  private final List<Seatholder> candidates = new ArrayList<>();
   private final List<Seats> groups = new ArrayList<>();
 
   Round(View view, Conditions conditions, long number) {
@@ -33,11 +33,12 @@ final class Round {
     this.number = number;
     this.wanted = conditions.teamSize(view);
     Map<String, Integer> zones = new HashMap<>();
-    Map<String, Node> nodes = new HashMap<>();
+    Map<String, Seatholder> nodes = new HashMap<>();
     for (Member member : view.members().values()) {
       String name = member.name();
       int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
-      Node node = new Node(name, zone, conditions.isLive(name), conditions.isStaying(view, name));
+      Seatholder node =
+          new Seatholder(name, zone, conditions.isLive(name), conditions.isStaying(view, name));
       nodes.put(name, node);
       // A seat raises the majority at once, so it must not go to a node that cannot serve yet.
       if (node.staying && conditions.hasSettled(name, 1)) {
@@ -95,7 +96,7 @@ final class Round {
     for (int position = 0; position < wanted; position++) {
       boolean isFree = position == group.size();
       if (isFree || !group.at(position).staying) {
-        Node heir = group.bestFor(position, candidates);
+        Seatholder heir = group.bestFor(position, candidates);
         if (heir != null) {
           group.give(position, heir);
         }
@@ -108,7 +109,7 @@ final class Round {
 
   /** Takes seats from the busiest node first, so that a seat seldom has to move twice. */
   private void balance(int from, int to) {
-    Map<Node, List<Seat>> untried = new LinkedHashMap<>();
+    Map<Seatholder, List<Seat>> untried = new LinkedHashMap<>();
     for (Seats group : groups) {
       for (int position = from; position < to; position++) {
         if (group.at(position).live) {
@@ -118,9 +119,9 @@ final class Round {
         }
       }
     }
-    Comparator<Node> byLoad = Comparator.comparingInt(node -> node.load(from));
+    Comparator<Seatholder> byLoad = Comparator.comparingInt(node -> node.load(from));
     while (!untried.isEmpty()) {
-      Node busiest = untried.keySet().stream().max(byLoad).orElseThrow();
+      Seatholder busiest = untried.keySet().stream().max(byLoad).orElseThrow();
       List<Seat> seats = untried.getOrDefault(busiest, List.of());
       improve(seats.removeLast());
       if (seats.isEmpty()) {
@@ -132,11 +133,11 @@ final class Round {
   private void improve(Seat seat) {
     Seats group = seat.group();
     int position = seat.position();
-    Node rival = group.isChanged() ? null : group.bestFor(position, candidates);
+    Seatholder rival = group.isChanged() ? null : group.bestFor(position, candidates);
     if (rival == null) {
       return;
     }
-    Node holder = group.at(position);
+    Seatholder holder = group.at(position);
     int spread = group.crowding(holder, position) - group.crowding(rival, position);
     if (spread > 0 || (spread == 0 && holder.load(position) - rival.load(position) >= 2)) {
       group.give(position, rival);

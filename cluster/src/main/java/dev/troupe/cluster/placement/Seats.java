@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Seats {
   private final int shard;
   private final int wanted;
-  private final List<Node> seats;
+  private final List<Seatholder> seats;
   private boolean changed;
 
-  Seats(int shard, int wanted, List<Node> seats) {
+  Seats(int shard, int wanted, List<Seatholder> seats) {
     this.shard = shard;
     this.wanted = wanted;
     this.seats = new ArrayList<>(seats);
@@ -27,7 +27,7 @@ final class Seats {
     return seats.size();
   }
 
-  Node at(int position) {
+  Seatholder at(int position) {
     return seats.get(position);
   }
 
@@ -40,10 +40,10 @@ final class Seats {
   }
 
   /** The best of {@code nodes} to take a position, be it occupied or the first free one. */
-  @Nullable Node bestFor(int position, List<Node> nodes) {
-    Node best = null;
+  @Nullable Seatholder bestFor(int position, List<Seatholder> nodes) {
+    Seatholder best = null;
     long least = Long.MAX_VALUE;
-    for (Node node : nodes) {
+    for (Seatholder node : nodes) {
       int held = seats.indexOf(node);
       boolean isPromotion = position < Group.HOMES && held >= Group.HOMES;
       long cost = held < 0 || isPromotion ? cost(node, position) : Long.MAX_VALUE;
@@ -56,12 +56,12 @@ final class Seats {
   }
 
   /** How many seats that matter to this position share the node's zone. Homes heed only homes. */
-  int crowding(Node node, int position) {
+  int crowding(Seatholder node, int position) {
     return sharingZone(node, position, position < Group.HOMES ? Group.HOMES : wanted);
   }
 
   /** Gives a position to a node. Whoever had it stays in the group, further back. */
-  void give(int position, Node node) {
+  void give(int position, Seatholder node) {
     change(
         () -> {
           if (!seats.contains(node)) {
@@ -80,8 +80,8 @@ final class Seats {
       }
     }
     int position = worst;
-    Node dropped = seats.get(position);
-    Node heir = position < Group.HOMES ? bestFor(position, List.copyOf(seats)) : null;
+    Seatholder dropped = seats.get(position);
+    Seatholder heir = position < Group.HOMES ? bestFor(position, List.copyOf(seats)) : null;
     change(
         () -> {
           if (heir != null) {
@@ -92,7 +92,7 @@ final class Seats {
   }
 
   private int unfitness(int position) {
-    Node node = seats.get(position);
+    Seatholder node = seats.get(position);
     if (node.staying) {
       // A home keeps its data through a short silence; another seat has none to keep.
       return node.live || position < Group.HOMES ? 0 : 2;
@@ -101,7 +101,7 @@ final class Seats {
   }
 
   /** Orders candidates by fitness, zone, load, the zones of the other seats, and then luck. */
-  private long cost(Node node, int position) {
+  private long cost(Seatholder node, int position) {
     long cost = node.live && node.staying ? 0 : 1;
     cost = cost << 3 | crowding(node, position);
     cost = cost << 20 | node.load(position);
@@ -109,7 +109,7 @@ final class Seats {
     return cost << 24 | node.luck(shard);
   }
 
-  private int sharingZone(Node node, int position, int limit) {
+  private int sharingZone(Seatholder node, int position, int limit) {
     int sharing = 0;
     for (int other = 0; other < Math.min(limit, seats.size()); other++) {
       if (other != position && seats.get(other).zone == node.zone) {

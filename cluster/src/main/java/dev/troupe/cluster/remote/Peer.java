@@ -23,7 +23,7 @@ final class Peer {
   /** Differs between the peers of one node. */
   final int index;
 
-  final Pacer pacer;
+  final SignalPacer pacer;
 
   private final SequencedSet<Long> incarnations = new LinkedHashSet<>();
   private volatile @Nullable Session session;
@@ -31,7 +31,7 @@ final class Peer {
   Peer(Peers peers, int index) {
     this.peers = peers;
     this.index = index;
-    this.pacer = new Pacer(peers.engine);
+    this.pacer = new SignalPacer(peers.engine);
   }
 
   /** The open session with this incarnation, if there is one. */

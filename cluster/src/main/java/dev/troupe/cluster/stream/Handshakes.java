@@ -26,7 +26,7 @@ final class Handshakes implements Carrier.Reception {
 
   private final StreamSettings settings;
   private final Network network;
-  private final Roster roster;
+  private final OpenStreams openStreams;
   private final Predicate<NodeId> inView;
   private final Control.Hello hello;
   private final Complaints complaints = new Complaints(LOG);
@@ -36,10 +36,11 @@ final class Handshakes implements Carrier.Reception {
   private volatile long resumptions;
   private volatile long turnedAway;
 
-  Handshakes(StreamSettings settings, Network network, Roster roster, Predicate<NodeId> inView) {
+  Handshakes(
+      StreamSettings settings, Network network, OpenStreams openStreams, Predicate<NodeId> inView) {
     this.settings = settings;
     this.network = network;
-    this.roster = roster;
+    this.openStreams = openStreams;
     this.inView = inView;
     hello =
         new Control.Hello(
@@ -96,7 +97,7 @@ final class Handshakes implements Carrier.Reception {
     if (!admit(carrier, peer) || !isNeeded(carrier, peer)) {
       return;
     }
-    OpenStream current = roster.get(peer.name());
+    OpenStream current = openStreams.get(peer.name());
     serial++;
     if (current != null && current.isOpen() && current.peer().id().equals(peer.id())) {
       carrier.write(new Control.Attach(current.number(), serial));
@@ -124,7 +125,7 @@ final class Handshakes implements Carrier.Reception {
     if (newestSerials.size() > REMEMBERED_LEADERS) {
       newestSerials.pollFirstEntry();
     }
-    OpenStream current = roster.get(peer.name());
+    OpenStream current = openStreams.get(peer.name());
     boolean same = current != null && current.peer().id().equals(peer.id());
     if (current != null && same && current.isOpen() && current.number() == attach.stream()) {
       resume(current, carrier);
@@ -141,13 +142,13 @@ final class Handshakes implements Carrier.Reception {
   }
 
   private void open(Member peer, long number, Carrier carrier) {
-    OpenStream old = roster.get(peer.name());
+    OpenStream old = openStreams.get(peer.name());
     if (old != null && old.peer().id().equals(peer.id())) {
       old.onEndedByPeer("it ended the stream while there was no connection");
     } else if (old != null) {
       old.finish(new Ending(Cause.REPLACED, "its name now belongs to " + peer.id()));
     }
-    roster.open(peer, number, carrier);
+    openStreams.open(peer, number, carrier);
   }
 
   /**
@@ -156,7 +157,7 @@ final class Handshakes implements Carrier.Reception {
    * still answers.
    */
   private boolean admit(Carrier carrier, Member peer) {
-    OpenStream current = roster.get(peer.name());
+    OpenStream current = openStreams.get(peer.name());
     if (current == null || current.peer().id().equals(peer.id()) || inView.test(peer.id())) {
       return true;
     }
@@ -173,7 +174,7 @@ final class Handshakes implements Carrier.Reception {
 
   /** Closes a connection that this node dialed and has no more use for. */
   private boolean isNeeded(Carrier carrier, Member peer) {
-    OpenStream current = roster.get(peer.name());
+    OpenStream current = openStreams.get(peer.name());
     if (carrier.isDialed()
         && current != null
         && current.peer().id().equals(peer.id())
@@ -227,6 +228,6 @@ final class Handshakes implements Carrier.Reception {
   }
 
   StreamStatistics statistics() {
-    return roster.statistics(resumptions, turnedAway);
+    return openStreams.statistics(resumptions, turnedAway);
   }
 }

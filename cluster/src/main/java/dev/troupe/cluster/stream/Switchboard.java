@@ -20,7 +20,7 @@ public final class Switchboard implements Streams {
 
   private final StreamSettings settings;
   private final Network network;
-  private final Roster roster;
+  private final OpenStreams openStreams;
   private final Handshakes handshakes;
   private final Dialer dialer;
   private Map<String, Kept> kept = new TreeMap<>();
@@ -33,8 +33,8 @@ public final class Switchboard implements Streams {
   public Switchboard(StreamSettings settings, Network network) {
     this.settings = settings;
     this.network = network;
-    roster = new Roster(settings, network);
-    handshakes = new Handshakes(settings, network, roster, this::isKept);
+    openStreams = new OpenStreams(settings, network);
+    handshakes = new Handshakes(settings, network, openStreams, this::isKept);
     dialer = new Dialer(network, connection -> begin(connection, true));
   }
 
@@ -48,7 +48,7 @@ public final class Switchboard implements Streams {
     if (started) {
       throw new IllegalStateException("channels are taken before the node goes on the network");
     }
-    roster.serve(channel, opened);
+    openStreams.serve(channel, opened);
   }
 
   /** Begins to dial and to keep time. Call it once, before {@link #accept}. */
@@ -80,7 +80,8 @@ public final class Switchboard implements Streams {
         () -> {
           boolean reached =
               address.equals(self().address())
-                  || roster.all().stream().anyMatch(each -> each.peer().address().equals(address));
+                  || openStreams.all().stream()
+                      .anyMatch(each -> each.peer().address().equals(address));
           if (started && !stopped && !reached) {
             dialer.dial(address, Timing.REDIAL, network.nanoTime());
           }
@@ -118,7 +119,7 @@ public final class Switchboard implements Streams {
   public void stop() {
     stopped = true;
     handshakes.closeAll();
-    for (OpenStream stream : roster.all()) {
+    for (OpenStream stream : openStreams.all()) {
       stream.finish(new Ending(Ending.Cause.STOPPING, self().name() + " is stopping"));
     }
   }
@@ -126,7 +127,7 @@ public final class Switchboard implements Streams {
   /** Whether every peer that answers has acknowledged all that was sent to it. */
   public boolean isDrained() {
     long now = network.nanoTime();
-    return roster.all().stream().noneMatch(each -> each.isHealthy(now) && each.backlog() > 0);
+    return openStreams.all().stream().noneMatch(each -> each.isHealthy(now) && each.backlog() > 0);
   }
 
   /** The counts so far. */
@@ -143,7 +144,7 @@ public final class Switchboard implements Streams {
     // After a stall of this node all peers seem silent, until what they sent has been read.
     excusedSilence = !excusedSilence && now - tickedAt > 3 * Timing.TICK;
     tickedAt = now;
-    for (OpenStream stream : roster.all()) {
+    for (OpenStream stream : openStreams.all()) {
       stream.tick(now);
       if (stream.isHealthy(now)) {
         dialer.hangUp(stream.peer().address());
@@ -159,7 +160,7 @@ public final class Switchboard implements Streams {
   private void dialMissing(long now) {
     for (Kept each : kept.values()) {
       Member member = each.member();
-      OpenStream stream = roster.get(member.name());
+      OpenStream stream = openStreams.get(member.name());
       boolean missing = stream == null || !stream.peer().address().equals(member.address());
       // A new member is left to one end at first, which halves the handshakes of a large start.
       boolean mine =

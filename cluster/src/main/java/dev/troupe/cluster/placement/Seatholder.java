@@ -3,7 +3,7 @@ package dev.troupe.cluster.placement;
 import dev.troupe.cluster.view.Group;
 
 /** A member, and the seats that it holds so far in a round. */
-final class Node {
+final class Seatholder {
   final String name;
   final int zone;
   final boolean live;
@@ -11,7 +11,7 @@ final class Node {
   private int homes;
   private int spares;
 
-  Node(String name, int zone, boolean live, boolean staying) {
+  Seatholder(String name, int zone, boolean live, boolean staying) {
     this.name = name;
     this.zone = zone;
     this.live = live;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * it with its promise still standing. Of two rival calls, the later therefore finds the earlier's
  * proposal or makes it fail.
  */
-final class Call {
+final class EpochCall {
   /**
    * How far the view's number jumps at a restart. If more disks were lost than we can bear, the
    * last few views may be lost with them, and their numbers must not be used again.
@@ -48,7 +48,7 @@ final class Call {
   private long convenedAt;
   private @Nullable Agreement proposal;
 
-  Call(Host<?> host, Peers peers, Quorum quorum, int shards) {
+  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards) {
     this.host = host;
     this.peers = peers;
     this.quorum = quorum;

@@ -8,14 +8,14 @@ import dev.troupe.cluster.protocol.Host;
  * and goes to disk. The <i>released</i> one is the newest that is sure to outlive a crash of all
  * nodes, and only that may be used.
  */
-final class Ledger {
+final class Agreements {
   private final Archive archive;
   private final Runnable onChange;
   private Agreement known = Agreement.NONE;
   private Agreement released = Agreement.NONE;
 
   /** Calls {@code onChange} as a later step, whenever more is known, released or saved. */
-  Ledger(Host<?> host, Disk disk, Runnable onChange) {
+  Agreements(Host<?> host, Disk disk, Runnable onChange) {
     this.onChange = () -> host.execute(onChange);
     archive = new Archive(host, disk, this::changed);
   }

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * They stay in order. The rate goes by the clock, so a busy node makes larger slices, not later
  * ones.
  */
-final class Pacer {
-  private static final Logger LOG = LoggerFactory.getLogger(Pacer.class);
+final class SignalPacer {
+  private static final Logger LOG = LoggerFactory.getLogger(SignalPacer.class);
 
   private static final int SLICE = 1500;
   private static final long SLICE_NANOS = 1_000_000;
@@ -32,7 +32,7 @@ final class Pacer {
   /** Tells the steps of an earlier run, which {@link #finish} cut short, from those of this one. */
   private long run;
 
-  Pacer(Engine engine) {
+  SignalPacer(Engine engine) {
     this.engine = engine;
   }
 

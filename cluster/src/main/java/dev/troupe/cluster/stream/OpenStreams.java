@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's open streams, at most one for each name. It tells the channels of openings and ends. */
-final class Roster implements OpenStream.Owner {
-  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+final class OpenStreams implements OpenStream.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenStreams.class);
 
   private final StreamSettings settings;
   private final Network network;
@@ -28,7 +28,7 @@ final class Roster implements OpenStream.Owner {
   private final Map<Cause, Long> endings = new EnumMap<>(Cause.class);
   private Traffic endedTraffic = Traffic.NONE;
 
-  Roster(StreamSettings settings, Network network) {
+  OpenStreams(StreamSettings settings, Network network) {
     this.settings = settings;
     this.network = network;
     this.budget = new Budget(settings);

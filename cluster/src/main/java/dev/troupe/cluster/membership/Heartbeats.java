@@ -21,7 +21,7 @@ import java.util.Set;
  * <p>Silence is counted in this node's own ticks, and only while it hears most members. So a node
  * that is itself paused, overloaded or cut off holds nothing against the others.
  */
-final class Roster {
+final class Heartbeats {
   /** After this much silence, a member can lose its vote, and its name to another address. */
   static final Duration ABSENT_AFTER = Duration.ofSeconds(5);
 
@@ -33,7 +33,7 @@ final class Roster {
   private final Map<NodeId, Heard> heard = new LinkedHashMap<>();
   private Map<NodeId, Duration> silences = Map.of();
 
-  Roster(Host<?> host) {
+  Heartbeats(Host<?> host) {
     this.host = host;
   }
 
