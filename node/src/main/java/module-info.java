@@ -1,5 +1,6 @@
 /** A whole node: what an application depends on. */
-module dev.troupe.node {
+// Open, since its messages, its JSON and its command line are all read by reflection.
+open module dev.troupe.node {
   requires transitive dev.troupe.process;
   requires transitive dev.troupe.cluster;
   requires transitive dev.troupe.state;
@@ -14,11 +15,4 @@ module dev.troupe.node {
 
   exports dev.troupe.node;
   exports dev.troupe.node.picture;
-
-  opens dev.troupe.node.admin to
-      dev.troupe.cluster;
-  opens dev.troupe.node.inspect to
-      tools.jackson.databind;
-  opens dev.troupe.node.command to
-      info.picocli;
 }

@@ -5,11 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.Factory;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Name;
+import dev.troupe.names.Placement;
+import dev.troupe.names.Registration;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildSpec;
@@ -121,7 +127,43 @@ class PagesTest {
     }
   }
 
-  private static void assertEchoes(Pid<Say> session) {
+  @Test
+  void aNameIsRegisteredAndSentTo() {
+    try (Node node = Node.start().awaitReady(Duration.ofSeconds(30))) {
+      Pid<Say> pid = node.spawn(new Session("ada"));
+
+      Name<Say> desk = node.name("desk", Say.class); // From any node: send, call or monitor it.
+      String outcome = switch (desk.register(pid).join()) { // Ends within 5 s.
+            case Registration.Held<Say> _ -> "ours";
+            case Registration.Taken<Say>(var holder) -> "held by " + holder; // Its node says so.
+            case Registration.NoMajority<Say> _ -> "we are on the minority side";
+          };
+
+      assertThat(outcome).isEqualTo("ours");
+      assertEchoes(desk);
+    }
+  }
+
+  @Test
+  void keptProcessesStartInThreeWays() {
+    try (Node node = Node.builder().name("n3").start().awaitReady(Duration.ofSeconds(30))) {
+      var timeout = Duration.ofSeconds(30);
+
+      // On every node that hosts or uses them:
+      KeepAlive<Say> sessions = node.keepAlive("session", user -> new Session(user));
+      Kept<Say> admin = node.singleton("admin", () -> new Session("root")); // Starts by itself.
+
+      String echo =
+          sessions.get("ada").call(reply -> new Say("hi", reply), timeout); // On first use.
+      sessions.get("bob").start(Placement.on("n3")).join(); // Or NEAR_CALLER, or BY_LOAD.
+
+      assertThat(echo).isEqualTo("hi");
+      assertThat(sessions.localCount()).isEqualTo(2);
+      assertEchoes(admin);
+    }
+  }
+
+  private static void assertEchoes(Recipient<Say> session) {
     String echo = session.call(reply -> new Say("hello", reply), Duration.ofSeconds(30));
     assertThat(echo).isEqualTo("hello");
   }

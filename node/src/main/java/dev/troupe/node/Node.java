@@ -55,9 +55,6 @@ public interface Node extends Processes, Names, AutoCloseable {
   /** The cluster's shared state. */
   State state();
 
-  /** The cluster's names. Their methods are also this node's own. */
-  Names names();
-
   /**
    * Starts the top of a supervision tree, and blocks until its children have started. If it gives
    * up, the node fails. When the node closes, trees stop in the reverse order of their starts.

@@ -5,7 +5,6 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
-import dev.troupe.names.Names;
 import dev.troupe.node.inspect.Painter;
 import dev.troupe.node.metrics.Meters;
 import dev.troupe.node.picture.Portrait;
@@ -76,11 +75,6 @@ final class RunningNode implements Node {
   }
 
   @Override
-  public Names names() {
-    return parts.names;
-  }
-
-  @Override
   public Supervisor supervise(SupervisorSpec spec) {
     return parts.roots.start(spec);
   }
@@ -141,19 +135,19 @@ final class RunningNode implements Node {
 
   @Override
   public <M> Name<M> name(String text, Class<M> type) {
-    return names().name(text, type);
+    return parts.names.name(text, type);
   }
 
   @Override
   public <M> KeepAlive<M> keepAlive(
       String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
-    return names().keepAlive(kind, factory, options);
+    return parts.names.keepAlive(kind, factory, options);
   }
 
   @Override
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
-    return names().singleton(name, factory, options);
+    return parts.names.singleton(name, factory, options);
   }
 
   @Override

@@ -78,7 +78,7 @@ final class Shapes extends ClassValue<Shape> {
       }
     } catch (ReflectiveOperationException _) {
       return new Shape.Refused(
-          "is a %s, which cannot be read; make it public in an exported package, or open %s"
+          "is a %s, which cannot be read; say 'opens %s;' in its module-info.java"
               .formatted(type.getName(), type.getPackageName()));
     }
     return new Shape.Composite(type, List.copyOf(components));

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Something that a process has set up elsewhere and that must end with it: a monitor, a timer or a
  * call. A process's ties form a list, guarded by its lock.
  */
-public abstract class Tie {
+abstract class Tie {
   @Nullable Tie previousTie;
   @Nullable Tie nextTie;
 

@@ -8,18 +8,18 @@ import java.util.List;
 
 /** Each row holds the total of one node's share. */
 final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
-  CounterHandle(Site site) {
-    super(site);
+  CounterHandle(Location location) {
+    super(location);
   }
 
   @Override
   public Write add(long amount) {
-    return site.write(new Mutation.Increment(site.key(), site.place(), amount));
+    return location.write(new Mutation.Increment(location.key(), location.place(), amount));
   }
 
   @Override
   public Write reset() {
-    return site.remove(true);
+    return location.remove(true);
   }
 
   @Override

@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 
 /** A value that reads as a set: each child that has any row is an element. */
 abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
-  ElementsHandle(Site site) {
-    super(site);
+  ElementsHandle(Location location) {
+    super(location);
   }
 
   abstract E element(Row row);
@@ -32,7 +32,7 @@ abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
   final Optional<SharedSet.Change<E>> change(Transition transition) {
     var added = new ArrayList<Row>();
     var removed = new ArrayList<Row>();
-    for (Bytes child : site.changedChildren(transition)) {
+    for (Bytes child : location.changedChildren(transition)) {
       List<Row> before = transition.before(child);
       List<Row> after = transition.after(child);
       added.addAll(before.isEmpty() ? after : List.of());

@@ -7,18 +7,18 @@ import java.util.List;
 
 /** True while it has any row. */
 final class FlagHandle extends WholeHandle<Boolean> implements SharedFlag {
-  FlagHandle(Site site) {
-    super(site);
+  FlagHandle(Location location) {
+    super(location);
   }
 
   @Override
   public Write enable() {
-    return site.add(List.of(site.place()));
+    return location.add(List.of(location.place()));
   }
 
   @Override
   public Write disable() {
-    return site.remove(true);
+    return location.remove(true);
   }
 
   @Override

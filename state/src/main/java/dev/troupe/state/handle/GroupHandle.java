@@ -11,44 +11,46 @@ import java.util.concurrent.CompletableFuture;
 
 /** Presence without metadata. */
 final class GroupHandle<M> extends ElementsHandle<Pid<M>> implements ProcessGroup<M> {
-  private final Map<Site, Roster<?>> rosters;
+  private final Map<Location, Audience<?>> audiences;
 
-  GroupHandle(Site site, Map<Site, Roster<?>> rosters) {
-    super(site);
-    this.rosters = rosters;
+  GroupHandle(Location location, Map<Location, Audience<?>> audiences) {
+    super(location);
+    this.audiences = audiences;
   }
 
   @Override
   public Write join(Pid<? super M> local) {
-    return site.write(
-        new Mutation.Track(site.key(), site.place(), site.requireLocal(local), Bytes.EMPTY));
+    return location.write(
+        new Mutation.Track(
+            location.key(), location.place(), location.requireLocal(local), Bytes.EMPTY));
   }
 
   @Override
   public Write leave(Pid<? super M> local) {
-    return site.write(new Mutation.Untrack(site.key(), site.place(), site.requireLocal(local)));
+    return location.write(
+        new Mutation.Untrack(location.key(), location.place(), location.requireLocal(local)));
   }
 
   @Override
-  @SuppressWarnings("unchecked") // A site includes its type.
+  @SuppressWarnings("unchecked") // A location includes its type.
   public CompletableFuture<Integer> publish(M message) {
     while (true) {
-      var roster = (Roster<M>) rosters.computeIfAbsent(site, _ -> new Roster<>(this));
-      CompletableFuture<Integer> published = roster.publish(message);
+      var audience = (Audience<M>) audiences.computeIfAbsent(location, _ -> new Audience<>(this));
+      CompletableFuture<Integer> published = audience.publish(message);
       if (published != null) {
         return published;
       }
-      forget(roster);
+      forget(audience);
     }
   }
 
-  void forget(Roster<M> roster) {
-    rosters.remove(site, roster);
+  void forget(Audience<M> audience) {
+    audiences.remove(location, audience);
   }
 
   @Override
   @SuppressWarnings("unchecked") // Only processes that accept M can join.
   Pid<M> element(Row row) {
-    return (Pid<M>) site.owner(row);
+    return (Pid<M>) location.owner(row);
   }
 }

@@ -16,20 +16,20 @@ import java.util.function.Function;
 
 /** Reading and subscribing, which are the same for all types once they can interpret rows. */
 abstract class Handle<V, C> implements Shared<V, C> {
-  final Site site;
+  final Location location;
 
-  Handle(Site site) {
-    this.site = site;
+  Handle(Location location) {
+    this.location = location;
   }
 
   /** The handle of any kind of value. */
-  static Handle<?, ?> of(Kind<?, ?> kind, Site site) {
+  static Handle<?, ?> of(Kind<?, ?> kind, Location location) {
     return switch (kind) {
-      case Kind.OfSet<?> set -> new SetHandle<>(site, set.element());
-      case Kind.OfMap<?, ?, ?> map -> new MapHandle<>(site, map.keys(), map.values());
-      case Kind.OfCounter _ -> new CounterHandle(site);
-      case Kind.OfRegister<?> register -> new RegisterHandle<>(site, register.value());
-      case Kind.OfFlag _ -> new FlagHandle(site);
+      case Kind.OfSet<?> set -> new SetHandle<>(location, set.element());
+      case Kind.OfMap<?, ?, ?> map -> new MapHandle<>(location, map.keys(), map.values());
+      case Kind.OfCounter _ -> new CounterHandle(location);
+      case Kind.OfRegister<?> register -> new RegisterHandle<>(location, register.value());
+      case Kind.OfFlag _ -> new FlagHandle(location);
     };
   }
 
@@ -44,14 +44,18 @@ abstract class Handle<V, C> implements Shared<V, C> {
 
   @Override
   public final CompletableFuture<V> read() {
-    return site.gateway()
-        .read(Scan.all(site.key(), site.place()), site.replica(), slice -> value(slice.rows()));
+    return location
+        .gateway()
+        .read(
+            Scan.all(location.key(), location.place()),
+            location.replica(),
+            slice -> value(slice.rows()));
   }
 
   @Override
   public final <M> Subscription subscribe(
       Pid<M> subscriber, Function<? super C, ? extends M> toMessage) {
-    return Subscriber.ofProcess(this, site.requireLocal(subscriber), toMessage);
+    return Subscriber.ofProcess(this, location.requireLocal(subscriber), toMessage);
   }
 
   @Override
@@ -61,6 +65,6 @@ abstract class Handle<V, C> implements Shared<V, C> {
 
   @Override
   public final String toString() {
-    return Places.type(site.place()) + " '" + site.key() + "'";
+    return Places.type(location.place()) + " '" + location.key() + "'";
   }
 }

@@ -25,8 +25,8 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
   private final Class<K> keyType;
   private final Kind<H, V> values;
 
-  MapHandle(Site site, Class<K> keyType, Kind<H, V> values) {
-    super(site);
+  MapHandle(Location location, Class<K> keyType, Kind<H, V> values) {
+    super(location);
     this.keyType = keyType;
     this.values = values;
   }
@@ -34,28 +34,28 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public H at(K key) {
-    return (H) Handle.of(values, site.child(keyType.cast(key)));
+    return (H) Handle.of(values, location.child(keyType.cast(key)));
   }
 
   @Override
   public Write remove(K key) {
     boolean isLeaf = !(values instanceof Kind.OfSet<?> || values instanceof Kind.OfMap<?, ?, ?>);
-    return site.child(keyType.cast(key)).remove(isLeaf);
+    return location.child(keyType.cast(key)).remove(isLeaf);
   }
 
   @Override
   public Write clear() {
-    return site.remove(false);
+    return location.remove(false);
   }
 
   @Override
   public CompletableFuture<Page<K>> keys(int limit) {
-    return site.page(keyType, null, limit);
+    return location.page(keyType, null, limit);
   }
 
   @Override
   public CompletableFuture<Page<K>> keys(K after, int limit) {
-    return site.page(keyType, requireNonNull(after), limit);
+    return location.page(keyType, requireNonNull(after), limit);
   }
 
   @Override
@@ -63,8 +63,10 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
     var entries = new HashMap<K, V>();
     rows.stream()
         .collect(
-            Collectors.groupingBy(row -> Places.childToward(row.place(), site.place().length())))
-        .forEach((child, own) -> entries.put(site.segment(child, keyType), valueAt(child, own)));
+            Collectors.groupingBy(
+                row -> Places.childToward(row.place(), location.place().length())))
+        .forEach(
+            (child, own) -> entries.put(location.segment(child, keyType), valueAt(child, own)));
     return Map.copyOf(entries);
   }
 
@@ -77,16 +79,16 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
   Optional<Change<K, V>> change(Transition transition) {
     var updated = new HashMap<K, V>();
     var removed = new HashSet<K>();
-    for (Bytes child : site.changedChildren(transition)) {
+    for (Bytes child : location.changedChildren(transition)) {
       List<Row> before = transition.before(child);
       List<Row> after = transition.after(child);
       if (after.isEmpty()) {
-        removed.add(site.segment(child, keyType));
+        removed.add(location.segment(child, keyType));
         continue;
       }
       V value = valueAt(child, after);
       if (before.isEmpty() || !value.equals(valueAt(child, before))) {
-        updated.put(site.segment(child, keyType), value);
+        updated.put(location.segment(child, keyType), value);
       }
     }
     return updated.isEmpty() && removed.isEmpty()
@@ -96,6 +98,6 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
 
   @SuppressWarnings("unchecked") // A kind's handle reads as its V.
   private V valueAt(Bytes child, List<Row> rows) {
-    return (V) Handle.of(values, site.at(child)).value(rows);
+    return (V) Handle.of(values, location.at(child)).value(rows);
   }
 }

@@ -26,7 +26,7 @@ public final class NodeState implements State {
   private final Gateway gateway;
   private final Codec codec;
   private final @Nullable String replica;
-  private final Map<Site, Roster<?>> rosters;
+  private final Map<Location, Audience<?>> audiences;
   private final Map<Kind<?, ?>, Bytes> roots = new ConcurrentHashMap<>();
 
   /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
@@ -35,29 +35,33 @@ public final class NodeState implements State {
   }
 
   private NodeState(
-      Gateway gateway, Codec codec, @Nullable String replica, Map<Site, Roster<?>> rosters) {
+      Gateway gateway,
+      Codec codec,
+      @Nullable String replica,
+      Map<Location, Audience<?>> audiences) {
     this.gateway = gateway;
     this.codec = codec;
     this.replica = replica;
-    this.rosters = rosters;
+    this.audiences = audiences;
   }
 
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public <H> H at(String key, Kind<H, ?> kind) {
     return (H)
-        Handle.of(kind, site(key, roots.computeIfAbsent(kind, _ -> Places.root(type(kind)))));
+        Handle.of(kind, location(key, roots.computeIfAbsent(kind, _ -> Places.root(type(kind)))));
   }
 
   @Override
   public <T> Presence<T> presence(String key, Class<T> metadata) {
     return new PresenceHandle<>(
-        site(key, Places.root("presence<" + stored(metadata) + ">")), metadata);
+        location(key, Places.root("presence<" + stored(metadata) + ">")), metadata);
   }
 
   @Override
   public <M> ProcessGroup<M> group(String key, Class<M> messages) {
-    return new GroupHandle<>(site(key, Places.root("group<" + stored(messages) + ">")), rosters);
+    return new GroupHandle<>(
+        location(key, Places.root("group<" + stored(messages) + ">")), audiences);
   }
 
   @Override
@@ -67,7 +71,7 @@ public final class NodeState implements State {
 
   @Override
   public CompletableFuture<Page<String>> keys(String prefix, String after, int limit) {
-    Site.requirePositive(limit);
+    Location.requirePositive(limit);
     return gateway.list(
         prefix.isEmpty() ? prefix : checked(prefix),
         after.isEmpty() ? after : checked(after),
@@ -83,7 +87,7 @@ public final class NodeState implements State {
 
   @Override
   public State replica(String name) {
-    return new NodeState(gateway, codec, name, rosters);
+    return new NodeState(gateway, codec, name, audiences);
   }
 
   @Override
@@ -91,8 +95,8 @@ public final class NodeState implements State {
     return gateway.metrics();
   }
 
-  private Site site(String key, Bytes root) {
-    return new Site(gateway, codec, replica, checked(key), root);
+  private Location location(String key, Bytes root) {
+    return new Location(gateway, codec, replica, checked(key), root);
   }
 
   private String type(Kind<?, ?> kind) {

@@ -18,28 +18,32 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
     implements Presence<T> {
   private final Class<T> type;
 
-  PresenceHandle(Site site, Class<T> type) {
-    super(site);
+  PresenceHandle(Location location, Class<T> type) {
+    super(location);
     this.type = type;
   }
 
   @Override
   public Write track(Pid<?> local, T metadata) {
-    Bytes encoded = site.encode(type.cast(metadata));
-    return site.write(
-        new Mutation.Track(site.key(), site.place(), site.requireLocal(local), encoded));
+    Bytes encoded = location.encode(type.cast(metadata));
+    return location.write(
+        new Mutation.Track(
+            location.key(), location.place(), location.requireLocal(local), encoded));
   }
 
   @Override
   public Write untrack(Pid<?> local) {
-    return site.write(new Mutation.Untrack(site.key(), site.place(), site.requireLocal(local)));
+    return location.write(
+        new Mutation.Untrack(location.key(), location.place(), location.requireLocal(local)));
   }
 
   @Override
   Map<Pid<?>, T> value(List<Row> rows) {
     var entries = new HashMap<Pid<?>, T>();
     rows.forEach(
-        row -> entries.put(site.owner(row), site.codec().decode(Attendee.metadata(row), type)));
+        row ->
+            entries.put(
+                location.owner(row), location.codec().decode(Attendee.metadata(row), type)));
     return Map.copyOf(entries);
   }
 
@@ -52,7 +56,7 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
   Optional<Change<T>> change(Transition transition) {
     var joined = new HashMap<Pid<?>, T>();
     var left = new HashMap<Pid<?>, T>();
-    for (Bytes child : site.changedChildren(transition)) {
+    for (Bytes child : location.changedChildren(transition)) {
       Map<Pid<?>, T> before = value(transition.before(child));
       Map<Pid<?>, T> after = value(transition.after(child));
       if (!before.equals(after)) {

@@ -12,26 +12,26 @@ import java.util.stream.Collectors;
 final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegister<T> {
   private final Class<T> type;
 
-  RegisterHandle(Site site, Class<T> type) {
-    super(site);
+  RegisterHandle(Location location, Class<T> type) {
+    super(location);
     this.type = type;
   }
 
   @Override
   public Write set(T value) {
-    return site.write(
-        new Mutation.Replace(site.key(), site.place(), site.encode(type.cast(value))));
+    return location.write(
+        new Mutation.Replace(location.key(), location.place(), location.encode(type.cast(value))));
   }
 
   @Override
   public Write clear() {
-    return site.remove(true);
+    return location.remove(true);
   }
 
   @Override
   Set<T> value(List<Row> rows) {
     return rows.stream()
-        .map(row -> site.codec().decode(row.value().toArray(), type))
+        .map(row -> location.codec().decode(row.value().toArray(), type))
         .collect(Collectors.toUnmodifiableSet());
   }
 }

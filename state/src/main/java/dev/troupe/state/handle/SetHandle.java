@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   private final Class<E> type;
 
-  SetHandle(Site site, Class<E> type) {
-    super(site);
+  SetHandle(Location location, Class<E> type) {
+    super(location);
     this.type = type;
   }
 
@@ -26,40 +26,40 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
 
   @Override
   public Write addAll(Collection<? extends E> elements) {
-    return site.add(elements.stream().map(element -> siteOf(element).place()).toList());
+    return location.add(elements.stream().map(element -> locationOf(element).place()).toList());
   }
 
   @Override
   public Write remove(E element) {
-    return siteOf(element).remove(true);
+    return locationOf(element).remove(true);
   }
 
   @Override
   public Write clear() {
-    return site.remove(false);
+    return location.remove(false);
   }
 
   @Override
   public CompletableFuture<Boolean> contains(E element) {
-    return siteOf(element).exists();
+    return locationOf(element).exists();
   }
 
   @Override
   public CompletableFuture<Page<E>> page(int limit) {
-    return site.page(type, null, limit);
+    return location.page(type, null, limit);
   }
 
   @Override
   public CompletableFuture<Page<E>> page(E after, int limit) {
-    return site.page(type, requireNonNull(after), limit);
+    return location.page(type, requireNonNull(after), limit);
   }
 
   @Override
   E element(Row row) {
-    return site.segment(row.place(), type);
+    return location.segment(row.place(), type);
   }
 
-  private Site siteOf(E element) {
-    return site.child(type.cast(element));
+  private Location locationOf(E element) {
+    return location.child(type.cast(element));
   }
 }

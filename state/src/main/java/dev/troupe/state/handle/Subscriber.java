@@ -53,7 +53,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
     var made = new CompletableFuture<Subscriber<C, C>>();
     Pid<C> process =
         handle
-            .site
+            .location
             .gateway()
             .processes()
             .spawn(change -> made.join().guard(() -> listener.accept(change)));
@@ -63,7 +63,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   private synchronized Subscription start() {
     try {
-      handle.site.gateway().follow(this);
+      handle.location.gateway().follow(this);
     } catch (IllegalStateException tooMany) {
       close();
       throw tooMany;
@@ -76,7 +76,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   @Override
   public Subject subject() {
-    return handle.site.subject();
+    return handle.location.subject();
   }
 
   @Override
@@ -91,7 +91,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   @Override
   public void onWrongType(String held) {
-    end(new WrongTypeException(handle.site.key(), Places.type(handle.site.place()), held));
+    end(new WrongTypeException(handle.location.key(), Places.type(handle.location.place()), held));
   }
 
   @Override
@@ -140,7 +140,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
       closed = true;
       release = unwatch;
     }
-    handle.site.gateway().unfollow(this);
+    handle.location.gateway().unfollow(this);
     if (release != null) {
       release.run();
     }
@@ -163,6 +163,6 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   }
 
   private ProcessPort processes() {
-    return handle.site.gateway().processes();
+    return handle.location.gateway().processes();
   }
 }

@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /** A small value, whose subscribers are told all of it whenever it changes. */
 abstract class WholeHandle<V> extends Handle<V, V> {
-  WholeHandle(Site site) {
-    super(site);
+  WholeHandle(Location location) {
+    super(location);
   }
 
   @Override
@@ -18,7 +18,9 @@ abstract class WholeHandle<V> extends Handle<V, V> {
 
   @Override
   final Optional<V> change(Transition transition) {
-    V now = value(transition.after(site.place()));
-    return now.equals(value(transition.before(site.place()))) ? Optional.empty() : Optional.of(now);
+    V now = value(transition.after(location.place()));
+    return now.equals(value(transition.before(location.place())))
+        ? Optional.empty()
+        : Optional.of(now);
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The processes of a real node. */
-public record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
+record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
   /** One of these is kept for every process that is present, so it is as small as can be. */
   private static final class Death extends Watch {
     private final Consumer<Pid<?>> then;

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.HashCommon;
  * The 64 bits of a post's tag: when it was due (34), its poster's node (10), whether the poster is
  * a slow receiver (1), and a check of these, the room, the author and the text (19).
  */
-public final class Stamp {
+final class Stamp {
   private static final int CHECK_BITS = 19;
   private static final long CHECK = (1L << CHECK_BITS) - 1;
   private static final int NODE_SHIFT = CHECK_BITS + 1;

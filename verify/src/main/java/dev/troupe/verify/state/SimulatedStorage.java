@@ -6,7 +6,7 @@ import dev.troupe.verify.simulation.SimulatedStore;
 import java.util.random.RandomGenerator;
 
 /** The state's disk on a simulated machine. */
-public final class SimulatedStorage extends MemoryStorage implements SimulatedStore {
+final class SimulatedStorage extends MemoryStorage implements SimulatedStore {
   /** The one of a machine. */
   public static SimulatedStorage of(Machine machine) {
     return machine.store(SimulatedStorage.class, SimulatedStorage::new);

@@ -17,7 +17,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Stands in for one node's processes: a message is handled at once, in the sender's step. */
-public final class StandIns implements ProcessPort {
+final class StandIns implements ProcessPort {
   private final NodeId node;
   private final Map<Long, Consumer<Object>> handlers = new HashMap<>();
   private final Map<Long, List<Consumer<Pid<?>>>> watchers = new HashMap<>();

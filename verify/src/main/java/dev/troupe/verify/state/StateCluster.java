@@ -11,7 +11,7 @@ import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 
 /** Shared state on simulated nodes, with no load of its own. */
-public class StateCluster implements Scenario {
+class StateCluster implements Scenario {
   static final int SHARDS = 8;
 
   final Simulation simulation;

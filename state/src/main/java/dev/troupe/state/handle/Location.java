@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replica the only node to read from, if any
  */
-record Site(Gateway gateway, Codec codec, @Nullable String replica, String key, Bytes place) {
-  /** The site of a set's element or a map's entry. */
-  Site child(Object segment) {
+record Location(Gateway gateway, Codec codec, @Nullable String replica, String key, Bytes place) {
+  /** The location of a set's element or a map's entry. */
+  Location child(Object segment) {
     return at(Places.child(place, codec.encode(segment)));
   }
 
@@ -35,8 +35,8 @@ record Site(Gateway gateway, Codec codec, @Nullable String replica, String key, 
     return new Subject(key, place, replica);
   }
 
-  Site at(Bytes other) {
-    return new Site(gateway, codec, replica, key, other);
+  Location at(Bytes other) {
+    return new Location(gateway, codec, replica, key, other);
   }
 
   /** The element or map key that a place below this one lies under. */

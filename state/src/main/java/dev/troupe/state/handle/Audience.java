@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The members of a group that this node publishes to, followed until it has not for a while. */
-final class Roster<M> implements Follower {
+final class Audience<M> implements Follower {
   private static final Duration FETCH_TIME = Duration.ofSeconds(5);
   private static final Duration IDLE_TIME = Duration.ofMinutes(1);
   private static final int MAX_WAITING = 10_000;
@@ -44,12 +44,12 @@ final class Roster<M> implements Follower {
   private Phase phase = Phase.NEW;
   private boolean used;
 
-  Roster(GroupHandle<M> group) {
+  Audience(GroupHandle<M> group) {
     this.group = group;
-    gateway = group.site.gateway();
+    gateway = group.location.gateway();
   }
 
-  /** Null if this roster has been closed, so that the caller needs a new one. */
+  /** Null if this audience has been closed, so that the caller needs a new one. */
   @Nullable CompletableFuture<Integer> publish(M message) {
     List<Pid<M>> now;
     synchronized (this) {
@@ -81,7 +81,7 @@ final class Roster<M> implements Follower {
 
   @Override
   public Subject subject() {
-    return group.site.subject();
+    return group.location.subject();
   }
 
   @Override
@@ -112,7 +112,7 @@ final class Roster<M> implements Follower {
 
   @Override
   public void onWrongType(String held) {
-    close(new WrongTypeException(group.site.key(), Places.type(group.site.place()), held));
+    close(new WrongTypeException(group.location.key(), Places.type(group.location.place()), held));
   }
 
   private void sendWaiting() {
