@@ -12,11 +12,11 @@ A replica that was paused sees every lease lapse. It looks up one orphan per lea
 
 | five nodes, 83,000 kept and 166,000 other processes each, on a shared machine (`bin/verify names`) | |
 | --- | --- |
-| start them all, with their ids on disk | 5.0 and 6.0 s |
-| from a silent death until the last runs elsewhere | 3.34 s |
-| a second death 3.0 s after the first: from that one | 3.31 s |
-| three nodes: the longest drain, which hands over up to 83,000 | 1.1 s |
-| four nodes, all killed: from their start until all 83,000 run | 10.7 s |
+| start them all, with their ids on disk | 5.0, 6.0, 7.0 and 10.2 s |
+| from a silent death until the last runs elsewhere | 3.34 and 3.37 s |
+| a second death 3.0 to 3.1 s after the first: from that one | 3.31 and 3.50 s |
+| three nodes: the longest drain, which hands over up to 83,000 | 1.0 and 1.1 s |
+| four nodes, all killed: from their start until all 83,000 run | 10.7 and 11.3 s |
 
 These processes do next to nothing when they start. Tidewire's do much more, and take longer.
 
@@ -29,14 +29,15 @@ Two holders never appeared. What the simulator found, again and again, was a pro
 | cause | seen in | remedy |
 | --- | --- | --- |
 | A node claimed a stale orphan and died before it read the ledger. Its grants then looked like those of a process that had run | 6 of 1,000 seeds (one traced) | such a claim is marked *tentative* |
-| A start was retried elsewhere, confirmed and stopped, and then the first request won | 1 traced | a request dies with its stream |
+| A start was retried elsewhere, confirmed and stopped, and then the first request won | 3 traced | a request dies with its stream |
 | The ledger is an add-wins set. A revived process's id was added again, or the remove had seen no add | 4 of 160, with the real ledger | below |
 | The two replicas that had missed the stop became a majority when the group shrank | 1 of 300 | a change of group casts doubt on orphans, and one dissenting replica is enough to ask the ledger |
 
 One seed of the first thousand lost a process the other way: we believe an audit found its id while a claim had the name, and the claim was
 withdrawn. An audit now marks such a name too. Another, with the real ledger, was forgotten because the ledger was read at the instant of a heal,
 before the id had reached its homes. An absence is now believed only in a calm cluster, and every shard is audited each 5 minutes in case that
-was too soon.
+was too soon. For the same reason an audit made while a node is away is repeated when it is back: after a crash of all, one seed had an id on that
+node's disk alone.
 
 For the ledger we considered tombstones ordered by fencing tokens. They are exact, but could never be deleted, and every idle stop would leave
 one. Instead: the ledger is read from a majority of its homes; an id that may be there is added again only if it is absent *and* every member

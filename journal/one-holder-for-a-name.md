@@ -23,6 +23,11 @@ across the cut, while a losing rival on the far side had the other two and could
 300 seeds that kill two of five nodes at the instant of a win failed before and pass now. The price is that a registration takes as long as its
 slowest replica. A refusal that is more than 50 ms late can still leave a holder on a bare majority for a moment.
 
+## A look-up is not a snapshot
+Two seeds reported a name as vacant while it was held. In one, the holder's node denied a hold that was invalid for an instant and then saved by
+a late renewal; it now says that it is unsure. In the other, a look-up took 3 s, during which the holder gained two seats that had answered
+and lost one that had not. A grant outlasts its hold by 500 ms, so "vacant" is now reported only from answers that came within 400 ms.
+
 ## The model
 The first had a step for every renewal and expiry, and was still growing at 7 million states. Leases that run longer are always the worse case, so
 now they are renewed whenever they can be, and end only when a replica has waited them out: 3.8 million states, 11 to 19 s. Slow answers and

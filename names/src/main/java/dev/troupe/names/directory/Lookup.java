@@ -2,6 +2,7 @@ package dev.troupe.names.directory;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -22,6 +23,7 @@ final class Lookup {
   private final Consumer<Sighting> then;
   private final View view;
   private final Group group;
+  private final long startedAt;
 
   /** One entry for each replica that named the node. */
   private final List<NodeId> named = new ArrayList<>(0);
@@ -36,6 +38,7 @@ final class Lookup {
     this.site = site;
     this.then = then;
     confirm = new Question.Confirm(name, caching);
+    startedAt = site.now();
     view = site.view();
     group = view.group(view.shardOf(name));
   }
@@ -98,7 +101,7 @@ final class Lookup {
 
   private void review() {
     if (vacancies >= group.majority()) {
-      finish(new Sighting.Vacant(orphan));
+      finish(new Sighting.Vacant(orphan, site.now() - startedAt < Holder.GRANTS_OUTLAST_HOLDS));
     } else if (outstanding == 0) {
       finish(new Sighting.Unsure());
     }

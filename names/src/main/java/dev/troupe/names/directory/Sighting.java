@@ -25,8 +25,14 @@ public sealed interface Sighting {
   /** That node has the name of a kept process which exceeded its restart limit. */
   record GivenUp(NodeId node, Reason reason) implements Sighting {}
 
-  /** Nobody holds it. An orphan is a kept process that should be running. */
-  record Vacant(boolean orphan) implements Sighting {}
+  /**
+   * A majority knows of no holder.
+   *
+   * @param orphan whether it is a kept process that should be running
+   * @param certain false if they answered so slowly that a holder could have traded some of its
+   *     seats for others meanwhile. That is still reason enough to claim the name.
+   */
+  record Vacant(boolean orphan, boolean certain) implements Sighting {}
 
   /** Too few nodes answered. */
   record Unsure() implements Sighting {}

@@ -41,7 +41,7 @@ public final class Seeker {
         site,
         Directory.PATIENCE,
         new Sighting.Unsure(),
-        quest -> lookUp(quest, name, caching, quest::finish),
+        quest -> lookUp(quest, name, caching, found -> conclude(quest, found)),
         then);
   }
 
@@ -123,11 +123,19 @@ public final class Seeker {
         < group.majority();
   }
 
+  private static void conclude(Quest<Sighting> quest, Sighting sighting) {
+    if (sighting instanceof Sighting.Vacant vacant && !vacant.certain()) {
+      quest.retry();
+    } else {
+      quest.finish(sighting);
+    }
+  }
+
   private void use(Quest<Sighting> quest, String name, Placement placement, Sighting sighting) {
     switch (sighting) {
       case Sighting.Found _, Sighting.GivenUp _ -> quest.finish(sighting);
       case Sighting.Busy(NodeId node) -> summon(quest, node, name, Purpose.USE);
-      case Sighting.Vacant(boolean orphan) ->
+      case Sighting.Vacant(boolean orphan, _) ->
           summon(
               quest, orphan ? market.heir(name) : market.place(name, placement), name, Purpose.USE);
       case Sighting.Unsure _ -> quest.retry();

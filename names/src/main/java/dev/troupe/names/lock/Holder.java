@@ -18,6 +18,9 @@ public final class Holder {
   /** How often {@link #tick} must run. */
   public static final Duration TICK = Duration.ofMillis(50);
 
+  /** For how many nanoseconds, by any clock, the grants of a valid hold are sure to stay. */
+  public static final long GRANTS_OUTLAST_HOLDS = (Terms.AT_REPLICA - Terms.AT_HOLDER) * 4 / 5;
+
   private final Site site;
   private final Leases leases;
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();

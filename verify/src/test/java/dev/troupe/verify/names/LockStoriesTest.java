@@ -15,6 +15,7 @@ import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,28 @@ class LockStoriesTest implements Scenario {
 
     win(RIVAL);
     assertThat(holder.isAlive()).isFalse();
+  }
+
+  @Test
+  void aSlowLookUpDoesNotMissAHolderThatTradesOneSeatForAnother() {
+    var fromFirst = simulation.network().cut(List.of(machines(HOLDER), machines(0)));
+    simulation.runFor(Duration.ofSeconds(4));
+    Puppet holder = win(HOLDER);
+    simulation.network().cut(List.of(machines(HOLDER), machines(2)));
+    simulation.network().cut(List.of(machines(RIVAL), machines(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // Replica 0 answers before it grants, and replica 2 after its grant has run out.
+    simulation.machine(2).node().pause(Duration.ofMillis(2300));
+    List<Sighting> found = new ArrayList<>();
+    NamesProtocol rival = simulation.machine(RIVAL).node().part(NamesProtocol.class);
+    rival.site.soon(() -> rival.seeker.find(NAME, false, found::add));
+    simulation.runFor(Duration.ofMillis(10));
+    fromFirst.heal();
+    simulation.runUntil(Duration.ofSeconds(5), () -> !found.isEmpty());
+
+    assertThat(holder.isAlive()).isTrue();
+    assertThat(found).containsExactly(new Sighting.Found(holder.node.id(), holder.number()));
   }
 
   private Puppet win(int index) {
