@@ -34,6 +34,9 @@ public final class Mirrors {
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(500);
   private static final int WINDOW = 2048;
 
+  /** A cut takes or returns a hundred peers at once, and one pass over the mirrors serves many. */
+  private static final Duration BEFORE_REFILTERING = Duration.ofMillis(50);
+
   private static final class Source {
     int feeds;
     long lastHeard;
@@ -44,6 +47,7 @@ public final class Mirrors {
   private final Outbox<Follow.Request> requests;
   private final Alarm check;
   private final Alarm nextTry;
+  private final Alarm refilter;
   private final Map<Subject, Mirror> mirrors = new HashMap<>();
   private final Map<Long, Mirror> byFeed = new HashMap<>();
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
@@ -61,6 +65,7 @@ public final class Mirrors {
     this.peers = peers;
     requests = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Follow(items)));
     check = new Alarm(host, BETWEEN_CHECKS, this::check);
+    refilter = new Alarm(host, BEFORE_REFILTERING, this::refilter);
     nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, () -> retry(declined));
   }
 
@@ -128,7 +133,7 @@ public final class Mirrors {
   /** The same; and its processes are shown again. */
   public void onPeerUp() {
     retry(withoutHome);
-    mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
+    refilter.set();
   }
 
   /** Hides its processes, and moves the mirrors that it fed. */
@@ -138,8 +143,12 @@ public final class Mirrors {
       due.add(mirror);
     }
     requests.discard(peer);
-    mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
+    refilter.set();
     attachDue();
+  }
+
+  private void refilter() {
+    mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
   }
 
   private void check() {

@@ -31,6 +31,10 @@ import java.util.stream.Collectors;
 public final class Puller {
   private static final int DELETIONS_PER_SUPPLY = 2048;
   private static final int MAX_PULLS = 3;
+
+  /** Readers see what a shard in service lacks. After a heal that is a little from many nodes. */
+  private static final int MAX_PULLS_IN_SERVICE = 16;
+
   private static final int SHARDS_PER_PULL = 64;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
 
@@ -153,7 +157,7 @@ public final class Puller {
         if (source.wanted.isEmpty()) {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
-        } else if (active.size() < MAX_PULLS) {
+        } else if (active.size() < MAX_PULLS_IN_SERVICE) {
           pull(source);
         }
       }
@@ -164,7 +168,11 @@ public final class Puller {
     var busy = new HashSet<Integer>();
     active.forEach(other -> busy.addAll(other.pulling));
     List<Integer> shards =
-        source.wanted.stream().filter(s -> !busy.contains(s)).limit(SHARDS_PER_PULL).toList();
+        source.wanted.stream()
+            .filter(shard -> !busy.contains(shard))
+            .filter(shard -> active.size() < MAX_PULLS || catchUp.isCaughtUp(shard))
+            .limit(SHARDS_PER_PULL)
+            .toList();
     if (shards.isEmpty()) {
       return;
     }

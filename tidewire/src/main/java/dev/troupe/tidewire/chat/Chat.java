@@ -46,6 +46,7 @@ public final class Chat {
 
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
+  private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
 
@@ -145,6 +146,7 @@ public final class Chat {
     return DynamicSupervisorSpec.<Client, SessionMessage>launching(
             "sessions", (parent, client) -> parent.launch(new Session(this, client), SESSION))
         .withPolicy(ChildPolicy.DEFAULT.withLimit(limit))
+        .withMaxChildren(MAX_SESSIONS)
         .withListener(
             new ChildListener<>() {
               @Override
