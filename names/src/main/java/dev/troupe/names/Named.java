@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  * whether it sends them by name or to the holder's pid.
  *
  * <p>A monitor binds to the holder of the moment, and fires if none is found within 4 s. So a
- * process that monitors a name hears of every loss of what it sends there.
+ * process that monitors a name hears of every loss of what it sends there, until the holder
+ * {@linkplain Name#unregister unregisters}.
  */
 public interface Named<M> extends Recipient<M> {
   /**

@@ -99,6 +99,32 @@ class SendingByNameTest {
   }
 
   @Test
+  void aSendByOneNameDoesNotOvertakeOneByAnotherNameOfTheSameProcess() throws Exception {
+    for (int i = 0; i < TRIES; i++) {
+      Node home = nodes.get(i % 2);
+      Pid<Object> pid = home.spawn(new Listener());
+      List<String> texts = List.of("first-" + i, "second-" + i);
+      texts.forEach(text -> home.name(text, Object.class).register(pid).join());
+      Name<Object> first = nodes.getFirst().name(texts.getFirst(), Object.class);
+      Name<Object> second = nodes.getFirst().name(texts.getLast(), Object.class);
+      if (i % 4 >= 2) {
+        second.call(Question::new, PATIENCE);
+      }
+
+      onSender(
+          pid,
+          (_, _) -> {
+            first.send(1);
+            second.send(2);
+            first.send(3);
+            var _ = second.sendTracked(4);
+          });
+
+      assertThat(List.of(next(), next(), next(), next())).containsExactly(1, 2, 3, 4);
+    }
+  }
+
+  @Test
   void theNewsOfASendersEndFollowsWhatItSentByName() throws Exception {
     for (int i = 0; i < TRIES; i++) {
       Pid<Object> pid = nodes.get(1).spawn(new Listener());

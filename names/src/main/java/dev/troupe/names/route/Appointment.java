@@ -15,7 +15,7 @@ final class Appointment<M> extends Destination<M> implements Parcel {
   /** With the look-up's own delay, this keeps a monitor within its promise of 5 s. */
   private static final long MONITOR_PATIENCE = Duration.ofSeconds(4).toNanos();
 
-  private final Route<M> route;
+  final Route<M> route;
   private final boolean call;
   private @Nullable Watch watch;
   private @Nullable Object request;

@@ -124,6 +124,16 @@ public abstract class Route<M> extends Destination<M> {
     return routes.describe(id);
   }
 
+  /** The name that a message for {@code target} goes by, if any. */
+  static @Nullable Route<?> behind(Destination<?> target) {
+    return switch (target) {
+      case Route<?> route -> route;
+      case Route<?>.Tracker tracker -> tracker.route();
+      case Appointment<?> appointment -> appointment.route;
+      default -> null;
+    };
+  }
+
   final void dispatch(Parcel parcel) {
     routes.dispatch(id, parcel);
   }
@@ -190,6 +200,10 @@ public abstract class Route<M> extends Destination<M> {
 
     Tracker(CompletableFuture<Pid<M>> receipt) {
       this.receipt = receipt;
+    }
+
+    Route<M> route() {
+      return Route.this;
     }
 
     @Override

@@ -1,5 +1,8 @@
 package dev.troupe.names.route;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -22,10 +25,10 @@ import java.util.function.Function;
 
 /**
  * A process that has messages in lobbies, and the rule that nothing else it does may overtake them.
- * It waits only if it goes on to send to the node of their holder, or ends, and only for a holder
- * that is running: one that is yet to start has nothing to overtake, and may be waiting for this
- * very process to end. If it is killed, its waiting messages are dropped, since nothing may follow
- * the news of its death.
+ * It waits only if it goes on to send to the node of their holder or by another name, or ends, and
+ * only for a holder that is running: one that is yet to start has nothing to overtake, and may be
+ * waiting for this very process to end. If it is killed, its waiting messages are dropped, since
+ * nothing may follow the news of its death.
  */
 final class Sender implements Attachment {
   /** Longer than a message can wait in a lobby, or a question go unanswered. */
@@ -40,6 +43,9 @@ final class Sender implements Attachment {
   /** Remote pids that hold none of the waiting names. Only the process's own thread uses it. */
   private final Set<Pid<?>> cleared = new HashSet<>(2);
 
+  /** How many of the waiting names are registered ones. Two kept ones never have one holder. */
+  private int registered;
+
   private boolean retired;
   private boolean ending;
   private boolean dead;
@@ -53,6 +59,7 @@ final class Sender implements Attachment {
   synchronized boolean onParked(String name) {
     if (!retired && waiting.merge(name, 1, Integer::sum) == 1) {
       cleared.clear();
+      registered += Keys.isKept(name) ? 0 : 1;
     }
     return !retired;
   }
@@ -67,7 +74,9 @@ final class Sender implements Attachment {
 
   void onLeftLobby(String name) {
     synchronized (this) {
-      waiting.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
+      if (waiting.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1) == null) {
+        registered -= Keys.isKept(name) ? 0 : 1;
+      }
       notifyAll();
       if (!waiting.isEmpty()) {
         return;
@@ -82,6 +91,22 @@ final class Sender implements Attachment {
   public void beforeSend(Destination<?> target) {
     if (target instanceof Pid<?> receiver) {
       beforeSendAll(List.of(receiver));
+    } else if (Route.behind(target) instanceof Route<?> route && mayOvertakeBy(route.name())) {
+      beforeSendBy(route);
+    }
+  }
+
+  private synchronized boolean mayOvertakeBy(String name) {
+    return Keys.isKept(name) ? registered > 0 : waiting.size() > (isWaiting(name) ? 1 : 0);
+  }
+
+  private void beforeSendBy(Route<?> route) {
+    if (route.bind() instanceof Pid<?> holder) {
+      beforeSendAll(List.of(holder));
+    } else {
+      String own = route.name();
+      awaitDelivery(
+          name -> name.equals(own) ? completedFuture(false) : router.resolver.mayBeHeld(name));
     }
   }
 
