@@ -92,7 +92,7 @@ final class Admission {
                       .waitingFor()
                       .orElse(
                           admitted.isDone()
-                              ? "it is waiting out old leases on names"
+                              ? "it is waiting out old leases on names, or is copying shared state to its disk"
                               : "the cluster has not admitted it yet")));
     } catch (ExecutionException failure) {
       throw new IllegalStateException("Node " + name + " has stopped", failure.getCause());

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one node, put together. The {@link Lifetime} owns each from its making. */
@@ -64,8 +65,7 @@ final class Assembly {
     names =
         lifetime.own(
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
-    admission =
-        new Admission(settings, hosts, folder, this::settledView, names.whenServing(), lifetime);
+    admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -110,6 +110,10 @@ final class Assembly {
 
   private static Instant expiry(Path certificate) throws IOException {
     return Pem.readCertificates(certificate).getFirst().getNotAfter().toInstant();
+  }
+
+  private CompletableFuture<?> whenServing() {
+    return CompletableFuture.allOf(names.whenServing(), state.whenReady());
   }
 
   private long settledView() {

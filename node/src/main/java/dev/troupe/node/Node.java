@@ -66,7 +66,9 @@ public interface Node extends Processes, Names, AutoCloseable {
 
   /**
    * Whether the cluster has admitted this start of the node, it does its part as a replica, and it
-   * has not stopped since. Only then may a rolling restart take down the next node.
+   * has not stopped since. By then it is connected to every member that it can reach, and has
+   * copied its share of the state from them. Only then may a rolling restart take down the next
+   * node.
    */
   boolean isReady();
 

@@ -14,7 +14,11 @@ public sealed interface StateMessage {
   }
 
   /** All entries of a {@link Put} are on disk, except for the clashes. */
-  record Stored(long batch, List<Clash> clashes) implements StateMessage {
+  record Stored(long batch, List<Clash> clashes, List<Replacement> replacements)
+      implements StateMessage {
+    /** The rows of the entry at {@code index} have replaced these encoded dots of their writer. */
+    public record Replacement(int index, Bytes dots) {}
+
     /** The entry at {@code index} was declined, since its key holds a {@code type}. */
     public record Clash(int index, String type) {}
   }

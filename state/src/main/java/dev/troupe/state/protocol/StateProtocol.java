@@ -47,6 +47,7 @@ import dev.troupe.state.write.Mutator;
 import dev.troupe.state.write.Writer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +60,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public static final String NAME = "state";
 
   private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(100);
+
+  /** A member that is not in reach after so many reviews is not waited for. */
+  private static final int REVIEWS_TO_CONNECT = 30;
 
   private final Peers peers;
   private final StoreQueue queue;
@@ -79,6 +83,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Mutator mutator;
   private final Admission admission;
   private final Alarm review;
+  private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
+  private int reviewsAsMember;
   private volatile long settledView;
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true);
 
@@ -197,6 +203,14 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return settledView;
   }
 
+  /**
+   * Completes, in a step, once this node has reached the other members and has copied what they
+   * hold of its shards. To replace the next disk any sooner could lose data. Thread-safe.
+   */
+  public CompletableFuture<Boolean> whenReady() {
+    return ready.copy();
+  }
+
   @Override
   public void onStart() {
     queue.open();
@@ -268,6 +282,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }
+    if (!ready.isDone() && peers.hasJoined()) {
+      checkReadiness(view);
+    }
     int behind = 0;
     int shortOfCopies = 0;
     for (int shard = 0; shard < view.groups().size(); shard++) {
@@ -287,6 +304,13 @@ public final class StateProtocol implements Protocol<StateMessage> {
             mirrors.size(),
             !queue.isFailing());
     review.set();
+  }
+
+  private void checkReadiness(View view) {
+    boolean reachesAll = peers.membersInReach().size() == view.members().size();
+    if ((reachesAll || ++reviewsAsMember > REVIEWS_TO_CONNECT) && catchUp.hasAllThereIs()) {
+      ready.complete(true);
+    }
   }
 
   private boolean isSettled() {

@@ -84,6 +84,11 @@ public final class CatchUp {
     return open && pending.isEmpty();
   }
 
+  /** Whether it has copied all that the members in reach hold of its shards. */
+  public boolean hasAllThereIs() {
+    return open && pending.values().stream().allMatch(this::hasAllInReach);
+  }
+
   /** The store has been opened, or has failed. Either way, what was known no longer holds. */
   public void onStore(boolean isOpen) {
     storeHasFailed |= open || !isOpen;

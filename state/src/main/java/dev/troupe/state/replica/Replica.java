@@ -60,13 +60,15 @@ public final class Replica {
     }
     queue.change(
         put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
-        store -> merge(store, put.entries()),
-        clashes -> host.send(from, Lane.LIVE, new Stored(put.batch(), clashes)),
+        store -> merge(store, put),
+        stored -> host.send(from, Lane.LIVE, stored),
         () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
   }
 
-  private static List<Stored.Clash> merge(Store store, List<Put.Entry> entries) {
+  private static Stored merge(Store store, Put put) {
+    List<Put.Entry> entries = put.entries();
     var clashes = new ArrayList<Stored.Clash>();
+    var replacements = new ArrayList<Stored.Replacement>();
     for (int index = 0; index < entries.size(); index++) {
       Delta delta = entries.get(index).delta();
       Optional<String> otherType =
@@ -76,10 +78,14 @@ public final class Replica {
       if (otherType.isPresent()) {
         clashes.add(new Stored.Clash(index, otherType.get()));
       } else {
-        store.merge(delta);
+        var replaced = new Dots();
+        store.merge(delta, replaced);
+        if (!replaced.isEmpty()) {
+          replacements.add(new Stored.Replacement(index, replaced.encode()));
+        }
       }
     }
-    return List.copyOf(clashes);
+    return new Stored(put.batch(), List.copyOf(clashes), List.copyOf(replacements));
   }
 
   /** Answers one query. */

@@ -3,6 +3,7 @@ package dev.troupe.state.replica;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Store;
 import java.time.Duration;
@@ -21,13 +22,17 @@ import org.slf4j.LoggerFactory;
  * turn, then one sync, then the other jobs in order.
  *
  * <p>Invariant: a job's result is handed over only after the sync, and a job sees every change that
- * was queued before it. If the disk fails, all jobs fail until the store has been opened anew.
+ * was queued before it. If the disk fails or hangs, all jobs fail until the store has been opened
+ * anew.
  */
 public final class StoreQueue {
   private static final Logger LOG = LoggerFactory.getLogger(StoreQueue.class);
   private static final int TURN_WEIGHT = 1024;
   private static final int MAX_WEIGHT = 100_000;
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
+
+  /** Counted one by one, so that a pause of the whole node is not taken for a hang. */
+  private static final int SECONDS_TO_HANG = 20;
 
   /** Is told what becomes of the store. */
   public interface Listener {
@@ -56,7 +61,10 @@ public final class StoreQueue {
   private final boolean hasOtherCopies;
   private final Listener listener;
   private final Deque<Job<?>> waiting = new ArrayDeque<>();
+  private final Alarm hangCheck;
   private int waitingWeight;
+  private List<Job<?>> running = List.of();
+  private int secondsRunning;
   private @Nullable Store idle;
   private int failures;
   private boolean failing;
@@ -68,6 +76,7 @@ public final class StoreQueue {
     this.storage = storage;
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
+    hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
   /** Opens the store. Jobs wait for that. */
@@ -142,18 +151,35 @@ public final class StoreQueue {
       weight += jobs.getLast().weight;
     }
     waitingWeight -= weight;
-    host.offload(
-        () -> runTurn(store, jobs),
-        turn -> {
-          // The next turn cannot end before this step does, so results stay in order.
-          startTurn(store);
-          listener.onCommitted(turn.changes);
-          turn.results.forEach(Runnable::run);
-        },
-        failure -> {
-          jobs.reversed().forEach(waiting::addFirst);
-          fail(failure);
-        });
+    running = jobs;
+    secondsRunning = 0;
+    hangCheck.set();
+    host.offload(() -> runTurn(store, jobs), turn -> endTurn(store, turn), this::fail);
+  }
+
+  private void endTurn(Store store, Turn turn) {
+    if (failing) {
+      // It had been given up for hung.
+      open();
+      return;
+    }
+    running = List.of();
+    // The next turn cannot end before this step does, so results stay in order.
+    startTurn(store);
+    listener.onCommitted(turn.changes);
+    turn.results.forEach(Runnable::run);
+  }
+
+  /** Nodes that catch up wait for the answer of every member, so silence must become a failure. */
+  private void checkForHang() {
+    if (running.isEmpty()) {
+      return;
+    }
+    if (++secondsRunning < SECONDS_TO_HANG) {
+      hangCheck.set();
+    } else {
+      lose("it has not answered for " + SECONDS_TO_HANG + " s");
+    }
   }
 
   private static Turn runTurn(Store store, List<Job<?>> jobs) {
@@ -168,18 +194,23 @@ public final class StoreQueue {
     if (!(failure instanceof StorageException disk)) {
       throw new IllegalStateException("The store of shared state broke", failure);
     }
+    damaged = disk.isDamaged();
+    lose(String.valueOf(disk.getMessage()));
+    host.schedule(BEFORE_REOPENING, this::open);
+  }
+
+  private void lose(String why) {
     if (!failing) {
-      LOG.error(
-          "This node stores no shared state until its disk works again: {}", disk.getMessage());
+      LOG.error("This node stores no shared state until its disk works again: {}", why);
     }
     failing = true;
     failures++;
-    damaged = disk.isDamaged();
     listener.onLost();
-    var jobs = List.copyOf(waiting);
+    var jobs = new ArrayList<>(running);
+    jobs.addAll(waiting);
+    running = List.of();
     waiting.clear();
     waitingWeight = 0;
     jobs.forEach(job -> job.failed.run());
-    host.schedule(BEFORE_REOPENING, this::open);
   }
 }

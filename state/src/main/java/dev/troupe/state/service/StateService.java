@@ -76,6 +76,11 @@ public final class StateService implements AutoCloseable {
     return gateway.protocol().settledView();
   }
 
+  /** See {@link StateProtocol#whenReady}. */
+  public CompletableFuture<Boolean> whenReady() {
+    return gateway.protocol().whenReady();
+  }
+
   /** Fails what is still in flight and closes the disk. Stop the hosts first. */
   @Override
   public void close() {

@@ -90,6 +90,13 @@ public final class Store {
 
   /** Takes in facts, up to the next commit. Returns the size of those rows that were news. */
   public int merge(Delta delta) {
+    return merge(delta, new Dots());
+  }
+
+  /**
+   * The same, and notes in {@code replaced} the dots that gave way to their writer's later rows.
+   */
+  public int merge(Delta delta, Dots replaced) {
     if (delta.removed().length() > 0) {
       remove(delta.shard(), Dots.decode(delta.removed()));
     }
@@ -97,7 +104,7 @@ public final class Store {
     int news = 0;
     for (Row row : delta.rows()) {
       if (ledger.see(row.writer(), row.counter())) {
-        add(delta.shard(), row);
+        add(delta.shard(), row, replaced);
         news += row.bytes();
       }
     }
@@ -198,7 +205,7 @@ public final class Store {
     return Layout.decodeRow(entry, batch.require(entry));
   }
 
-  private void add(int shard, Row row) {
+  private void add(int shard, Row row, Dots replaced) {
     byte[] entry = Layout.row(row.key(), row.position());
     String type = Places.type(row.place());
     Contents contents = batch.contents(row.key());
@@ -208,6 +215,7 @@ public final class Store {
     } else {
       int older = Math.min(row.counter(), Layout.counter(existing));
       ledger(shard).remove(row.writer(), older);
+      replaced.add(row.writer(), older);
       withNewRemovals.add(new Account(shard, row.writer()));
       if (older == row.counter()) {
         return;

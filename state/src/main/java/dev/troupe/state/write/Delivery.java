@@ -2,10 +2,13 @@ package dev.troupe.state.write;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class Delivery {
     final Member node;
     Status status = Status.AWAITED;
     long sentAt;
+
+    /** The encoded dots that the delta's rows replaced on that node. */
+    Bytes replaced = Bytes.EMPTY;
 
     /** False for the copy that the writer keeps only so that it can observe its own write. */
     boolean counts = true;
@@ -72,6 +78,22 @@ final class Delivery {
       count += copy.counts && copy.status == status ? 1 : 0;
     }
     return count;
+  }
+
+  /** What the rows replaced, if that was not the same on every node that has stored them. */
+  Optional<Delta> unevenRemovals() {
+    Copy first = null;
+    for (Copy copy : copies) {
+      if (copy.status == Status.STORED) {
+        first = first == null ? copy : first;
+        if (!copy.replaced.equals(first.replaced)) {
+          var dots = new Dots();
+          copies.forEach(each -> dots.addAll(Dots.decode(each.replaced)));
+          return Optional.of(new Delta(delta.shard(), List.of(), dots.encode()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   int hopeful() {

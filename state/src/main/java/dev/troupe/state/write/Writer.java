@@ -93,6 +93,7 @@ public final class Writer {
         copy.status = Status.CLASHED;
         copy.delivery.clash = clash.type();
       }
+      stored.replacements().forEach(some -> batch.get(some.index()).replaced = some.dots());
       batch.forEach(copy -> advance(copy.delivery));
     }
   }
@@ -135,7 +136,7 @@ public final class Writer {
       return;
     }
     if (delivery.count(Status.STORED) >= copies) {
-      end(delivery, Ending.ACKNOWLEDGED.outcome());
+      acknowledge(delivery);
     } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
       if (delivery.copies.stream().allMatch(copy -> copy.status == Status.CLASHED)) {
         Row row = delivery.delta.rows().getFirst();
@@ -146,6 +147,21 @@ public final class Writer {
       if (delivery.hopeful() < copies) {
         spread(delivery);
       }
+    }
+  }
+
+  /**
+   * A node that stands in for a home cannot know which earlier row a repeated add replaces. No
+   * later remove will observe that row, so its removal must get to three disks now.
+   */
+  private void acknowledge(Delivery delivery) {
+    Optional<Delta> removals = delivery.unevenRemovals();
+    if (removals.isEmpty()) {
+      end(delivery, Ending.ACKNOWLEDGED.outcome());
+    } else {
+      delivery.ended = true;
+      deliveries.remove(delivery);
+      write(removals.get(), false, delivery.done);
     }
   }
 

@@ -18,6 +18,7 @@ public final class Machine {
   private Map<Class<?>, SimulatedStore> backup = new LinkedHashMap<>();
   private @Nullable SimulatedNode node;
   private long slowDiskUntil;
+  private long hungDiskUntil;
   private int starts;
   private boolean retired;
   private boolean powered;
@@ -139,6 +140,12 @@ public final class Machine {
     slowDiskUntil = simulation.now() + duration.toNanos();
   }
 
+  /** Makes offloaded work neither end nor fail, for a while. */
+  public void hangDisk(Duration duration) {
+    simulation.fault("hung disk", this + " for " + duration.toMillis() + " ms");
+    hungDiskUntil = simulation.now() + duration.toNanos();
+  }
+
   /** Whether its kernel answers, as it does after a kill. */
   boolean hasPower() {
     return powered;
@@ -150,6 +157,9 @@ public final class Machine {
   }
 
   long diskDelay() {
+    if (simulation.now() < hungDiskUntil) {
+      return hungDiskUntil - simulation.now();
+    }
     return hasSlowDisk()
         ? simulation.between(Duration.ofMillis(10), Duration.ofMillis(500))
         : simulation.between(Duration.ofNanos(50_000), Duration.ofMillis(3));

@@ -1,0 +1,74 @@
+package dev.troupe.verify.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.service.StateService;
+import dev.troupe.verify.simulation.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What is left when disks are lost, replaced or hang. */
+class LostDisksTest {
+  private static final String KEY = "key";
+
+  @Test
+  void anElementThatWasAddedTwiceStaysRemovedWhenTwoHomesAreLost() {
+    var story = new Story(1, 5);
+    List<Machine> homes = story.homes(KEY);
+    SharedSet<String> set = story.on(story.others(KEY).getFirst()).set(KEY, String.class);
+    story.await(set.add("e"));
+    var cut = story.isolate(List.of(homes.get(2)));
+    story.pass(4_000);
+    story.await(set.add("e"));
+    story.await(set.remove("e"));
+
+    homes.subList(0, 2).forEach(Machine::crash);
+    homes.subList(0, 2).forEach(LostDisksTest::startEmpty);
+    cut.heal();
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
+  void replacingEveryDiskInTurnLosesNothingIfEachNodeIsAwaited() {
+    var story = new Story(2, 3);
+    List<Integer> elements = IntStream.range(0, 20_000).boxed().toList();
+    story.await(story.on(0).set(KEY, Integer.class).addAll(elements));
+
+    for (Machine machine : story.simulation.machines()) {
+      machine.kill();
+      machine.slowDisk(Duration.ofSeconds(20));
+      startEmpty(machine);
+      story.await(machine.node().part(StateService.class).whenReady());
+    }
+    story.awaitRest();
+
+    assertThat(story.await(story.on(0).set(KEY, Integer.class).read()).size()).isEqualTo(20_000);
+  }
+
+  @Test
+  void aDiskThatHangsKeepsNoOtherNodeFromCatchingUp() {
+    var story = new Story(3, 7);
+    Machine restarted = story.homes(KEY).getFirst();
+    Machine hung = story.others(KEY).getFirst();
+    story.await(story.on(restarted).set(KEY, String.class).add("e"));
+
+    hung.hangDisk(Duration.ofSeconds(40));
+    restarted.kill();
+    startEmpty(restarted);
+    story.pass(25_000);
+
+    assertThat(story.on(restarted).metrics().shardsCatchingUp()).isZero();
+    assertThat(story.on(hung).metrics().diskHealthy()).isFalse();
+    story.awaitRest();
+  }
+
+  private static void startEmpty(Machine machine) {
+    machine.emptyDisk();
+    machine.start();
+  }
+}
