@@ -326,6 +326,8 @@ final class OpenStream implements Stream {
     roundTrips.tick(now);
     if (roundTrips.isLate(now)) {
       finish(new Ending(Cause.STUCK, "an answer would take over 4.5 s; the link is too slow"));
+    } else if (roundTrips.isPeerLate(now)) {
+      finish(new Ending(Cause.STUCK, "the peer's messages waited 4 s behind others"));
     }
     if (!isOpen()) {
       return;

@@ -22,6 +22,7 @@ final class RoundTrips {
   private final Inbox inbox;
   private final ArrayDeque<Mark> outward = new ArrayDeque<>(0);
   private final ArrayDeque<Mark> homeward = new ArrayDeque<>(0);
+  private final ArrayDeque<Mark> announced = new ArrayDeque<>(0);
   private long peersNewestFrame;
 
   RoundTrips(Outbox outbox, Inbox inbox) {
@@ -41,6 +42,10 @@ final class RoundTrips {
     while (!homeward.isEmpty() && homeward.getFirst().position() <= inbox.received()) {
       homeward.removeFirst();
     }
+    announced.removeIf(mark -> mark.position() <= inbox.received());
+    if (peersNewestFrame > inbox.received()) {
+      announced.addLast(new Mark(now, peersNewestFrame));
+    }
     long newest = Math.min(outbox.written(), outbox.newestFrame() + WATCH_BYTES);
     if (newest > acknowledged) {
       outward.addLast(new Mark(now, newest));
@@ -50,5 +55,10 @@ final class RoundTrips {
   boolean isLate(long now) {
     Mark oldest = homeward.isEmpty() ? outward.peekFirst() : homeward.getFirst();
     return oldest != null && now - oldest.since() > Timing.ROUND_TRIP;
+  }
+
+  /** The peer has given up on a frame by now, but a cut may keep it from saying so. */
+  boolean isPeerLate(long now) {
+    return !announced.isEmpty() && now - announced.getFirst().since() > Timing.QUEUEING;
   }
 }

@@ -322,6 +322,19 @@ class StreamStoriesTest {
   }
 
   @Test
+  void aCutJustBeforeTheSenderGivesUpOnAFrameDoesNotStartTheWaitAnew() {
+    world.bytesPerSecond = 1_000_000;
+    End there = far.to(near);
+    near.to(far).send(LIVE, 10_000_000);
+    near.to(far).send(LIVE, 100);
+    world.run(3_800);
+    assertThat(there.hasEnded()).isFalse();
+    world.cut(near, far);
+
+    assertThat(world.runUntil(there::hasEnded, 1_100)).isTrue();
+  }
+
+  @Test
   void sendersAreAskedToHoldBackUntilTheLaneClears() {
     End end = near.to(far);
     var cleared = new AtomicBoolean();
