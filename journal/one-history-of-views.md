@@ -47,7 +47,7 @@ faults are also timed by writes to disk and by new views. `experiments/membershi
 | Commit a change to a stale base | 11 of 72 |
 | Use the view from the disk; step before settling; swap a seat in one step | most |
 | Promise despite knowing a newer view | **0 of 2,000**: a voter checks again before it accepts, and gossip usually arrives first |
-| Leave out the fix for MicroRaft's pre-vote defect | **0 of 2,000**: it showed once in 4,000 runs when it was found. Nothing here tests the fix |
+| Leave out the fix for MicroRaft's pre-vote defect | **0 of 2,000**: it showed once in 4,000 runs when it was found. A scripted election (`ElectionTest`) now fails without the fix |
 
 It has found no breach of safety in the real code. All the real bugs were waits that never ended:
 
