@@ -24,6 +24,10 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
 - [Bringing processes back](bringing-processes-back.md), and keeping them stopped.
 
+**Shared state**
+- [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.
+- [Repairing replicas](repairing-replicas.md): one round trip, and the wrong answers that the simulator found.
+
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
