@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
  * of waking all of them, and an idle scheduler does nothing at all.
  */
 public final class Scheduler implements AutoCloseable {
+  private static final int UNEVEN_BY = 128;
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
   final Arrivals arrivals = new Arrivals();
@@ -107,6 +108,17 @@ public final class Scheduler implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /**
+   * Has a busy worker relieve another whose queue is far longer. If only idle workers stole, then
+   * under full load one queue could stand seconds deep beside a short one.
+   */
+  void evenOut(Worker helper, long round) {
+    RunQueue other = seats.get((int) ((helper.seat + round) % seats.length())).queue;
+    if (other != helper.queue && other.size() > 2 * helper.queue.size() + UNEVEN_BY) {
+      helper.queue.stealFrom(other);
+    }
   }
 
   void replace(Worker detached, int suspects) {

@@ -24,6 +24,7 @@ public final class Worker {
   private static final int WORTH_SHARING = 64;
 
   private static final int TASKS_BETWEEN_ARRIVALS = 16;
+  private static final int TASKS_BETWEEN_COMPARISONS = 128;
   private static final long SLOW_NANOS = 1_000_000;
 
   final Scheduler scheduler;
@@ -226,6 +227,9 @@ public final class Worker {
   private @Nullable Task next(long tasksRun) {
     if (tasksRun % TASKS_BETWEEN_ARRIVALS == 0 && scheduler.arrivals.drainTo(queue)) {
       shareIfWorthIt();
+    }
+    if (tasksRun % TASKS_BETWEEN_COMPARISONS == TASKS_BETWEEN_COMPARISONS - 1) {
+      scheduler.evenOut(this, tasksRun / TASKS_BETWEEN_COMPARISONS);
     }
     Task next = queue.poll();
     while (next == null && (scheduler.arrivals.drainTo(queue) || scheduler.stealFor(this))) {
