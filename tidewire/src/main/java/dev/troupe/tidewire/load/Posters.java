@@ -13,6 +13,12 @@ final class Posters {
   /** A member who is out of the room passes the post on to another, but not for ever. */
   private static final int DRAWS = 8;
 
+  /**
+   * When posts are dense they leave on a tick of so many seconds, as a poll of many sockets would
+   * bring them. Waking for each would cost more than the post. The wait counts as latency.
+   */
+  private static final double TICK = 0.0005;
+
   private final Crowd crowd;
   private final Share share;
   private final AtomicLongArray out;
@@ -41,13 +47,14 @@ final class Posters {
     Stage stage = crowd.stage();
     var surges = stage.workload().events(Event.Surge.class);
     Arrivals arrivals = new Arrivals(random, share.postsPerSecond(), from, until, surges);
+    boolean dense = share.postsPerSecond() * TICK > 2;
     for (double due; (due = arrivals.next()) < until; ) {
       String text = text(stage.workload().payloadBytes(), random);
       int membership = share.drawPoster(random);
       for (int draw = 1; draw < DRAWS && isOut(membership); draw++) {
         membership = share.drawPoster(random);
       }
-      stage.clock().sleepUntil(due);
+      stage.clock().sleepUntil(dense ? Math.ceil(due / TICK) * TICK : due);
       Recorder poster = crowd.sessionOf(share.user(membership), random);
       if (poster != null && !isOut(membership)) {
         crowd.requests().post(poster, share.room(membership), Math.round(due * 1e6), text);
