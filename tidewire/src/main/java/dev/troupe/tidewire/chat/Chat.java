@@ -55,6 +55,7 @@ public final class Chat {
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
   private final Doorman doorman = new Doorman();
+  private final OpenPosts openPosts;
   private final State state;
   private final KeepAlive<RoomMessage> rooms;
   private final KeepAlive<UserMessage> users;
@@ -62,6 +63,7 @@ public final class Chat {
 
   /** Starts the service, with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
+    openPosts = new OpenPosts(node.nanoTime());
     state = node.state();
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
@@ -119,6 +121,10 @@ public final class Chat {
       }
     }
     return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
+  }
+
+  OpenPosts openPosts() {
+    return openPosts;
   }
 
   Doorman doorman() {

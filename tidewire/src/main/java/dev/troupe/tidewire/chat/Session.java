@@ -118,14 +118,24 @@ final class Session implements Behavior<SessionMessage> {
   }
 
   private void post(Context<SessionMessage> self, Request.Post post) throws Exception {
-    if (!chat.doorman().admits(post.madeAt(), self.processes().nanoTime())) {
+    long now = self.processes().nanoTime();
+    if (!chat.doorman().admits(post.madeAt(), now) || chat.openPosts().isFull(now)) {
       client.onNotice(new Refused(post.tag(), Refusal.OVERLOADED));
       return;
     }
     Pid<UserMessage> author = admit(post.tag(), post.room());
     if (author != null) {
       Recipient<RoomMessage> room = chat.rooms().get(post.room());
-      ask(self, post.tag(), room, reply -> new Say(author, post.text(), post.tag(), reply));
+      long tag = post.tag();
+      Runnable answered = chat.openPosts().open(now);
+      self.<RoomMessage, Answer>ask(
+          room,
+          reply -> new Say(author, post.text(), tag, reply),
+          ANSWER_WITHIN,
+          outcome -> {
+            answered.run();
+            report(tag, outcome);
+          });
     }
   }
 
@@ -148,16 +158,15 @@ final class Session implements Behavior<SessionMessage> {
 
   private <M> void ask(
       Context<SessionMessage> self, long tag, Recipient<M> whom, Function<Pid<Answer>, M> request) {
-    self.ask(
-        whom,
-        request,
-        ANSWER_WITHIN,
-        outcome ->
-            client.onNotice(
-                switch (outcome) {
-                  case Outcome.Replied<Answer>(var answer) -> answer;
-                  case Outcome.Failed<Answer>(var reason) -> new Unconfirmed(tag, reason);
-                }));
+    self.ask(whom, request, ANSWER_WITHIN, outcome -> report(tag, outcome));
+  }
+
+  private void report(long tag, Outcome<Answer> outcome) throws Exception {
+    client.onNotice(
+        switch (outcome) {
+          case Outcome.Replied<Answer>(var answer) -> answer;
+          case Outcome.Failed<Answer>(var reason) -> new Unconfirmed(tag, reason);
+        });
   }
 
   private Watches watches() {

@@ -35,7 +35,10 @@ final class Requests {
       post(poster, room, due + 1, text);
       return;
     }
-    poster.send(new Request.Post(tag, Ids.room(room), text, stage.clock().nanoTimeAt(due)));
+    var post = new Request.Post(tag, Ids.room(room), text, stage.clock().nanoTimeAt(due));
+    if (!poster.session().offer(post)) {
+      onAnswer(new Notice.Refused(tag, Notice.Refusal.OVERLOADED));
+    }
   }
 
   /** Joins or leaves. The caller makes no other change to this membership until the answer. */
