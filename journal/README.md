@@ -34,5 +34,6 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Checking**
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
+- [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.

@@ -228,7 +228,7 @@ final class OpenStream implements Stream {
     }
     if (status.echo() > peersEcho) {
       peersEcho = status.echo();
-      pings.onEcho(peersEcho);
+      pings.onEcho(peersEcho, heardAt);
       answeredAt = heardAt;
     }
     for (int lane = 0; lane < outboxes.length; lane++) {
@@ -352,7 +352,7 @@ final class OpenStream implements Stream {
 
   private void endIfStuck(Lane lane, long now) {
     Progress watched = progress[lane.ordinal()];
-    watched.tick(now);
+    watched.tick(now, pings.quickest());
     if (watched.isStuck(now) && !isHealthy(now)) {
       finish(new Ending(Cause.SILENT, "nothing was acknowledged for 3 s"));
     } else if (watched.isStuck(now)) {

@@ -13,6 +13,7 @@ final class Pings {
 
   private final ArrayDeque<Ping> unanswered = new ArrayDeque<>();
   private long inReachAt;
+  private long quickest = Timing.SILENCE;
 
   Pings(long now) {
     inReachAt = now;
@@ -24,10 +25,16 @@ final class Pings {
     }
   }
 
-  void onEcho(long stamp) {
+  void onEcho(long stamp, long now) {
     while (!unanswered.isEmpty() && unanswered.getFirst().stamp <= stamp) {
       inReachAt = unanswered.removeFirst().sentAt;
+      quickest = Math.min(quickest, now - inReachAt);
     }
+  }
+
+  /** The shortest round trip so far, which had least queueing in it; half a second at most. */
+  long quickest() {
+    return quickest;
   }
 
   /** Whether all that the peer has said may be too old to vouch for its processes. */

@@ -8,7 +8,8 @@ import java.util.ArrayDeque;
  *
  * <p>The window is what the peer acknowledged in a quarter of a second. So however slow the network
  * or the peer, what is under way drains in about that time, and a ping or an urgent frame written
- * behind it waits no longer. The rest of the backlog stays here, where they pass it.
+ * behind it waits no longer. The rest of the backlog stays here, where they pass it. To a far peer
+ * the period is three round trips, since a window that is acknowledged once a period never grows.
  */
 final class Progress {
   static final long SMALLEST_WINDOW_BYTES = 32 << 10;
@@ -50,11 +51,12 @@ final class Progress {
     return mark;
   }
 
-  void tick(long now) {
+  void tick(long now, long roundTrip) {
+    long period = Math.max(PERIOD, 3 * roundTrip);
     long position = outbox.acknowledged();
-    if (now - periodStart >= PERIOD) {
+    if (now - periodStart >= period) {
       bytesInLastPeriod =
-          (position - positionAtPeriodStart) * (PERIOD / 1000) / ((now - periodStart) / 1000);
+          (position - positionAtPeriodStart) * (period / 1000) / ((now - periodStart) / 1000);
       positionAtPeriodStart = position;
       periodStart = now;
     }

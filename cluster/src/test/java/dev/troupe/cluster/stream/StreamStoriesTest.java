@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One fault at a time between two nodes, with either of them as the leader. */
@@ -364,6 +365,27 @@ class StreamStoriesTest {
     }
 
     assertThat(end.hasEnded()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 80, 110})
+  void sendersWhoHoldBackKeepTheirStreamToAFarPeer(int leastMillisEachWay) {
+    world.latency = leastMillisEachWay * ToyWorld.MILLISECOND;
+    Node overseas = world.start("overseas");
+    near.keep(far, overseas);
+    assertThat(world.runUntil(() -> near.reaches(overseas) && overseas.reaches(near), 5_000))
+        .isTrue();
+    End end = near.to(overseas);
+
+    for (int round = 0; round < 100; round++) {
+      while (!end.stream().isCongested(LIVE) && end.stream().isOpen()) {
+        end.send(LIVE, 10_000);
+      }
+      world.run(100);
+    }
+
+    assertThat(end.hasEnded()).isFalse();
+    assertThat(overseas.to(near).received(LIVE)).as("1 MB a second").isGreaterThan(1_000);
   }
 
   @Test

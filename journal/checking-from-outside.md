@@ -1,0 +1,41 @@
+# Checking the promises from outside
+
+**The problem.** Every earlier test was written with the code it tests, and each tries one part. `bin/verify faults` was written
+from the promises, the documents and the Javadoc, and loads all parts at once. The code was read only afterwards, to find causes
+and to plant bugs. The hard part was not finding violations but being sure of them.
+
+## Decisions
+- **The history is a mapped file for each JVM.** A pipe to the parent would let a busy parent stall a node, and ordinary writes
+  fail when the disk is "full". Neither was built. A store into the page cache survives `kill -9`, and takes no lock.
+- **Clients take no orders and never judge.** They loop for ever, and the judge works out from the history when the cluster was
+  whole. So the same code runs on separate machines, where deaths and pauses need not even be declared.
+- **Prove by cause, not by clock.** A message names the receiver's newest watch that its sender has heard of, so the judge knows
+  that the watch covered it. A holder reads the clock and sends itself the time: reading the clock alone proves nothing, as a
+  pause may follow the lease check.
+- **"Eventually" is given a date.** A write is *settled* after 3 s in which all nodes say that they reach each other, and must
+  then be in every read for good. That one rule checks convergence, durability and catching up.
+
+## What it found
+**A signal after 6.1 s (P2).** In the first 24 seeds, six had late signals, all on machines whose four cores were saturated. My
+first guess was that the machine was to blame. But in seed 118 the stream never ended, and the late signal was a plain
+`NO_PROCESS`. A frame may queue for 4 s, and a watch on a dead process queues twice: once on its way there, and once as the signal.
+A slow link shows it without any starvation: 5.99 s in `StreamStoriesTest`.
+
+- Halving the 4 s would have doubled the bandwidth that a large message needs.
+- A probe behind each watch would add frames to the hottest path.
+- Chosen: each status says where its sender's queue ends, 8 bytes more. A stream ends if a frame has not arrived, and all that was
+  queued behind the peer at that moment come back, within 4.5 s (`RoundTrips`).
+
+**A far peer lost its stream under any heavy load.** This came from reading the window's code for the bug above. The window was what
+had been acknowledged in 250 ms, so with a round trip near that it could never grow. A sender who held back as asked got
+31 MB/s at 51 ms, 9 MB/s at 150 ms, and a dead stream at 240 ms. The period is now three times the quickest round trip, if that
+is longer. Twice was not enough: at 330 ms the first megabyte still took over 4 s.
+
+## Where the check itself was wrong
+It also demands that no stream ends without a fault, and took a punctual heartbeat as proof that a node had its cores. Linux
+favours threads that sleep, so the beats were punctual at a load average of 40. Seven nodes on four cores then lost streams for
+minutes. Each node now records how long its threads wait on the run queue. That may explain a lost stream or name; it moves no
+deadline, so the late signals above would still fail. The load is also divided to fit the cores; `--slowdown 1` keeps it whole.
+
+On separate machines, I destroyed a third disk three seconds after wiping two, which is more than P4 covers. The
+nodes refused to read about 200 shards each and named the node they were waiting for. No read was wrong.
