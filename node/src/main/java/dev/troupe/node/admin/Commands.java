@@ -125,6 +125,9 @@ public final class Commands implements AutoCloseable {
   }
 
   private Object drain(String self) {
+    if (!self.equals(subject.name())) {
+      throw Refusal.invalid("The order for " + self + " has come to " + subject.name());
+    }
     LOG.warn("An operator has told node {} to leave the cluster", self);
     Refusal.await(retirement.get(), FOR_AN_ORDER, self + " is still leaving. See 'status'");
     return Map.of("left", self);

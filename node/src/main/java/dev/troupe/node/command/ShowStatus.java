@@ -53,6 +53,7 @@ final class ShowStatus extends Operation {
                     Collectors.mapping(Status.Pair::from, Collectors.toList())));
     missedBy.forEach(
         (node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
+    status.warnings().forEach(warning -> say("Warning: %s", warning));
     status.problems().forEach(problem -> say("Problem: %s", problem));
     if (status.problems().isEmpty()) {
       say("All is well.");

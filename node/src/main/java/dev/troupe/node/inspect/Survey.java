@@ -69,7 +69,8 @@ public final class Survey {
         rows,
         unreachable,
         shards,
-        problems(rows, unreachable, shards));
+        problems(rows, unreachable, shards),
+        warnings());
   }
 
   /** Refuses outright if any node that answers has a stream to one of them. */
@@ -164,11 +165,19 @@ public final class Survey {
     if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
-    Instant expiry = vitals.certificateExpiry();
-    if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
-      ailments.add(" has a certificate that ends at " + expiry);
-    }
     return ailments;
+  }
+
+  private List<String> warnings() {
+    var warnings = new ArrayList<String>();
+    answers.forEach(
+        (name, vitals) -> {
+          Instant expiry = vitals.certificateExpiry();
+          if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
+            warnings.add("The certificate of " + name + " ends at " + expiry);
+          }
+        });
+    return warnings;
   }
 
   private long copies(Group group) {

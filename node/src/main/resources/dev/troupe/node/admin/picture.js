@@ -51,6 +51,7 @@ styles.replaceSync(`
   .node[data-state=starting] header::before { animation: blink 1s infinite alternate; }
   @keyframes blink { to { opacity: .2; } }
   header, footer, .kind { display: flex; align-items: center; gap: 6px; }
+  header { flex-wrap: wrap; row-gap: 2px; }
   header::before { content: ""; flex: none; width: 8px; height: 8px; border-radius: 50%; background: var(--state); }
   .name { font-size: 15px; font-weight: 650; overflow-wrap: anywhere; }
   .badge { padding: 0 7px; border-radius: 9px; background: var(--busy); color: var(--card); font-size: 11px; font-weight: 700; }

@@ -88,6 +88,7 @@ class EndpointTest {
       assertThat(send("GET", "api/" + bad, ADMIN).statusCode()).as(bad).isEqualTo(400);
     }
     assertThat(send("GET", "api/drain?node=local", ADMIN).statusCode()).isEqualTo(405);
+    assertThat(send("POST", "api/drain?node=n2&pid=local.1", ADMIN).statusCode()).isEqualTo(400);
     assertThat(send("GET", "api/explode", ADMIN).statusCode()).isEqualTo(404);
     assertThat(send("GET", "Token.class", ADMIN).statusCode()).isEqualTo(404);
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);

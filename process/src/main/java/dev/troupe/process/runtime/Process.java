@@ -127,6 +127,7 @@ final class Process<M> extends Mortal<M> {
     return Stream.concat(Stream.of(behavior), attachments().stream())
         .filter(Labelled.class::isInstance)
         .map(part -> ((Labelled) part).label())
+        .distinct()
         .toList();
   }
 

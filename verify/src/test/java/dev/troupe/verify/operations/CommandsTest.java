@@ -211,6 +211,20 @@ class CommandsTest {
     assertThat(operator.run("page").succeeded()).matches("http://127.0.0.1:\\d+/#\\w{64}\n");
   }
 
+  @Test
+  @Order(LATE + 5)
+  void downEndsTheWaitOfARestartedClusterForAVoterThatIsGone() throws Exception {
+    cluster.living().forEach(node -> node.machine().kill());
+    cluster.node(0).restart(Disk.KEPT);
+    cluster.node(1).restart(Disk.KEPT);
+    eventually(() -> operator.run("status").out().matches("(?s).*n1 is waiting for [^\\n]*n2.*"));
+
+    var down = operator.run("down", "n2", "--yes");
+    assertThat(down.err()).contains("cannot tell what data");
+    assertThat(down.succeeded()).contains("Removed");
+    assertThat(cluster.node(0).awaitReady().ask("members")).isEqualTo("n0 n1");
+  }
+
   private String get(String key) throws Exception {
     return operator.run("get", key).succeeded();
   }
