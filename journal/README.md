@@ -28,6 +28,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.
 - [Repairing replicas](repairing-replicas.md): one round trip, and the wrong answers that the simulator found.
 
+**Operating**
+- [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.
+
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).

@@ -22,7 +22,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Each meter reads, when it is scraped, a figure that some part keeps anyway. {@code
- * docs/operations.md} lists them.
+ * docs/operations.md} tells which to watch.
  */
 public final class Meters implements MeterBinder {
   private final Subject subject;

@@ -193,6 +193,7 @@ class CommandsTest {
     assertThat(new Operator(cluster, cluster.node(3)).run("status").failed())
         .contains("not running");
     assertThat(get("stock")).contains("fig = 42");
+    cluster.node(3).machine().kill(); // The test's console keeps its JVM alive.
     assertThat(operator.run("drain", "n2").failed()).contains("3");
     eventually(() -> operator.run("status").status() == 0);
   }
