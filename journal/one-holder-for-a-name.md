@@ -49,11 +49,11 @@ Both are under 100. But a node is a replica of five times what it holds, so the 
 take. On a real replica it is 28 bytes at the worst size.
 
 ## Cost
-| three nodes on 12 cores of a busy machine | Troupe | Erlang's `global` |
+| three nodes on 12 cores of a busy machine, four runs in turn | Troupe | Erlang's `global`, one caller |
 | --- | --- | --- |
-| registrations a second, 1,024 in flight | 125,000 | 649 with one caller, 242 with one on each node |
-| with one in flight | 2,400 | 649 |
+| registrations a second, 1,024 in flight | 125,000; 159,000; 188,000; 93,000 | 649; 717; 568; 586 |
+| with one in flight | 2,300 to 2,500 | the same; with a caller on each node it is slower |
 
-So the factor of about 200 comes from names not waiting for each other; one at a time it is under 4. A message that a named process handles and
+That is 159 to 331 times, so the aim of 200 was met in two runs of four. It comes from names not waiting for each other; one at a time it is about 4. A message that a named process handles and
 passes on costs 124 ns against 63 for an unnamed one: its lease check reads the clock twice. A clock that another thread keeps would be cheaper,
 but is stale just when it matters, on waking from a pause. Sending by a cached name adds 19 ns, for the count that lets a move lose nothing.
