@@ -35,6 +35,10 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
 
+**Speed**
+- [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
+- [Surviving overload](surviving-overload.md): from collapse to refusal.
+
 **Checking**
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
