@@ -106,7 +106,8 @@ public final class Audit {
     new PostAudit(explanations, findings).check(history, accepted);
     new DeliveryAudit(circumstances.skewMicros(), explanations, findings).check(history, accepted);
     new MembershipAudit(world, hosting, circumstances, findings).check(room, history);
-    new FaultTimes(world, hosting, explanations, findings).measure(room, history);
+    new FaultTimes(world, hosting, circumstances.skewMicros(), explanations, findings)
+        .measure(room, history);
   }
 
   /** A system that refuses everything loses nothing, but must not pass. */

@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 
 /** The two ends of each stretch: whatever it lacks there was not owed, or was signalled in time. */
 record DeliveryAudit(long skew, Explanations explanations, Findings findings) {
+  static final String LATE_SIGNAL = "P2: a signal took more than 5 s";
+
   /** A post is owed to sessions that stay this long, and a loss is signalled within it. */
   private static final long FIVE_SECONDS = 5_000_000;
 
@@ -42,7 +44,7 @@ record DeliveryAudit(long skew, Explanations explanations, Findings findings) {
     if (accepted.after(stretch, from, owedUntil).count() > 0
         && !stretch.seat().slow()
         && !explanations.isOverloaded(stretch.to() / 1e6)) {
-      findings.violation("P2: a loss was signalled after more than 5 s", stretch);
+      findings.violation(LATE_SIGNAL, stretch);
     }
   }
 

@@ -12,7 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** How long each fault took to be signalled and to be mended, as one room's sessions saw it. */
-record FaultTimes(World world, Hosting hosting, Explanations explanations, Findings findings) {
+record FaultTimes(
+    World world, Hosting hosting, long skew, Explanations explanations, Findings findings) {
+  private static final double SIGNALLED_WITHIN = 5;
+
   void measure(int room, History history) {
     for (Outage outage : history.outages) {
       if (isFromAFault(outage.cause()) && !outage.seat().slow()) {
@@ -25,13 +28,18 @@ record FaultTimes(World world, Hosting hosting, Explanations explanations, Findi
   }
 
   private void measure(Fault fault, Outage outage) {
-    if (fault.nodes().contains(outage.seat().node())) {
+    double signalled = outage.from() / 1e6;
+    int node = outage.seat().node();
+    if (fault.nodes().contains(node) || explanations.lastAwake(node, signalled) < signalled) {
       return;
     }
-    double signalled = outage.from() / 1e6;
     boolean abrupt = fault instanceof Event.Kill || fault.covers(signalled);
     if (abrupt && outage.cause() != Cause.MOVED) {
       findings.atLeast(fault, Timing.LAST_SIGNAL, signalled - fault.at());
+      if (outage.cause() == Cause.NO_CONNECTION
+          && signalled - fault.at() > SIGNALLED_WITHIN + skew / 1e6) {
+        findings.violation(DeliveryAudit.LATE_SIGNAL, outage);
+      }
     }
     if (outage.ended() == Cause.NONE && (outage.cause() != Cause.MOVED || !abrupt)) {
       findings.atLeast(fault, Timing.RECOVERY, outage.to() / 1e6 - fault.at());

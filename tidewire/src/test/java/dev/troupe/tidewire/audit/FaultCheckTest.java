@@ -44,6 +44,15 @@ class FaultCheckTest {
     assertOnlyComplaint(interrupted(CUT, 15.2), "P2");
   }
 
+  @Test
+  void itIsTooLateEvenIfNoPostWasMissed() throws IOException {
+    Story story = served(CUT);
+    story.at(15.2);
+    story.session.gap(0, Cause.NO_CONNECTION);
+    story.session.live(0);
+    assertOnlyComplaint(story, "P2");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
