@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -126,6 +127,26 @@ class StateTest {
       assertThat(echoed.get(30, SECONDS)).isEmpty();
     }
     set.add("a").thenRun(() -> set.add("b").join()).get(30, SECONDS);
+  }
+
+  /** Kotlin's functions throw checked exceptions unasked, and its {@code TODO()} a plain error. */
+  @Test
+  void whateverIsThrownInMakingAMessageEndsOnlyItsSubscription() throws Exception {
+    Node node = nodes.get(0);
+    var flag = node.state().flag("throwing-anything");
+    Pid<Object> subscriber = node.spawn((_, _) -> {});
+
+    for (Throwable thrown : List.of(new IOException("on purpose"), new Error("on purpose"))) {
+      Subscription subscription = flag.subscribe(subscriber, _ -> throwUnchecked(thrown));
+
+      assertThatThrownBy(() -> subscription.ended().get(10, TimeUnit.SECONDS)).hasCause(thrown);
+    }
+    flag.enable().join();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> Object throwUnchecked(Throwable thrown) throws T {
+    throw (T) thrown;
   }
 
   @Test

@@ -116,7 +116,7 @@ final class ProtocolThread {
     }
     try {
       task.run();
-    } catch (RuntimeException | Error failure) {
+    } catch (Throwable failure) {
       stop();
       onFailure.accept(failure);
     }

@@ -30,7 +30,7 @@ final class NodeEvents {
       try {
         M message = asMessage.apply(event);
         subscriber.deliver(message, Messages.weigh(message));
-      } catch (RuntimeException failure) {
+      } catch (Throwable failure) {
         // It is the subscriber's code, and it must not live on having missed an event.
         subscriber.terminate(Reason.Crashed.by(failure));
       }

@@ -126,7 +126,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
       if (!closed) {
         step.run();
       }
-    } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError failure) {
+    } catch (Throwable failure) {
       end(failure);
     }
   }
