@@ -43,4 +43,5 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
+- [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.

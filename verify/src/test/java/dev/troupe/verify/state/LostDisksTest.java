@@ -3,6 +3,8 @@ package dev.troupe.verify.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.state.service.StateService;
 import dev.troupe.verify.simulation.Machine;
 import java.time.Duration;
@@ -65,6 +67,34 @@ class LostDisksTest {
     assertThat(story.on(restarted).metrics().shardsCatchingUp()).isZero();
     assertThat(story.on(hung).metrics().diskHealthy()).isFalse();
     story.awaitRest();
+  }
+
+  @Test
+  void whatWasPulledForADiskThatIsLostSinceDoesNotPassForAll() {
+    var story = new Story(4, 4);
+    List<Machine> homes = story.homes(KEY);
+    State donor = story.on(homes.get(0));
+    State puller = story.on(homes.get(2));
+    story.await(donor.set(KEY, String.class).add("old"));
+    var cut = story.isolate(List.of(homes.get(2)));
+    story.pass(4_000);
+    story.await(donor.set(KEY, String.class).add("new"));
+    story.isolate(List.of(homes.get(1), story.others(KEY).getFirst()));
+    story.pass(4_000);
+    cut.heal();
+    long sent = donor.metrics().repairBytes();
+    story.simulation.runUntil(Duration.ofSeconds(5), () -> donor.metrics().repairBytes() > sent);
+
+    homes.get(0).hangDisk(Duration.ofSeconds(5));
+    story.pass(500);
+    homes.get(0).slowDisk(Duration.ofSeconds(20));
+    SimulatedStorage.of(homes.get(2)).become(Condition.DAMAGED);
+    var read = puller.replica(homes.get(2).name()).set(KEY, String.class).read();
+    story.pass(4_000);
+
+    assertThat(read).isNotCompleted();
+    assertThat(story.await(puller.replica(homes.get(2).name()).set(KEY, String.class).read()))
+        .containsOnly("old", "new");
   }
 
   private static void startEmpty(Machine machine) {
