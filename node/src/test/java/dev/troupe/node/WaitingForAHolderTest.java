@@ -27,6 +27,9 @@ class WaitingForAHolderTest {
       assertThatThrownBy(() -> IntStream.range(0, 50_000).forEach(homeless::send))
           .isInstanceOf(NameUnavailableException.class)
           .hasMessageContaining("Too many messages are waiting for the holder of homeless 'a'");
+      assertThatThrownBy(homeless.ask(replyTo -> replyTo, Duration.ofMinutes(1))::join)
+          .hasCauseInstanceOf(CallFailedException.class)
+          .hasMessageContaining("MAILBOX_OVERFLOW");
 
       assertThat(monitor).isCompletedWithValue(Reason.NO_CONNECTION);
       assertThatThrownBy(tracked::join).hasCauseInstanceOf(NameUnavailableException.class);

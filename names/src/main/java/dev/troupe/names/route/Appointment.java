@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
@@ -49,7 +50,11 @@ final class Appointment<M> extends Destination<M> implements Parcel {
   public void deliver(M request, int bytes) {
     this.request = request;
     this.bytes = bytes;
-    route.dispatch(this);
+    try {
+      route.dispatch(this);
+    } catch (NameUnavailableException full) {
+      fail(full.reason()); // A call has an outcome to fail with, so its caller need not crash.
+    }
   }
 
   @Override

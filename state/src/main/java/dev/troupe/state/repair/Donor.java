@@ -56,7 +56,10 @@ public final class Donor {
     queue.run(
         WEIGHT_PER_ANSWER,
         store -> supply(store, pull.wants()),
-        supplies -> traffic.send(from, new Supplies(view, supplies, served)),
+        supplies -> {
+          traffic.noteSupplies(supplies);
+          traffic.send(from, new Supplies(view, supplies, served));
+        },
         () -> traffic.send(from, new Supplies(0, List.of(), List.of())));
   }
 

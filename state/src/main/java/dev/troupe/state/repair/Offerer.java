@@ -134,7 +134,7 @@ public final class Offerer {
   }
 
   private void forgetNext() {
-    if (!forgetting) {
+    if (!forgetting && !traffic.isBusy()) {
       stock.hashes.entrySet().stream()
           .filter(held -> mayForget(held.getKey(), held.getValue()))
           .findFirst()

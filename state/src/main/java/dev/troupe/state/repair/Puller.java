@@ -38,7 +38,7 @@ public final class Puller {
   private static final int SHARDS_PER_PULL = 64;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
 
-  /** After this long a pull no longer keeps its shards from being pulled elsewhere. */
+  /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private record Merged(List<Supply> supplies, int newBytes) {}
@@ -48,6 +48,7 @@ public final class Puller {
     final Set<Integer> wanted = new LinkedHashSet<>();
     List<Integer> pulling = List.of();
     long pulls;
+    boolean answered;
     int storeFailures;
 
     Source(NodeId peer) {
@@ -95,6 +96,8 @@ public final class Puller {
       giveUp(source);
       return;
     }
+    source.answered = true;
+    traffic.noteSupplies(answer.supplies());
     long view = peers.view().number();
     queue.change(
         answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
@@ -204,7 +207,7 @@ public final class Puller {
     host.schedule(
         PATIENCE,
         () -> {
-          if (source.pulls == number && active.remove(source)) {
+          if (source.pulls == number && !source.answered && active.remove(source)) {
             startPulls();
           }
         });
@@ -233,6 +236,7 @@ public final class Puller {
   private void endPull(Source source) {
     source.pulling = List.of();
     source.pulls++;
+    source.answered = false;
     active.remove(source);
     startPulls();
   }

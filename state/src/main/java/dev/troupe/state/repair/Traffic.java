@@ -10,18 +10,24 @@ import dev.troupe.state.message.StateMessage.Holdings;
 import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.message.StateMessage.Pull;
 import dev.troupe.state.message.StateMessage.Supplies;
+import dev.troupe.state.store.Supply;
+import java.time.Duration;
+import java.util.List;
 
 /** Sends repair's messages, behind live traffic, and counts their bytes. */
 public final class Traffic {
   private static final int HOLDING_BYTES = 16;
+  private static final long BUSY_FOR = Duration.ofSeconds(2).toNanos();
 
   private final Host<StateMessage> host;
   private volatile long sentBytes;
   private volatile long repairedBytes;
+  private long busyUntil;
 
   /** With nothing counted yet. */
   public Traffic(Host<StateMessage> host) {
     this.host = host;
+    busyUntil = host.nanoTime();
   }
 
   /** All that was sent. Thread-safe. */
@@ -38,6 +44,18 @@ public final class Traffic {
     if (host.send(to, Lane.BULK, message)) {
       sentBytes = sentBytes + bytes(message);
     }
+  }
+
+  /** An answer that could not hold all that was asked for means that a replica is far behind. */
+  void noteSupplies(List<Supply> supplies) {
+    if (!supplies.stream().allMatch(Supply::complete)) {
+      busyUntil = host.nanoTime() + BUSY_FOR;
+    }
+  }
+
+  /** Whether this node is filling a replica or being filled, so that tidying up should wait. */
+  boolean isBusy() {
+    return host.nanoTime() - busyUntil < 0;
   }
 
   void countRepaired(int bytes) {
