@@ -40,6 +40,10 @@ The first 60 seeds passed; 9 of the next 700 did not.
   now always waits for its own node, asks every member in reach when a home is missing or a cut has just healed, and is
   refused if the node cannot vouch for its own writes.
 
+After these fixes 3,000 fresh seeds passed. They did not find everything: reading the code then turned up a removed element
+that returned after a repeated add, which the scenario cannot see because it adds each element once. With that fixed, 600 more
+passed.
+
 ## Can the checks fail?
 
 Bugs planted one at a time, with up to 100 seeds each:
