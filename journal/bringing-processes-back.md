@@ -44,6 +44,9 @@ one. Instead: the ledger is read from a majority of its homes; an id that may be
 has been in touch for 4 s; and a stop is confirmed only if it saw the row go, or the cluster has been that calm. What remains is an id that was
 written twice, with one write on a node that has been unreachable since. `Kept.stop` says so.
 
+Since then 1,600 seeds with the stand-in and 600 with the real ledger have shown no undone stop. A search of thousands more on other machines
+showed one (`stack`, seed 4400375), which did not replay here. Whether it is that window or another is **not known**.
+
 ## A joiner's share
 Each node gave a joiner its share once. On a loaded machine the joiner came up short, and a story showed why: while it stalls, the wardens take
 its orphans for lost and start them elsewhere (11 of 38 arrived). Now the givers look again, up to three times.
