@@ -16,6 +16,10 @@ none of them then read them through, asking of each promise what it rests on. Ea
 Nothing was found in the lock on names, the fencing tokens, counters, or the tables of links and watches. Three of the seven lay between
 two parts, each of which was right by its own account. The fix for MicroRaft's pre-vote defect had no test; a scripted election now fails without it.
 
+**What the reading missed.** Right afterwards, 36,000 more seeds found that a leaving node could be let go before it had handed over, and that
+homes with failed disks counted as settled, so that a group could move away from its only copy. The first lies in membership, which was not read.
+The second was read, and taken on trust because a comment said that it was intended.
+
 ## Choices
 - *Ready* could have meant that every shard answers reads. But after a restart of all nodes with one missing, the homes of that node's
   shards would then never be ready, and their applications would not start. The price: a node that is cut off from both other homes
