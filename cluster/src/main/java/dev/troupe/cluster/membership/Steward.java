@@ -85,14 +85,16 @@ final class Steward {
         || heartbeats.isAbsent(namesake.id());
   }
 
-  /** The members that are going, and have no duty left. */
-  private static Set<String> departed(Agreement current, Conditions conditions) {
+  /**
+   * The members that are going, and have no duty left. One that leaves must settle this very view:
+   * in an earlier one it may not have been leaving, and then it kept the writes of others.
+   */
+  static Set<String> departed(Agreement current, Conditions conditions) {
     View view = current.view();
-    long lastMove = view.groups().stream().mapToLong(Group::since).max().orElseThrow();
     Set<String> departed = new HashSet<>();
     for (String name : view.members().keySet()) {
       boolean hasHandedOver =
-          view.leaving().contains(name) && conditions.hasSettled(name, lastMove);
+          view.leaving().contains(name) && conditions.hasSettled(name, view.number());
       if (hasHandedOver || conditions.isGone(name)) {
         departed.add(name);
       }

@@ -121,6 +121,10 @@ final class Call<R> extends Phantom<R> {
           }
           to.watch(watch);
         });
+    if (engine.isClosed()) {
+      // Closing has already ended all that it found, and would wait for this call.
+      terminate(Reason.SHUTDOWN);
+    }
     try {
       M message = request.apply(this);
       if (outcome.get() == null) {

@@ -136,6 +136,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
     @Override
     public void onLost() {
+      settledView = 0;
       disturbances.onOwnDiskFailure();
       catchUp.onStore(false);
       feeds.endUnserved();
@@ -196,8 +197,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /**
    * The newest view in which this node had caught up on all its shards and, if it was leaving and
    * had no seats left, handed over all that it held. Groups wait for this before they change again,
-   * so that they never leave their data behind. A node whose disk has failed cannot catch up, and
-   * holds nobody up for that; once the disk works, it starts again from 0. Thread-safe.
+   * so that they never leave their data behind. It is 0 while the disk fails: two such homes would
+   * otherwise let a group move away from the third, which has the only copy. Thread-safe.
    */
   public long settledView() {
     return settledView;
@@ -314,7 +315,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   private boolean isSettled() {
-    return (queue.isFailing() || catchUp.isDone())
-        && (!peers.isAboutToGo() || offerer.hasHandedOver());
+    return catchUp.isDone() && (!peers.isAboutToGo() || offerer.hasHandedOver());
   }
 }

@@ -9,6 +9,7 @@ import dev.troupe.state.service.StateService;
 import dev.troupe.verify.simulation.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +96,35 @@ class LostDisksTest {
     assertThat(read).isNotCompleted();
     assertThat(story.await(puller.replica(homes.get(2).name()).set(KEY, String.class).read()))
         .containsOnly("old", "new");
+  }
+
+  @Test
+  void aGroupDoesNotMoveOnWhileItsOnlyCopyIsAwayAndTheOtherHomesHaveNoDisk() {
+    var story = new Story(5, 5);
+    List<Machine> homes = story.homes(KEY);
+    SharedSet<String> set = story.on(story.others(KEY).getFirst()).set(KEY, String.class);
+    story.await(set.add("e"));
+    story.awaitRest();
+
+    homes.forEach(Machine::kill);
+    for (Machine machine : homes.subList(1, 3)) {
+      machine.emptyDisk();
+      SimulatedStorage.of(machine).become(Condition.FULL);
+      machine.start();
+    }
+    for (int tenth = 0; tenth < 900; tenth++) {
+      set.add("a write that keeps them failing");
+      story.pass(100);
+    }
+    homes.subList(1, 3).forEach(machine -> SimulatedStorage.of(machine).become(Condition.SOUND));
+    story.pass(10_000);
+
+    assertThat(story.await(set.read().exceptionally(_ -> Set.of("e"))))
+        .as("unless it is refused")
+        .contains("e");
+    homes.getFirst().start();
+    story.awaitRest();
+    assertThat(story.await(set.read())).contains("e");
   }
 
   private static void startEmpty(Machine machine) {
