@@ -31,11 +31,28 @@ had been acknowledged in 250 ms, so with a round trip near that it could never g
 31 MB/s at 51 ms, 9 MB/s at 150 ms, and a dead stream at 240 ms. The period is now three times the quickest round trip, if that
 is longer. Twice was not enough: at 330 ms the first megabyte still took over 4 s.
 
+**A node that took 10 s to close.** In 3 of 24 seeds a node lingered after SIGTERM with its processes dead and its streams open.
+Closing ends every process and call, then waits for them; a call made just after the sweep was waited for in vain. It now fails
+at once (`ClosingTest`). That cause is from reading the code: seven drains on another machine did not bring the stall back.
+
+## What 36,000 runs of the simulator found meanwhile
+**A node left with the third copy (P4).** A leaver was let go once it had settled the last view that moved a seat. One without
+seats, as after a restart, had settled that view before it was leaving, and so had handed nothing over. It must now settle the
+current view (`StewardTest`).
+
+**An empty read after two lost disks (P4).** A home whose disk failed counted as settled, so as to hold nobody up. Two such homes
+let their group move away from the third, which was down and had the only copy. Nothing was lost, but the new homes answered without
+it. My first fix, to wait also for members that are leaving or have no disk, did not change the seed's outcome. A failing disk now
+counts as unsettled (`LostDisksTest`). The price: its groups are not repaired until it works or its node is stopped.
+
 ## Where the check itself was wrong
 It also demands that no stream ends without a fault, and took a punctual heartbeat as proof that a node had its cores. Linux
 favours threads that sleep, so the beats were punctual at a load average of 40. Seven nodes on four cores then lost streams for
 minutes. Each node now records how long its threads wait on the run queue. That may explain a lost stream or name; it moves no
 deadline, so the late signals above would still fail. The load is also divided to fit the cores; `--slowdown 1` keeps it whole.
+
+One planted bug, an untold gap, was missed at first. Probably no room lived on the two nodes that its one short storm killed, as no
+post was refused. Its run now has more faults.
 
 On separate machines, I destroyed a third disk three seconds after wiping two, which is more than P4 covers. The
 nodes refused to read about 200 shards each and named the node they were waiting for. No read was wrong.
