@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.state.service.StateService;
 import dev.troupe.verify.simulation.Machine;
@@ -34,6 +35,34 @@ class LostDisksTest {
     story.awaitRest();
 
     assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
+  void aGroupKeepsItsAbsentHomeWhileTheOtherTwoHaveLostTheirDisks() {
+    var story = new Story(4, 5);
+    List<Machine> homes = story.homes(KEY);
+    SharedSet<String> set = story.on(story.others(KEY).getFirst()).set(KEY, String.class);
+    story.await(set.add("e"));
+    List<Machine> damaged = homes.subList(1, 3);
+
+    homes.forEach(Machine::crash);
+    for (Machine home : damaged) {
+      home.emptyDisk();
+      SimulatedStorage.of(home).become(MemoryStorage.Condition.FULL);
+      home.start();
+    }
+    for (int second = 0; second < 15; second++) {
+      var _ = set.add("so that the full disks keep failing");
+      story.pass(1000);
+    }
+    damaged.forEach(home -> SimulatedStorage.of(home).become(MemoryStorage.Condition.SOUND));
+    story.pass(15_000);
+
+    var early = set.read().exceptionally(_ -> Set.of("e"));
+    assertThat(story.await(early)).as("an answer without the only copy").contains("e");
+    homes.getFirst().start();
+    story.awaitRest();
+    assertThat(story.await(set.read())).contains("e");
   }
 
   @Test
