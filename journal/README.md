@@ -37,6 +37,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Speed**
 - [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
+- [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Surviving overload](surviving-overload.md): from collapse to refusal.
 
 **Checking**

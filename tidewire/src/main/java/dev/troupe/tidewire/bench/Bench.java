@@ -50,6 +50,10 @@ public record Bench(
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
 
+  /** A young collection takes as long whatever its size, so the largest makes for the fewest. */
+  private static final List<String> COLLECTOR =
+      List.of("-XX:+UseG1GC", "-XX:+UnlockExperimentalVMOptions", "-XX:G1MaxNewSizePercent=80");
+
   /** Seconds for the nodes to settle and finish, after which they are killed. */
   private static final double END_PATIENCE = 180;
 
@@ -154,11 +158,9 @@ public record Bench(
     arguments.add("--data=" + node.dataFolder());
     arguments.add("--out=" + folder.resolve("results"));
     arguments.addAll(more);
-    List<String> options =
-        new ArrayList<>(
-            List.of("-XX:+ExitOnOutOfMemoryError", "-Xmx" + machine.heapMib(workload) + "m"));
+    List<String> options = new ArrayList<>(machine.heapOptions(workload));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseG1GC"); // On one core the JVM would choose the serial collector.
+      options.addAll(COLLECTOR);
     }
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))

@@ -23,6 +23,8 @@ public record Machine(List<Integer> cpus) {
   /** A workload that names no figure gets no more heap than this, however large the machine. */
   private static final long DEFAULT_HEAP_MIB = 4096;
 
+  private static final int LARGE_USERS_PER_NODE = 20_000;
+
   /** The cores that this process may use. */
   public static Machine available() throws IOException {
     Path status = Path.of("/proc/self/status");
@@ -65,7 +67,17 @@ public record Machine(List<Integer> cpus) {
         .collect(Collectors.joining(","));
   }
 
-  long heapMib(Workload workload) {
+  /** A heap that grows during a run stalls it, but a small run is a test and should start fast. */
+  List<String> heapOptions(Workload workload) {
+    String size = heapMib(workload) + "m";
+    List<String> options = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-Xmx" + size));
+    if (workload.usersPerNode() >= LARGE_USERS_PER_NODE) {
+      options.addAll(List.of("-Xms" + size, "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages"));
+    }
+    return options;
+  }
+
+  private long heapMib(Workload workload) {
     if (workload.memoryMibPerNode().isPresent()) {
       return Math.round(workload.memoryMibPerNode().getAsInt() * HEAP_SHARE);
     }

@@ -1,0 +1,38 @@
+# Choosing a collector
+
+**Problem.** Nearly all that a message allocates (about 230 bytes) dies at once, but it is stored into 250,000 old processes on
+the way. A young collection must scan their cards, which takes 20-40 ms however little survives. The target is a p99 of 10 ms.
+
+## Measured
+4 cores a node. Single runs unless said otherwise; rows are from different machines and commits, so compare only along a row.
+Each cell is p99 in ms, then cores.
+
+| messages a node a second | G1 | ZGC | Shenandoah, generational | others |
+| --- | --- | --- | --- | --- |
+| two nodes, 1.0 M, 3 GiB, a machine each | 16; 1.8 | 6.4; 2.5 | 2.5; 1.9 | G1 with 64 MB young: 12. Parallel: 23 |
+| two nodes, 1.5 M, 4 GiB | 7.1; 2.2 | 3.5; 2.7 | 3.9; 2.6 | |
+| `steady`, 1.3 M | 13; 2.1 | 6.5; 2.8 | | |
+| `steady`, 1.7 M | 35; 3.1 | 86; 3.4 | | |
+| `scattered`, 1.9 M | 4.8; 2.0 | 111; 2.3 | | |
+| `scattered`, 2.5 M | 27; 2.9 | 336; 3.1 | | |
+| `steady`, default rate, three runs in turn | | 1.6-1.8; 0.68 | 1.2-1.5; 0.68 | |
+
+| | G1 | ZGC | Shenandoah |
+| --- | --- | --- | --- |
+| `node-death`, 1.8 GiB: recovery | 6.0 s | 7.3 s | 7.5 s |
+| the same: bystander p99 in the worst second | 477 ms | 1,163 ms | 502 ms |
+| `partition`: replicas agree after | 20 s | | 40 s |
+| heap a process after a collection, as reported | 1,049 B | 1,623 B | 1,943 B |
+
+## Choice
+G1, with as large a young generation as fits: the pause is the same, so it should be rare. A concurrent collector wins only in a
+narrow band, at a steady rate with a core to spare. Beyond it, and in every storm after a fault, it takes the core that the
+node needs. With 2.5 million processes and 24 GB, ZGC began too late, stalled allocation for 3 s and ended every stream.
+
+The price is that on `steady` the pauses, not the CPU, set the capacity, and that no second with a pause has a p99 under 20 ms.
+
+## Wrong guesses
+- We expected ZGC to win, as it does for Pekko, and had already made it the default for large heaps when `scattered` came in.
+- A small young generation was to make the pauses short. They shrank to 5-15 ms and came several times a second.
+- Counting live objects with a class histogram is exact under every collector. Under ZGC it also stops the node for longer
+  than a lease. The report's heap figure therefore includes what a concurrent collector leaves behind; compare it under G1.
