@@ -151,9 +151,15 @@ public final class Mirrors {
     mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
   }
 
+  /** A node that is behind first handles what has arrived, or it would find every source silent. */
   private void check() {
+    long now = host.nanoTime();
+    host.execute(() -> leaveThoseSilentAt(now));
+  }
+
+  private void leaveThoseSilentAt(long time) {
     for (NodeId node : List.copyOf(sources.keySet())) {
-      if (host.nanoTime() - requireNonNull(sources.get(node)).lastHeard > SILENCE.toNanos()) {
+      if (time - requireNonNull(sources.get(node)).lastHeard > SILENCE.toNanos()) {
         leave(node);
       }
     }

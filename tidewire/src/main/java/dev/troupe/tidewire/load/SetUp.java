@@ -5,6 +5,7 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.workload.Share;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,11 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int ROOMS_PER_WRITE = 10_000;
 
+  /** Millions of sessions at once would announce more presence than a node lets be in flight. */
+  private static final int USERS_PER_WAVE = 20_000;
+
+  private static final int LULL = 20_000;
+
   /** Returns when every session here is live in all its rooms, and its presence is on disk. */
   void run() throws InterruptedException {
     barrier.pass("joined");
@@ -28,11 +34,19 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     barrier.pass("rooms");
     startUsers();
     Crowd crowd = traffic.crowd();
-    crowd.admit(traffic.residents().users());
+    int[] users = traffic.residents().users();
+    for (int from = 0; from < users.length; from += USERS_PER_WAVE) {
+      await("a wave of sessions to sign in", () -> crowd.signingIn() + writesInFlight() < LULL);
+      crowd.admit(Arrays.copyOfRange(users, from, Math.min(users.length, from + USERS_PER_WAVE)));
+    }
     LOG.info("Sessions are open");
     await("sessions to be live in all their rooms", crowd::isSettled);
-    await("presence to be saved", () -> stage.node().state().metrics().writesInFlight() == 0);
+    await("presence to be saved", () -> writesInFlight() == 0);
     LOG.info("Sessions are live and present");
+  }
+
+  private long writesInFlight() {
+    return stage.node().state().metrics().writesInFlight();
   }
 
   private void saveMemberships() throws InterruptedException {
