@@ -5,16 +5,18 @@ the way. A young collection must scan their cards, which takes 20-40 ms however 
 
 ## Measured
 4 cores a node. Single runs unless said otherwise; rows are from different machines and commits, so compare only along a row.
-Each cell is p99 in ms, then cores.
+Each cell is p99 in ms, then cores. In rows with a star, other work turned out to have used some of the cores at times.
 
 | messages a node a second | G1 | ZGC | Shenandoah, generational | others |
 | --- | --- | --- | --- | --- |
 | two nodes, 1.0 M, 3 GiB, a machine each | 16; 1.8 | 6.4; 2.5 | 2.5; 1.9 | G1 with 64 MB young: 12. Parallel: 23 |
 | two nodes, 1.5 M, 4 GiB | 7.1; 2.2 | 3.5; 2.7 | 3.9; 2.6 | |
-| `steady`, 1.3 M | 13; 2.1 | 6.5; 2.8 | | |
-| `steady`, 1.7 M | 35; 3.1 | 86; 3.4 | | |
-| `scattered`, 1.9 M | 4.8; 2.0 | 111; 2.3 | | |
-| `scattered`, 2.5 M | 27; 2.9 | 336; 3.1 | | |
+| `steady`, 1.5 M | 5.1; 2.7 (tuned, below) | | 23; 2.7 | |
+| `scattered`, 2.3 M | 10.5; 2.9 (tuned) | | 6.4; 2.5 | |
+| `steady`, 1.3 M* | 13; 2.1 | 6.5; 2.8 | | |
+| `steady`, 1.7 M* | 35; 3.1 | 86; 3.4 | | |
+| `scattered`, 1.9 M* | 4.8; 2.0 | 111; 2.3 | | |
+| `scattered`, 2.5 M* | 27; 2.9 | 336; 3.1 | | |
 | `steady`, default rate, three runs in turn | | 1.6-1.8; 0.68 | 1.2-1.5; 0.68 | |
 
 | | G1 | ZGC | Shenandoah |
@@ -29,7 +31,15 @@ G1, with as large a young generation as fits: the pause is the same, so it shoul
 narrow band, at a steady rate with a core to spare. Beyond it, and in every storm after a fault, it takes the core that the
 node needs. With 2.5 million processes and 24 GB, ZGC began too late, stalled allocation for 3 s and ended every stream.
 
-The price is that on `steady` the pauses, not the CPU, set the capacity, and that no second with a pause has a p99 under 20 ms.
+That left the pauses, not the CPU, setting the capacity of `steady`. A pause's log showed 14 of its 22 ms in scanning 337,000
+cards. Nearly all were clean again, since a mailbox is empty microseconds after it was written to, but G1 had not looked yet.
+
+| `steady` at 1.5 M, `scattered` at 2.3 M | pause | p99 | cores |
+| --- | --- | --- | --- |
+| cards of 128 bytes | 20-26 ms | 12.9 and 8.9 ms | 2.5 and 2.5 |
+| and refined concurrently, leaving 1% of the pause goal for cards | 9-13 ms | 5.1 and 10.5 ms | 2.7 and 2.9 |
+
+The fault workloads above were compared before this step.
 
 ## Wrong guesses
 - We expected ZGC to win, as it does for Pekko, and had already made it the default for large heaps when `scattered` came in.

@@ -50,9 +50,17 @@ public record Bench(
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
 
-  /** A young collection takes as long whatever its size, so the largest makes for the fewest. */
+  /**
+   * A young collection mostly scans the cards of processes that have had a message. So it should be
+   * rare, the cards small, and most of them cleaned beforehand.
+   */
   private static final List<String> COLLECTOR =
-      List.of("-XX:+UseG1GC", "-XX:+UnlockExperimentalVMOptions", "-XX:G1MaxNewSizePercent=80");
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1MaxNewSizePercent=80",
+          "-XX:GCCardSizeInBytes=128",
+          "-XX:G1RSetUpdatingPauseTimePercent=1");
 
   /** Seconds for the nodes to settle and finish, after which they are killed. */
   private static final double END_PATIENCE = 180;
