@@ -52,7 +52,8 @@ minutes. Each node now records how long its threads wait on the run queue. That 
 deadline, so the late signals above would still fail. The load is also divided to fit the cores; `--slowdown 1` keeps it whole.
 
 One planted bug, an untold gap, was missed at first. Probably no room lived on the two nodes that its one short storm killed, as no
-post was refused. Its run now has more faults.
+post was refused. Its run now has more faults. Another, slower timeouts, was never planted: they are constants, and `bin/plant`
+had recompiled only the class that declares them.
 
 On separate machines, I destroyed a third disk three seconds after wiping two, which is more than P4 covers. The
 nodes refused to read about 200 shards each and named the node they were waiting for. No read was wrong.
