@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -153,7 +154,16 @@ public final class Puller {
     }
   }
 
+  /**
+   * After a cut every node offers every shard, for the few writes that it made itself. A seat has
+   * what its whole side wrote, so it must not wait its turn behind them all.
+   */
   private void startPulls() {
+    startPulls((peer, shard) -> peers.view().group(shard).seats().contains(peer.name()));
+    startPulls((_, _) -> true);
+  }
+
+  private void startPulls(BiPredicate<NodeId, Integer> eligible) {
     for (Source source : List.copyOf(sources.values())) {
       if (source.pulling.isEmpty()) {
         source.wanted.removeIf(shard -> !peers.isHome(shard));
@@ -161,18 +171,18 @@ public final class Puller {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
         } else if (active.size() < MAX_PULLS_IN_SERVICE) {
-          pull(source);
+          pull(source, eligible);
         }
       }
     }
   }
 
-  private void pull(Source source) {
+  private void pull(Source source, BiPredicate<NodeId, Integer> eligible) {
     var busy = new HashSet<Integer>();
     active.forEach(other -> busy.addAll(other.pulling));
     List<Integer> shards =
         source.wanted.stream()
-            .filter(shard -> !busy.contains(shard))
+            .filter(shard -> !busy.contains(shard) && eligible.test(source.peer, shard))
             .filter(shard -> active.size() < MAX_PULLS || catchUp.isCaughtUp(shard))
             .limit(SHARDS_PER_PULL)
             .toList();
