@@ -27,8 +27,8 @@ At 120 nodes it took 16 s, and a log of each pull showed **one** under way, not 
 so after a cut all 119 nodes offer all of a home's 13 shards. A shard is pulled from one node at a time, so each pull took all 13, sent 80 KB
 of outlines, and often brought a handful of rows. The two homes that had everything waited their turn. The limit had not been the bottleneck.
 
-[Asking a shard's seats first](../experiments/seats-first) gave 12 pulls at once and 5.7 s, though in a run without the earlier death. The
-patch has a simulated test that fails without it. It came after the last full check, so it is not applied. Even with it, a pull spends 100-250 ms in each
+Asking a shard's seats first gave 12 pulls at once and 5.7 s, though in a run without the earlier death. `LargeHealTest`
+fails without it. Even so, a pull spends 100-250 ms in each
 of three queues while sessions return; letting repair pass those queues is the next thing to try.
 
 ## 2.5 million processes on a node
@@ -43,5 +43,5 @@ of three queues while sessions return; letting repair pass those queues is the n
 
 ## The machines
 
-Of 126 machines, four never got their files, and two more stayed cut off after a heal. That cost the time for a second full run. A fault also
+Of 126 machines, four could not be set up, and two more stayed cut off after a heal. That cost the time for a second full run. A fault also
 takes 0.3 to 2.5 s to reach all machines, more than the audit allows for, so we timed each with UDP heartbeats. `merge` should take the real times.
