@@ -37,6 +37,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Faults at full size](faults-at-full-size.md): a collapse, and two targets that are still missed.
 
 **Speed**
+- [The baseline](the-baseline.md): the figures before any tuning.
 - [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
 - [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Running on many machines](running-on-many-machines.md): shared packets, a slow heal, and millions of processes on a node.
