@@ -85,7 +85,11 @@ final class Round {
         return false;
       }
     }
-    return group.seats().isEmpty() || settled >= group.majority();
+    // With no home left to copy from, a step could drop the silent one that has the only copy.
+    boolean stateIsAccountedFor =
+        group.homes().stream().anyMatch(home -> conditions.hasSettled(home, group.since()))
+            || conditions.declared().containsAll(group.homes());
+    return group.seats().isEmpty() || (settled >= group.majority() && stateIsAccountedFor);
   }
 
   private void repair(Seats group) {

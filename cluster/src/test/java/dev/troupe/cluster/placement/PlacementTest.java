@@ -94,8 +94,16 @@ class PlacementTest {
     Map<String, Long> settled = Conditions.allSettled(view, lost).settled();
 
     assertThat(rest(view, lost)).isEqualTo(view);
-    assertThat(Placement.next(view, new Conditions(settled, lost, Set.of("n0"))))
+    assertThat(Placement.next(view, new Conditions(settled, lost, lost)))
         .allMatch(group -> group.since() == 2);
+
+    // One declaration restores every majority, but frees no group whose homes are all silent.
+    List<Group> next = Placement.next(view, new Conditions(settled, lost, Set.of("n0")));
+    for (int shard = 0; shard < next.size(); shard++) {
+      boolean hasLiveHome = !lost.containsAll(view.group(shard).homes());
+      assertThat(next.get(shard).since()).isEqualTo(hasLiveHome ? 2 : 1);
+    }
+    assertThat(next).anyMatch(group -> group.since() == 1);
   }
 
   @Test
