@@ -45,6 +45,27 @@ let their group move away from the third, which was down and had the only copy. 
 it. My first fix, to wait also for members that are leaving or have no disk, did not change the seed's outcome. A failing disk now
 counts as unsettled (`LostDisksTest`). The price: its groups are not repaired until it works or its node is stopped.
 
+**The same empty read, with all three homes away (P4).** Found by the next 101,250 runs. One home was declared down and two were
+silent; the declaration counted towards the group's majority, and the group dropped the silent home that had the only copy. A
+group now waits for a home that is in reach, or until all three are declared.
+
+## The runs
+| Code | Real nodes: 24 seeds of 170 s | Simulator | Six machines |
+| --- | --- | --- | --- |
+| `b05687f`, on 4 cores | 6 failed, and 1 was not seen to its end | 4 violations in 2,400 seeds of each scenario | no wrong answer; my own mistake kept it from ending whole |
+| `480c72c` | 3 failed: the slow close | 4 in 36,000 runs | passed |
+| `47b97bc` | passed | 8 in 101,250 | passed |
+| `ca1d736` | passed, new seeds | 7 in 34,300, of `state`, `stack` and `membership` | |
+| `0b2cbcd` | passed, new seeds: 228 million messages, 1.4 million writes, 3.5 million deliveries, 83 disks lost | 0 in 7,350, too few to mean much | |
+
+Of the last 15 violations one is fixed, and the rest are [open](../docs/promises.md#what-the-last-runs-showed). The six further
+seeds of `stack` in which a stopped process runs are, with their nodes, 4700134 (8), 6300004 (7), 6800421 (8) and 7600029 (6) at
+`47b97bc`, and 3050336 (5) and 3750129 (8) at `ca1d736`. The real nodes showed none of these: their storms are fewer and milder, and
+their load never stops a kept process. The six machines ran without TLS, and no missing `fsync` was planted to prove that run.
+
+The six seeds that failed on four cores were run again at `480c72c` on four cores under the whole load. No signal was late. Five
+passed; in seed 119 eight nodes, starved 93% of the time, never all had their hints handed over at once.
+
 ## Where the check itself was wrong
 It also demands that no stream ends without a fault, and took a punctual heartbeat as proof that a node had its cores. Linux
 favours threads that sleep, so the beats were punctual at a load average of 40. Seven nodes on four cores then lost streams for
