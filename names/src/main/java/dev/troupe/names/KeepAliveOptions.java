@@ -1,5 +1,7 @@
 package dev.troupe.names;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.supervision.Backoff;
@@ -44,9 +46,13 @@ public record KeepAliveOptions(
           null,
           null);
 
-  /** Checks the idle timeout. */
+  /** Checks here what would otherwise fail later, inside the node. */
   public KeepAliveOptions {
-    if (idleTimeout != null && idleTimeout.toMillis() < 10) {
+    requireNonNull(placement, "placement");
+    requireNonNull(limit, "limit");
+    requireNonNull(limitForAll, "limitForAll");
+    requireNonNull(backoff, "backoff");
+    if (idleTimeout != null && idleTimeout.compareTo(Duration.ofMillis(10)) < 0) {
       throw new IllegalArgumentException(
           "An idle timeout must be 10 ms or more, not " + idleTimeout);
     }

@@ -6,6 +6,7 @@ import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
+import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.runtime.Engine;
 import java.io.IOException;
@@ -80,7 +81,7 @@ final class Admission {
     Engine.aboutToBlock();
     try {
       CompletableFuture.anyOf(lifetime.whenStopped(), ready)
-          .get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+          .get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
       throw new IllegalStateException(
           "Node %s is not ready after %d ms: %s"
@@ -107,6 +108,7 @@ final class Admission {
 
   private void onView(View newer) {
     hosts.publish(newer);
+    ClusterEvents.record(newer);
     if (view == null) {
       forgetFounders();
     }

@@ -123,6 +123,9 @@ public final class NodeBuilder {
   /** Prints as well, since an application may have no logger. */
   private static void exit(NodeFailedException failure) {
     System.err.println(failure.getMessage());
+    if (failure.getCause() != null) {
+      failure.getCause().printStackTrace();
+    }
     System.exit(FAILED_STATUS);
   }
 

@@ -1,5 +1,7 @@
 package dev.troupe.names.keeping;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.process.supervision.RestartBudget;
 import java.time.Duration;
@@ -19,7 +21,7 @@ final class Restarts {
 
   /** Counts a failure, and tells whether the limit allows a restart. */
   boolean spend(long now) {
-    inARow = now - lastStart >= options.backoff().max().toNanos() ? 1 : inARow + 1;
+    inARow = now - lastStart >= NANOSECONDS.convert(options.backoff().max()) ? 1 : inARow + 1;
     return budget.spend(now);
   }
 

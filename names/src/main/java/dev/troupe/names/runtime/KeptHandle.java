@@ -7,6 +7,7 @@ import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A kept process, running or not. */
@@ -22,6 +23,7 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
 
   @Override
   public CompletableFuture<Pid<M>> start(Placement placement) {
+    Objects.requireNonNull(placement, "placement");
     return finder
         .desk()
         .request(
