@@ -7,8 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.process.Pid;
+import dev.troupe.state.Kind;
 import dev.troupe.state.Presence;
 import dev.troupe.state.ProcessGroup;
+import dev.troupe.state.SharedFlag;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.Write;
@@ -27,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,24 @@ class StateTest {
 
     assertThat(nodes.get(1).state().set("members/lobby", String.class).read().join())
         .containsOnly("ada");
+  }
+
+  /** Together, these questions would make a frame that cannot be sent. */
+  @Test
+  void anElementTooLargeToWriteCannotBeAskedAboutEither() {
+    String large = "x".repeat(1 << 20);
+    for (Node node : nodes) {
+      SharedSet<String> set = node.state().set("large", String.class);
+      SharedFlag entry = node.state().map("larger", String.class, Kind.flag()).at(large);
+      for (ThrowingCallable question :
+          List.<ThrowingCallable>of(
+              () -> set.contains(large),
+              () -> set.page(large, 1),
+              entry::read,
+              () -> entry.subscribe(_ -> {}))) {
+        assertThatThrownBy(question).hasMessageContaining("the limit is 16384");
+      }
+    }
   }
 
   @Test

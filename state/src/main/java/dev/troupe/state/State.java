@@ -20,7 +20,11 @@ public interface State {
   /** The most that a key may take, in UTF-8. */
   int MAX_KEY_BYTES = 1024;
 
-  /** The most that an element of a set, with the map keys above it, may take when encoded. */
+  /**
+   * The most that an element of a set, with the map keys above it, may take when encoded. A write
+   * of a larger one is refused, and a read or a subscription throws {@link
+   * IllegalArgumentException}.
+   */
   int MAX_ELEMENT_BYTES = 16 << 10;
 
   /** The most that one write may take when encoded. */

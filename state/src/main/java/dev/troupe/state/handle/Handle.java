@@ -47,7 +47,7 @@ abstract class Handle<V, C> implements Shared<V, C> {
     return location
         .gateway()
         .read(
-            Scan.all(location.key(), location.place()),
+            Scan.all(location.key(), location.readable()),
             location.replica(),
             slice -> value(slice.rows()));
   }
@@ -55,11 +55,13 @@ abstract class Handle<V, C> implements Shared<V, C> {
   @Override
   public final <M> Subscription subscribe(
       Pid<M> subscriber, Function<? super C, ? extends M> toMessage) {
+    var _ = location.readable();
     return Subscriber.ofProcess(this, location.requireLocal(subscriber), toMessage);
   }
 
   @Override
   public final Subscription subscribe(Consumer<? super C> listener) {
+    var _ = location.readable();
     return Subscriber.ofListener(this, listener);
   }
 

@@ -35,6 +35,16 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
     return new Subject(key, place, replica);
   }
 
+  /** The place, if anything can be there. Questions travel in batches, which must fit a frame. */
+  Bytes readable() {
+    if (place.length() > State.MAX_ELEMENT_BYTES) {
+      throw new IllegalArgumentException(
+          "An element asked for in '%s' takes %d bytes, and the limit is %d"
+              .formatted(key, place.length(), State.MAX_ELEMENT_BYTES));
+    }
+    return place;
+  }
+
   Location at(Bytes other) {
     return new Location(gateway, codec, replica, key, other);
   }
@@ -84,15 +94,16 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
 
   /** Whether there is any row here. */
   CompletableFuture<Boolean> exists() {
-    return gateway.read(new Scan(key, place, Bytes.EMPTY, 1), replica, s -> !s.rows().isEmpty());
+    return gateway.read(
+        new Scan(key, readable(), Bytes.EMPTY, 1), replica, s -> !s.rows().isEmpty());
   }
 
   /** The segments of the first children; of those that follow {@code after}, if it is given. */
   <T> CompletableFuture<Page<T>> page(Class<T> type, @Nullable T after, int limit) {
     requirePositive(limit);
-    Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).place);
+    Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
     return gateway.read(
-        new Scan(key, place, from, limit),
+        new Scan(key, readable(), from, limit),
         replica,
         slice ->
             new Page<>(
