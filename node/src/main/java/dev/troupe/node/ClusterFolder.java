@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
@@ -28,6 +30,13 @@ public final class ClusterFolder {
   private static final List<Setting> TOKENS = List.of(Setting.ADMIN_TOKEN, Setting.METRICS_TOKEN);
 
   /**
+   * A node's folder lies beside the cluster's files, and its certificate beside the authority's.
+   */
+  private static final Set<String> RESERVED =
+      Set.of(
+          "ca", "ca.pem", "ca.key", SHARED, Setting.ADMIN_TOKEN.key(), Setting.METRICS_TOKEN.key());
+
+  /**
    * One node to be.
    *
    * @param dataFolder if relative, it lies in the node's own folder and is copied with that
@@ -36,6 +45,12 @@ public final class ClusterFolder {
     /** Checks what a node would refuse at its start. */
     public Plan {
       Settings.word(name);
+      if (RESERVED.contains(name.toLowerCase(Locale.ROOT))) {
+        throw new IllegalArgumentException(
+            "A node named '"
+                + name
+                + "' would clash with the cluster's files; choose another name");
+      }
       Settings.word(zone);
       Settings.reachable(address.toString());
     }

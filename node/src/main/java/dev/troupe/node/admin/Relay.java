@@ -3,8 +3,6 @@ package dev.troupe.node.admin;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.protocol.Protocol;
-import dev.troupe.cluster.view.View;
-import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.Map;
@@ -23,6 +21,9 @@ import java.util.function.Consumer;
  */
 final class Relay implements Protocol<Relay.Message> {
   static final String NAME = "admin";
+
+  /** A reply shares its stream with live traffic, and one too large to send would stop the node. */
+  private static final int MOST_BYTES = 8 << 20;
 
   sealed interface Message {
     record Ask(long id, Request request) implements Message {}
@@ -67,7 +68,8 @@ final class Relay implements Protocol<Relay.Message> {
           server.accept(
               request,
               reply ->
-                  host.execute(() -> host.send(from, Lane.LIVE, new Message.Answer(id, reply))));
+                  host.execute(
+                      () -> host.send(from, Lane.LIVE, new Message.Answer(id, fit(reply)))));
       case Message.Answer(long id, Reply reply) -> {
         Waiting asker = waiting.get(id);
         if (asker != null && asker.node().equals(from)) {
@@ -86,8 +88,9 @@ final class Relay implements Protocol<Relay.Message> {
     }
   }
 
-  @Override
-  public void onView(View view) {
-    ClusterEvents.record(view);
+  private static Reply fit(Reply reply) {
+    return reply.body().length() <= MOST_BYTES
+        ? reply
+        : Reply.error(503, "The answer is too large to pass on. Lower the limit, or ask that node");
   }
 }

@@ -23,7 +23,7 @@ final class Add implements Runnable {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "1",
       paramLabel = PlanSyntax.LABEL,
       description = "The new nodes, such as n4=10.0.0.4:7400/zone-a.")
   private List<Plan> nodes = new ArrayList<>();

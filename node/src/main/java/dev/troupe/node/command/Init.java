@@ -21,7 +21,7 @@ final class Init implements Runnable {
 
   @Parameters(
       index = "1..*",
-      arity = "1..*",
+      arity = "1",
       paramLabel = PlanSyntax.LABEL,
       description = "The first nodes, such as n1=10.0.0.1:7400/zone-a.")
   private List<Plan> founders = new ArrayList<>();

@@ -94,6 +94,15 @@ class EndpointTest {
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
   }
 
+  /** A slot of the process table that is used a million times a second gets there in minutes. */
+  @Test
+  void aPidMayHaveNineteenDigits() throws Exception {
+    assertThat(send("GET", "api/inspect?pid=local." + Long.MAX_VALUE, ADMIN).body())
+        .contains("There is no process");
+    assertThat(send("GET", "api/inspect?pid=local.9" + "9".repeat(18), ADMIN).body())
+        .contains("is not a pid");
+  }
+
   @Test
   void aStrangerWhoNeverFinishesARequestIsDropped() throws Exception {
     try (var socket = new Socket(url.getHost(), url.getPort())) {

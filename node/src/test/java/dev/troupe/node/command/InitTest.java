@@ -51,9 +51,15 @@ class InitTest {
     assertThat(run("init", "10.0.0.1:7400")).isEqualTo(2);
     assertThat(run("init", "a=10.0.0.1:7400", "b=10.0.0.1:7400")).isEqualTo(1);
     assertThat(run("add", "a=10.0.0.1:7400")).isEqualTo(1);
+    assertThat(run("init", "ny=10.0.0.1:7400", "ca=10.0.0.2:7400")).isEqualTo(2);
+    assertThat(run("init", "admin.token=10.0.0.1:7400")).isEqualTo(2);
 
     assertThat(output.toString())
-        .contains("write NAME=HOST:PORT", "cannot both be 10.0.0.1:7400", "holds no cluster");
+        .contains(
+            "'ca' would clash",
+            "write NAME=HOST:PORT",
+            "cannot both be 10.0.0.1:7400",
+            "holds no cluster");
     assertThat(folder).isEmptyDirectory();
   }
 
