@@ -36,6 +36,16 @@ public interface Kept<M> extends Named<M> {
   CompletableFuture<Pid<M>> start();
 
   /**
+   * Waits until the process runs within reach, and starts it if need be, as a message would. This
+   * is how to find it again after a {@code Down}: waiting through a partition costs nothing, and
+   * however many wait, they are served at a pace that leaves room for live traffic.
+   *
+   * @return a pid to monitor, since it may have died already. Fails with {@link
+   *     NameUnavailableException} if the process was given up, or after about a minute
+   */
+  CompletableFuture<Pid<M>> reach();
+
+  /**
    * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
    * forgets its id. A later message starts it anew.
    *

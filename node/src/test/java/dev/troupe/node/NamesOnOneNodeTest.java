@@ -210,6 +210,7 @@ class NamesOnOneNodeTest {
     assertThat(escalations.poll(30, SECONDS))
         .isEqualTo(new Escalation("fragile", "a", new Reason.Failed("on request")));
     assertThatThrownBy(() -> read(fragile)).hasMessageContaining("given up");
+    assertThatThrownBy(fragile.reach()::join).hasMessageContaining("given up");
     assertThat(starts).hasValue(3);
     assertThat(read(notebooks.get("sibling"))).isEmpty();
 

@@ -99,6 +99,24 @@ class SendingByNameTest {
   }
 
   @Test
+  void aSendToAKeptProcessByPidDoesNotOvertakeOneByItsId() throws Exception {
+    KeepAlive<Object> here = nodes.get(0).keepAlive("raced", _ -> new Listener());
+    KeepAlive<Object> there = nodes.get(1).keepAlive("raced", _ -> new Listener());
+    for (int i = 0; i < TRIES; i++) {
+      Kept<Object> kept = here.get("" + i);
+
+      onSender(
+          there.get("" + i).start(Placement.NEAR_CALLER).join(),
+          (_, target) -> {
+            kept.send("by id");
+            target.send("by pid");
+          });
+
+      assertThat(List.of(next(), next())).containsExactly("by id", "by pid");
+    }
+  }
+
+  @Test
   void aSendByOneNameDoesNotOvertakeOneByAnotherNameOfTheSameProcess() throws Exception {
     for (int i = 0; i < TRIES; i++) {
       Node home = nodes.get(i % 2);

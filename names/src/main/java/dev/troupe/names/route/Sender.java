@@ -118,11 +118,17 @@ final class Sender implements Attachment {
       boolean mayHold =
           node.equals(pid.node())
               ? router.resolver.mayHold(target, this::isWaiting)
-              : cleared.add(target);
+              : mayHoldAny(target) && cleared.add(target);
       if (mayHold && asked.add(node)) {
         awaitDelivery(name -> router.resolver.isHeldOn(node, name));
       }
     }
+  }
+
+  /** A kept process is born with its name, so most pids can be ruled out without asking. */
+  private synchronized boolean mayHoldAny(Pid<?> remote) {
+    return registered > 0
+        || waiting.keySet().stream().anyMatch(name -> Engine.mayBeBornAs(remote, name));
   }
 
   @Override

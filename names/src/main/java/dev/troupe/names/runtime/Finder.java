@@ -17,7 +17,10 @@ import java.util.function.Predicate;
 
 /** Answers the routes' questions from the protocol, and turns its sightings into pids. */
 record Finder(
-    Desk desk, BiFunction<NodeId, Long, Pid<?>> pids, Function<String, Placement> placementOfKind)
+    Desk desk,
+    WaitingList waitingList,
+    BiFunction<NodeId, Long, Pid<?>> pids,
+    Function<String, Placement> placementOfKind)
     implements Resolver {
   /** What a watcher is told of a sighting that found no process. */
   static Reason reasonOf(Sighting sighting) {

@@ -9,6 +9,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A kept process, running or not. */
 final class KeptHandle<M> extends Handle<M> implements Kept<M> {
@@ -43,6 +44,14 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   }
 
   @Override
+  public CompletableFuture<Pid<M>> reach() {
+    Pid<M> cached = cachedHolder();
+    return cached != null
+        ? CompletableFuture.completedFuture(cached)
+        : finder.desk().request(request -> finder.waitingList().add(name(), new Reaching(request)));
+  }
+
+  @Override
   public CompletableFuture<Boolean> stop() {
     return finder
         .desk()
@@ -64,5 +73,34 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
                 + " and shared state that takes writes")
             .formatted(action, this, reason, replicaGroup()),
         reason);
+  }
+
+  private final class Reaching implements WaitingList.Waiter {
+    private final Desk.Request<Pid<M>> request;
+
+    Reaching(Desk.Request<Pid<M>> request) {
+      this.request = request;
+    }
+
+    @Override
+    public void seek(Consumer<Boolean> done) {
+      seekHolder(
+          holder -> {
+            request.succeed(holder);
+            done.accept(false);
+          },
+          reason -> {
+            if (reason != Reason.NO_CONNECTION) {
+              request.fail(KeptHandle.this + " is not running: " + reason, reason);
+            }
+            done.accept(reason == Reason.NO_CONNECTION);
+          });
+    }
+
+    @Override
+    public void giveUp() {
+      request.fail(
+          KeptHandle.this + " has been out of reach for a minute; try again", Reason.NO_CONNECTION);
+    }
   }
 }

@@ -78,7 +78,7 @@ public final class NamesService implements Names, AutoCloseable {
             NamesMessage.class,
             host -> new NamesProtocol(host, ledger, this::recall));
     desk = new Desk(engine, protocol);
-    finder = new Finder(desk, pids, this::placementOf);
+    finder = new Finder(desk, new WaitingList(desk), pids, this::placementOf);
     router = new Router(engine, finder);
   }
 

@@ -68,6 +68,14 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return Turn.ofCaller().process;
   }
 
+  /**
+   * False if a process, on any node, was certainly not spawned with an attachment of this {@link
+   * Labelled#label}. For other labels than its own, it is false 31 times in 32.
+   */
+  public static boolean mayBeBornAs(Pid<?> pid, String label) {
+    return ProcessTable.mayBeBornAs(AnyPid.of(pid).number(), label);
+  }
+
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
   public static void aboutToBlock() {
     Worker worker = Worker.current();

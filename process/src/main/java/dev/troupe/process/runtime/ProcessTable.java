@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A number is a stripe, a slot in that stripe, and how often the slot has been used before. So
  * slots are used again, and numbers never. Number 0 is nobody's.
+ *
+ * <p>Half of the stripes are for processes that are born with a label, and the label picks one. So
+ * any node can tell from a number alone that a process was not born with a given label.
  */
 final class ProcessTable {
-  private static final int STRIPE_BITS = 5;
-  private static final int SLOT_BITS = 27;
+  private static final int STRIPE_BITS = 6;
+  private static final int SLOT_BITS = 26;
+  private static final int LABELLED = 1 << (STRIPE_BITS - 1);
   private static final int CHUNK_BITS = 10;
   private static final long NEXT_USE = 1L << (STRIPE_BITS + SLOT_BITS);
 
@@ -27,7 +31,16 @@ final class ProcessTable {
   /** Gives {@code pid} its number. */
   void add(LocalPid<?> pid) {
     Worker worker = Worker.current();
-    stripeOf(worker != null ? worker.stripe() : Thread.currentThread().threadId()).add(pid);
+    long thread = worker != null ? worker.stripe() : Thread.currentThread().threadId();
+    stripeOf(thread & (LABELLED - 1)).add(pid);
+  }
+
+  void add(LocalPid<?> pid, String label) {
+    stripes[stripeFor(label)].add(pid);
+  }
+
+  static boolean mayBeBornAs(long number, String label) {
+    return (number & (2 * LABELLED - 1)) == stripeFor(label);
   }
 
   void remove(LocalPid<?> pid) {
@@ -57,6 +70,10 @@ final class ProcessTable {
 
   private Stripe stripeOf(long number) {
     return stripes[(int) number & (stripes.length - 1)];
+  }
+
+  private static int stripeFor(String label) {
+    return LABELLED | (label.hashCode() & (LABELLED - 1));
   }
 
   private static int slotOf(long number) {

@@ -119,7 +119,11 @@ record Spawning<T>(
     if (attachment != null) {
       process.attach(attachment);
     }
-    engine.table.add(process);
+    if (attachment instanceof Labelled labelled) {
+      engine.table.add(process, labelled.label());
+    } else {
+      engine.table.add(process);
+    }
     if (engine.isClosed()) {
       process.terminate(Reason.SHUTDOWN);
       throw new IllegalStateException("Node " + engine.id() + " has been closed");

@@ -86,13 +86,19 @@ final class Session implements Behavior<SessionMessage> {
     }
   }
 
-  /** As in {@link User}: the monitor comes first, and there is one request at a time. */
   private void signIn(Context<SessionMessage> self) {
-    Recipient<UserMessage> named = chat.users().get(client.user());
-    Monitor monitor = self.monitor(named);
+    self.onComplete(
+        chat.users().get(client.user()).reach(),
+        found -> signIn(self, found),
+        _ -> self.sendAfter(Chat.retryDelay(), new SignIn()));
+  }
+
+  /** The monitor comes first, so nothing that the user sends afterwards is lost unnoticed. */
+  private void signIn(Context<SessionMessage> self, Pid<UserMessage> found) {
+    Monitor monitor = self.monitor(found);
     watching = true;
     self.<UserMessage, Welcome>ask(
-        named,
+        found,
         reply -> new Open(self.pid(), reply),
         Chat.PATIENCE,
         outcome -> {

@@ -46,6 +46,9 @@ final class User implements Behavior<UserMessage> {
   private static final class Membership {
     final Kept<RoomMessage> room;
 
+    /** The room's process that was last asked to attach. */
+    @Nullable Pid<RoomMessage> asked;
+
     /** Null once it has fired. */
     @Nullable Monitor monitor;
 
@@ -161,28 +164,42 @@ final class User implements Behavior<UserMessage> {
     }
   }
 
-  /**
-   * The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. There is
-   * one request at a time: during a partition they wait, and would pile up.
-   */
   private void attach(Context<UserMessage> self, Membership membership) {
-    membership.monitor = self.monitor(membership.room);
     membership.asking = true;
+    self.onComplete(
+        membership.room.reach(),
+        room -> {
+          if (memberships.contains(membership)) {
+            attach(self, membership, room);
+          }
+        },
+        _ -> attachLater(self, membership));
+  }
+
+  /** The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. */
+  private void attach(Context<UserMessage> self, Membership membership, Pid<RoomMessage> room) {
+    membership.asked = room;
+    membership.monitor = self.monitor(room);
     self.<RoomMessage, Boolean>ask(
-        membership.room,
+        room,
         reply -> new Attach(self.pid(), name, reply),
         Chat.PATIENCE,
         outcome -> {
-          membership.asking = false;
           if (outcome instanceof Outcome.Replied && membership.monitor != null) {
+            membership.asking = false;
             membership.live = true;
             self.sendAll(sessions, new Live(membership.room.id()));
             answer();
           } else {
-            membership.unwatch();
-            self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
+            attachLater(self, membership);
           }
         });
+  }
+
+  private void attachLater(Context<UserMessage> self, Membership membership) {
+    membership.asking = false;
+    membership.unwatch();
+    self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
   }
 
   private void lose(Context<UserMessage> self, Membership membership, Reason reason) {
@@ -197,7 +214,9 @@ final class User implements Behavior<UserMessage> {
   private void leave(Context<UserMessage> self, Membership membership) {
     memberships.remove(membership);
     membership.unwatch();
-    membership.room.send(new Detach(self.pid()));
+    if (membership.asked != null) {
+      membership.asked.send(new Detach(self.pid()));
+    }
     self.sendAll(sessions, new Left(membership.room.id()));
     answer();
   }

@@ -1,0 +1,161 @@
+package dev.troupe.names.runtime;
+
+import dev.troupe.cluster.view.Group;
+import dev.troupe.names.site.Site;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Those who wait for a holder with nothing to send yet. After a fault that can be half of a node's
+ * processes, so they are served a window at a time, and all that they then do comes at the pace
+ * that the cluster answers. While a name's group is cut off they rest, and cost nothing.
+ *
+ * <p>It belongs to the protocol's thread.
+ */
+final class WaitingList {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Duration ROUND = Duration.ofMillis(200);
+  private static final int ROUNDS_BETWEEN_EXPIRIES = 10;
+  private static final int WINDOW = 1024;
+  private static final int BATCH = 128;
+
+  /** Replicas must agree within 3 s of a heal, so until then only a few return in each round. */
+  private static final long FOR_REPAIR = Duration.ofMillis(2500).toNanos();
+
+  private static final int RETURNING_PER_ROUND = 500;
+
+  interface Waiter {
+    /** Looks for the holder, and then tells, on any thread, whether it is still waiting. */
+    void seek(Consumer<Boolean> done);
+
+    void giveUp();
+  }
+
+  private record Entry(Waiter waiter, String name, long deadline) {}
+
+  private final Desk desk;
+  private final Site site;
+
+  // Each entry is a request of the desk, which bounds them.
+  private final ArrayDeque<Entry> due = new ArrayDeque<>();
+  private final ArrayDeque<Entry> returning = new ArrayDeque<>();
+  private final Map<Integer, List<Entry>> restingByShard = new HashMap<>();
+
+  /** Those sent in this round and not yet done. Slower ones must not hold up the rest. */
+  private AtomicInteger seeking = new AtomicInteger();
+
+  private boolean roundDue;
+  private long rounds;
+  private long repairEnds;
+
+  WaitingList(Desk desk) {
+    this.desk = desk;
+    site = desk.protocol.site;
+  }
+
+  void add(String name, Waiter waiter) {
+    enqueue(new Entry(waiter, name, site.now() + PATIENCE.toNanos()));
+  }
+
+  private void enqueue(Entry entry) {
+    due.add(entry);
+    if (!roundDue) {
+      roundDue = true;
+      site.after(ROUND, this::nextRound);
+    }
+    if (due.size() == 1) {
+      site.soon(this::serve);
+    }
+  }
+
+  private void serve() {
+    while (seeking.get() <= WINDOW - BATCH && !due.isEmpty() && site.hasView()) {
+      List<Entry> batch = new ArrayList<>();
+      while (batch.size() < BATCH && !due.isEmpty()) {
+        Entry entry = due.remove();
+        int shard = site.view().shardOf(entry.name());
+        (isCutOff(shard) ? restingByShard.computeIfAbsent(shard, _ -> new ArrayList<>()) : batch)
+            .add(entry);
+      }
+      AtomicInteger count = seeking;
+      count.addAndGet(batch.size());
+      desk.engine.execute(() -> batch.forEach(entry -> seek(entry, count)));
+    }
+  }
+
+  private void seek(Entry entry, AtomicInteger count) {
+    entry
+        .waiter()
+        .seek(
+            stillWaiting -> {
+              if (stillWaiting) {
+                desk.post(() -> retry(entry));
+              }
+              if (count.decrementAndGet() == WINDOW - BATCH) {
+                desk.post(this::serve);
+              }
+            });
+  }
+
+  private void retry(Entry entry) {
+    if (!expires(entry)) {
+      enqueue(entry);
+    }
+  }
+
+  private void nextRound() {
+    seeking = new AtomicInteger();
+    if (++rounds % ROUNDS_BETWEEN_EXPIRIES == 0) {
+      due.removeIf(this::expires);
+      restingByShard.values().forEach(resting -> resting.removeIf(this::expires));
+      restingByShard.values().removeIf(Collection::isEmpty);
+    }
+    wakeThoseInReach();
+    int most = site.now() < repairEnds ? RETURNING_PER_ROUND : Integer.MAX_VALUE;
+    for (int i = 0; i < most && !returning.isEmpty(); i++) {
+      due.add(returning.remove());
+    }
+    serve();
+    roundDue = !(due.isEmpty() && returning.isEmpty() && restingByShard.isEmpty());
+    if (roundDue) {
+      site.after(ROUND, this::nextRound);
+    }
+  }
+
+  private void wakeThoseInReach() {
+    for (int shard : List.copyOf(restingByShard.keySet())) {
+      if (!isCutOff(shard)) {
+        if (returning.isEmpty()) {
+          repairEnds = site.now() + FOR_REPAIR;
+        }
+        returning.addAll(restingByShard.remove(shard));
+      }
+    }
+  }
+
+  private boolean expires(Entry entry) {
+    boolean late = site.now() > entry.deadline();
+    if (late) {
+      entry.waiter().giveUp();
+    }
+    return late;
+  }
+
+  private boolean isCutOff(int shard) {
+    Group group = site.view().group(shard);
+    int answering = 0;
+    for (String seat : group.seats()) {
+      NodeId node = site.reachable(seat);
+      answering += node != null && desk.protocol.holder.isResponsive(node) ? 1 : 0;
+    }
+    return answering < group.majority();
+  }
+}

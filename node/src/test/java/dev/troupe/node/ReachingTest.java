@@ -1,0 +1,63 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ReachingTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  @AfterEach
+  void close() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void thoseWhoWaitOutlastALostMajorityAndAreAllServed(@TempDir Path folder) {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    List<Plan> plans =
+        IntStream.range(0, 3)
+            .mapToObj(
+                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    plans.forEach(plan -> nodes.add(Node.fromFile(cluster.configuration(plan.name())).start()));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    Node stays = nodes.getFirst();
+    nodes.removeLast().close();
+    nodes.removeLast().close();
+    await().until(() -> stays.cluster().reachable().isEmpty());
+    KeepAlive<Object> kind = stays.keepAlive("awaited", _ -> (_, _) -> {});
+
+    List<CompletableFuture<Pid<Object>>> waiting =
+        IntStream.range(0, 5000).mapToObj(i -> kind.get("" + i % 2500).reach()).toList();
+    assertThat(stays.whenDown(kind.get("0")).join()).isEqualTo(Reason.NO_CONNECTION);
+    assertThat(waiting).noneMatch(CompletableFuture::isDone);
+    List.of("n1", "n2")
+        .forEach(name -> nodes.add(Node.fromFile(cluster.configuration(name)).start()));
+
+    assertThat(waiting.stream().map(CompletableFuture::join).distinct())
+        .hasSize(2500)
+        .allMatch(stays::isAlive);
+    assertThat(kind.get("0").reach()).isCompletedWithValue(waiting.getFirst().join());
+  }
+}
