@@ -32,6 +32,6 @@ The second was read, and taken on trust because a comment said that it was inten
 
 ## Left as it is, and documented
 A namesake that was turned away keeps trying, and takes over after 5 s of silence. A shard whose homes have all restarted waits for every
-seat, and holds up other repairs meanwhile. Half-received messages have no budget for the whole node. A failed disk is not replaced by
+seat, and holds up other repairs meanwhile. Half-received messages had no budget for the whole node; they have one now. A failed disk is not replaced by
 itself. One client can keep about 3,000 empty rooms alive. A child of a `DynamicSupervisor` that passes its own limit is reported to the owner
 and not to the parent, since an exit to the parent would end its siblings.

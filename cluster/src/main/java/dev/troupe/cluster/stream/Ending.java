@@ -8,7 +8,7 @@ public record Ending(Cause cause, String detail) {
     SILENT,
     /** The peer answered, but frames did not get through in time. */
     STUCK,
-    /** More was waiting to be sent than the budget allows. */
+    /** More was waiting to be sent, or was half received, than the budget allows. */
     OVERFLOW,
     /** The peer sent something that could not be understood. */
     UNDECODABLE,

@@ -19,13 +19,16 @@ final class Inbox {
   private static final byte[] EMPTY = {};
 
   private final Sink sink;
+  private final Runnable onGrowth;
   private byte[] partial = EMPTY;
   private int partialLength;
   private volatile long received;
   private long frames;
 
-  Inbox(Sink sink) {
+  /** {@code onGrowth} runs when a large unfinished frame has taken more memory. */
+  Inbox(Sink sink, Runnable onGrowth) {
     this.sink = sink;
+    this.onGrowth = onGrowth;
   }
 
   void accept(long position, byte[] bytes, int offset, int length) {
@@ -66,6 +69,9 @@ final class Inbox {
     if (partialLength + count > partial.length) {
       // Memory follows the bytes that have come, not the length that the peer announced.
       partial = Arrays.copyOf(partial, (int) Math.min(wanted, 8L * (partialLength + count)));
+      if (partial.length > KEPT_BUFFER_BYTES) {
+        onGrowth.run();
+      }
     }
     System.arraycopy(bytes, at, partial, partialLength, count);
     partialLength += count;
@@ -98,6 +104,11 @@ final class Inbox {
   void discard() {
     partial = EMPTY;
     partialLength = 0;
+  }
+
+  /** The memory that it holds for an unfinished frame. */
+  long gathering() {
+    return partial.length;
   }
 
   long received() {

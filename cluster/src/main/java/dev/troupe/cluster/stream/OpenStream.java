@@ -5,6 +5,7 @@ import static dev.troupe.cluster.stream.WireFormat.LANES;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.view.Member;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ final class OpenStream implements Stream {
   interface Owner {
     /** Brings the node back under its budget. Any thread. */
     void shed();
+
+    /** The same for the frames that are half received. */
+    void shedIncoming();
 
     void onEnded(OpenStream stream, Ending ending);
   }
@@ -74,7 +78,7 @@ final class OpenStream implements Stream {
       outboxes[index] = new Outbox(budget);
       progress[index] = new Progress(lane, outboxes[index], answeredAt);
       waiters[index] = new Waiters(() -> isCongested(lane));
-      inboxes[index] = new Inbox(this::deliver);
+      inboxes[index] = new Inbox(this::deliver, owner::shedIncoming);
     }
     roundTrips = new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()]);
   }
@@ -132,6 +136,10 @@ final class OpenStream implements Stream {
       sum += outbox.backlog();
     }
     return sum;
+  }
+
+  long gathering() {
+    return Arrays.stream(inboxes).mapToLong(Inbox::gathering).sum();
   }
 
   @Override

@@ -4,8 +4,11 @@ import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
@@ -97,6 +100,18 @@ final class OpenStreams implements OpenStream.Owner {
   @Override
   public void shed() {
     shedding.run(this::endFullest);
+  }
+
+  /** To stop reading instead would hold up pings, and signals that are due. */
+  @Override
+  public void shedIncoming() {
+    List<OpenStream> open = streams.values().stream().filter(OpenStream::isOpen).toList();
+    if (open.stream().mapToLong(OpenStream::gathering).sum() > settings.nodeBudgetBytes()) {
+      String detail =
+          "it was sending the most when messages of more than %d bytes were half received";
+      Collections.max(open, Comparator.comparingLong(OpenStream::gathering))
+          .abort(new Ending(Cause.OVERFLOW, detail.formatted(settings.nodeBudgetBytes())));
+    }
   }
 
   private void endFullest() {

@@ -7,7 +7,8 @@ import dev.troupe.cluster.view.Member;
  *
  * @param cluster nodes that name another cluster are turned away
  * @param peerBudgetBytes a stream ends when a frame finds this much waiting on it
- * @param nodeBudgetBytes when all streams together hold more, the fullest ends
+ * @param nodeBudgetBytes when all streams together hold more to send, or more that is half
+ *     received, the fullest ends
  */
 public record StreamSettings(
     String cluster, Member self, long peerBudgetBytes, long nodeBudgetBytes) {

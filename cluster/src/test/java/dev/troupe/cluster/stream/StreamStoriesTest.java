@@ -414,6 +414,24 @@ class StreamStoriesTest {
     assertThat(third.to(near).received(LIVE)).isEqualTo(1);
   }
 
+  @Test
+  void halfReceivedFramesShareOneBudgetAndTheLargestGivesWay() {
+    Node third = world.start("third");
+    near.keep(far, third);
+    awaitStream(near, third);
+    End largest = near.to(far);
+    End other = near.to(third);
+
+    far.to(near).send(LIVE, 19 << 20);
+    third.to(near).send(LIVE, 14 << 20);
+    world.run(2_000);
+
+    assertThat(largest.hasEnded()).isTrue();
+    assertThat(largest.ending().cause()).isEqualTo(Cause.OVERFLOW);
+    assertThat(other.hasEnded()).isFalse();
+    assertThat(other.received(LIVE)).isEqualTo(1);
+  }
+
   /** Both nodes send a frame every so often. */
   private void talk(long millis, long everyMillis) {
     for (long spent = 0; spent < millis; spent += everyMillis) {
