@@ -1,8 +1,8 @@
 package dev.troupe.benchmarks;
 
+import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,14 +30,7 @@ public final class Micro {
 
   /** The same as the Pekko peer gets. */
   private static final List<String> JVM_OPTIONS =
-      List.of(
-          "-Xms4g",
-          "-Xmx4g",
-          "-XX:+AlwaysPreTouch",
-          "-XX:+UseTransparentHugePages",
-          "-XX:+UseCompactObjectHeaders",
-          "-Xlog:disable",
-          "--enable-native-access=ALL-UNNAMED");
+      List.of("-Xms4g", "-Xmx4g", "-XX:+AlwaysPreTouch", "-XX:+UseTransparentHugePages");
 
   private static final String HERE = "--in-this-jvm";
 
@@ -72,15 +65,13 @@ public final class Micro {
   }
 
   private static String takeInFreshJvm(String key) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(JVM_OPTIONS);
     String extra = System.getenv().getOrDefault("JAVA_OPTS", "").strip();
-    command.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+")));
-    command.addAll(
-        List.of("-cp", System.getProperty("java.class.path"), Micro.class.getName(), HERE, key));
+    JavaCommand command =
+        JavaCommand.of(Micro.class, HERE, key)
+            .withJvmOptions(JVM_OPTIONS.toArray(String[]::new))
+            .withJvmOptions(extra.isEmpty() ? new String[0] : extra.split("\\s+"));
     Process jvm =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+        new ProcessBuilder(command.words()).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     try {
       if (!jvm.waitFor(10, TimeUnit.MINUTES) || jvm.exitValue() != 0) {
         throw new IllegalStateException("Measuring " + key + " failed; see above");

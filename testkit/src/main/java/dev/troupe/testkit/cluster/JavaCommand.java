@@ -50,7 +50,8 @@ public record JavaCommand(
     return new JavaCommand(mainClass, arguments, jvmOptions, environment, list);
   }
 
-  List<String> words() {
+  /** The command line, without the environment. */
+  public List<String> words() {
     var words = new ArrayList<String>();
     if (!cpus.isEmpty()) {
       words.addAll(List.of(Tools.require("taskset", "util-linux"), "--cpu-list", cpus));

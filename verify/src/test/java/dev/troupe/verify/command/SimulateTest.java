@@ -2,6 +2,7 @@ package dev.troupe.verify.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Violation;
@@ -9,7 +10,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,10 +43,7 @@ class SimulateTest {
   @Test
   void seedsReplayExactlyInAnotherJvm(@TempDir Path folder) throws Exception {
     String arguments = "--seed 20 --seeds 4 --seconds 60";
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Verify.class.getName()));
-    command.addAll(List.of(("sim " + arguments).split(" ")));
+    var command = JavaCommand.of(Verify.class, ("sim " + arguments).split(" ")).words();
     Path output = folder.resolve("output");
     Process other = new ProcessBuilder(command).redirectOutput(output.toFile()).start();
     try {

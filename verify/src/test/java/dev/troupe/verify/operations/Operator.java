@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.node.command.Troupe;
+import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.verify.nodes.RealCluster;
 import dev.troupe.verify.nodes.RealNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,15 +37,13 @@ record Operator(RealCluster cluster, RealNode node) {
   }
 
   Outcome type(String input, String... words) throws IOException, InterruptedException {
-    var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp"));
-    command.addAll(List.of(System.getProperty("java.class.path"), Troupe.class.getName()));
-    command.addAll(List.of(words));
+    JavaCommand command =
+        JavaCommand.of(Troupe.class, words)
+            .withJvmOptions("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
     Path folder = cluster.network().folder();
     Path out = Files.createTempFile(folder, "out", "");
     Path err = Files.createTempFile(folder, "err", "");
-    var builder = new ProcessBuilder(cluster.network().inNetwork(command));
+    var builder = new ProcessBuilder(cluster.network().inNetwork(command.words()));
     Path settings = folder.resolve("settings").resolve(node.name()).resolve("troupe.properties");
     builder.environment().put("TROUPE_CONFIG", settings.toString());
     Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
