@@ -10,7 +10,6 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Labelled;
-import dev.troupe.process.runtime.RestartTally;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
 import java.util.Optional;
@@ -39,7 +38,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
 
   private final DynamicSupervisorSpec<K, M> spec;
   private final ChildPolicy policy;
-  private final RestartBudget budget;
+  private final Restarts restarts;
   private final ChildTable<K, M> children = new ChildTable<>();
   private boolean shuttingDown;
   private long givenUp;
@@ -48,7 +47,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   DynamicSupervisorProcess(DynamicSupervisorSpec<K, M> spec) {
     this.spec = spec;
     this.policy = spec.policy();
-    this.budget = new RestartBudget(spec.limit());
+    this.restarts = new Restarts(spec.name(), spec.limit());
   }
 
   @Override
@@ -219,14 +218,15 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   private void restart(Context<Request> self, DynamicChild<K, M> child, Reason reason) {
-    long now = self.processes().nanoTime();
-    Optional<Duration> delay = child.failed(now, policy);
+    Optional<Duration> delay = child.failed(self.processes().nanoTime(), policy);
     if (delay.isEmpty()) {
       giveUpOn(child, reason);
-    } else if (!budget.spend(now)) {
-      shutDown(self, Escalation.giveUp(spec.name(), spec.limit(), child.key, reason));
+      return;
+    }
+    Optional<Reason> givingUp = restarts.spend(self, child.key, reason);
+    if (givingUp.isPresent()) {
+      shutDown(self, givingUp.get());
     } else {
-      RestartTally.of(self.pid()).add(spec.name(), child.key, reason);
       child.enter(State.RESTARTING, self.sendAfter(delay.get(), new Keyed.Deadline<>(child)));
       spec.listener().onRestarting(child.key, reason);
     }

@@ -15,16 +15,6 @@ final class Escalation {
 
   private Escalation() {}
 
-  /** Logs that a supervisor is past its limit, and returns the reason for it to end with. */
-  static Reason giveUp(String name, RestartLimit limit, Object child, Reason failure) {
-    // Reasons nest as the failure climbs the tree, so the root's names the first cause.
-    String why =
-        "Supervisor '%s' gave up after %s: child '%s' ended with %s"
-            .formatted(name, limit, child, failure);
-    LOG.error(why);
-    return new Reason.Shutdown(why);
-  }
-
   /** Only the parent's signal ends a supervisor: a stranger's may be the echo of a former child. */
   static boolean isFromParent(Context<?> supervisor, Exit exit) {
     return supervisor.parent().filter(exit.pid()::equals).isPresent();

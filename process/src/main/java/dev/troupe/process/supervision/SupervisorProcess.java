@@ -6,7 +6,6 @@ import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Labelled;
-import dev.troupe.process.runtime.RestartTally;
 import dev.troupe.process.supervision.ChildResult.Plain;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
@@ -40,12 +39,12 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   static final class Resume implements Request {}
 
   private final SupervisorSpec spec;
-  private final RestartBudget budget;
+  private final Restarts restarts;
   private final List<Child> children = new ArrayList<>();
 
   SupervisorProcess(SupervisorSpec spec) {
     this.spec = spec;
-    this.budget = new RestartBudget(spec.limit());
+    this.restarts = new Restarts(spec.name(), spec.limit());
   }
 
   @Override
@@ -120,12 +119,12 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   private void restart(
       Context<Request> self, Child failed, Reason reason, Consumer<Request> withoutDelay) {
-    long now = self.processes().nanoTime();
-    if (!budget.spend(now)) {
-      self.stop(Escalation.giveUp(spec.name(), spec.limit(), failed.spec.id(), reason));
+    Optional<Reason> givingUp = restarts.spend(self, failed.spec.id(), reason);
+    if (givingUp.isPresent()) {
+      self.stop(givingUp.get());
       return;
     }
-    RestartTally.of(self.pid()).add(spec.name(), failed.spec.id(), reason);
+    long now = self.processes().nanoTime();
     List<Child> group = spec.strategy().affected(children, failed);
     stopInReverse(self, group);
     var resume = new Resume();
