@@ -27,7 +27,6 @@ final class PidFormat {
     if (mapping == null) {
       throw new Flaw("is a pid, which has no meaning here");
     }
-    mapping.export(pid);
     NodeId node = pid.node();
     Named named = cache[slot(node.incarnation())];
     if (named == null || !named.id.equals(node)) {

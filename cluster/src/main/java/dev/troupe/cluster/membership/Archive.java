@@ -42,9 +42,7 @@ final class Archive {
         });
   }
 
-  /**
-   * Starts a write, unless one is under way or none is needed. EpochCall it until it has been done.
-   */
+  /** Starts a write, unless one is under way or none is needed. Call it until it has been done. */
   void save(Agreement agreement) {
     if (writing || holds(agreement)) {
       return;

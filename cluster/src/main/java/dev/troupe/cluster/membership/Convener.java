@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this node makes a {@link EpochCall}: to found the cluster, or to restart it once
+ * Decides when this node makes an {@link EpochCall}: to found the cluster, or to restart it once
  * most of its voters have stopped. Nothing here bears on safety; a needless call only costs time.
  */
 final class Convener {
