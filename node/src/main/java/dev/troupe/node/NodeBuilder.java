@@ -87,9 +87,9 @@ public final class NodeBuilder {
   }
 
   /**
-   * Founds a new cluster once so many nodes are in touch, none of which knows of one. Give it only
-   * at the first start: nodes that have all lost their disks would found another. {@link
-   * ClusterFolder} sees to that.
+   * Founds a new cluster once so many nodes are in touch, every {@linkplain #seeds seed} among
+   * them, and none knows of one. Give it only at the first start: if all the seeds lose their
+   * disks, it would found another. {@link ClusterFolder} sees to that.
    */
   public NodeBuilder founders(int count) {
     return set(Setting.FOUNDERS, count);

@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A write under way. It completes normally only if it is acknowledged, and otherwise with {@link
  * WriteFailedException}, within seconds. One node's writes to the same thing take effect in the
- * order in which they were made, even if it does not wait for each.
+ * order in which they were made, even if it does not wait for each. A retry is a later write: wait
+ * for a write that is being retried before you make one that must follow it.
  */
 public abstract class Write extends CompletableFuture<WriteOutcome.Acknowledged> {
   /** Only the runtime makes writes. */

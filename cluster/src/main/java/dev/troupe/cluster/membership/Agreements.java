@@ -73,6 +73,11 @@ final class Agreements {
     return archive.holds(known);
   }
 
+  /** Whether the next start on this disk will know that there is a cluster. */
+  boolean remembers() {
+    return savedNumber() > 0;
+  }
+
   long savedNumber() {
     return archive.savedNumber();
   }

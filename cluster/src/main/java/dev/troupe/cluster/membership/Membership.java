@@ -98,9 +98,9 @@ public final class Membership implements Protocol<MembershipMessage> {
   }
 
   /**
-   * Founds a cluster once that many nodes are in touch, this one included, and none of them knows
-   * of one. The first view is spread over them all. If any knows of a cluster, this node joins that
-   * instead, so the call is harmless at every start and on every node.
+   * Founds a cluster once that many nodes are in touch, this one and every seed included, and none
+   * of them knows of one. The first view is spread over them all. If any knows of a cluster, this
+   * node joins that instead, so the call is harmless as long as one seed has kept its disk.
    */
   public void init(int expectedNodes) {
     if (expectedNodes < 1) {

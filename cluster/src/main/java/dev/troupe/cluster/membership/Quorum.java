@@ -51,14 +51,16 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
   }
 
   /**
-   * A seed that has lost its disk must not found a second cluster with a few newcomers. Seeds can
-   * be told from other nodes only if they are listed under the addresses that they announce.
+   * Nodes with empty disks cannot tell a new cluster from one that they have forgotten, so a
+   * founding needs every seed: any one of them that has kept its disk prevents a second.
    */
   private Optional<String> missingSeeds(Collection<Member> present) {
     List<Address> absent = new ArrayList<>(seeds);
     present.forEach(member -> absent.remove(member.address()));
-    return absent.size() == seeds.size() || 2 * absent.size() < seeds.size()
+    return absent.isEmpty()
         ? Optional.empty()
-        : Optional.of("most of the seeds; no node in reach announces any of " + absent);
+        : Optional.of(
+            "every seed; start %s, or list them under the addresses that they announce"
+                .formatted(absent));
   }
 }

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * This node's own place in the cluster, and the views that it hands on.
  *
  * <p><b>Invariant:</b> it hands on only released views that hold its incarnation, which were
- * therefore agreed after it started. Once such a view is followed by one without it, it is out.
+ * therefore agreed after it started. Once such a view is followed by one without it, it is out. The
+ * first waits until the disk has some view, so that no member can wake up as a founder.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -75,7 +76,7 @@ final class Standing {
     }
     if (published > 0 && !known.holds(self)) {
       end(known);
-    } else if (released.number() > published && released.holds(self)) {
+    } else if (released.number() > published && released.holds(self) && agreements.remembers()) {
       if (published == 0) {
         LOG.info("{} is one of {} members", self, released.members().size());
       }

@@ -49,6 +49,11 @@ final class Steward {
     Conditions conditions = conditions(view);
     Map<String, Member> members = new HashMap<>(view.members());
     Set<String> leaving = new HashSet<>(view.leaving());
+    Set<String> declared = new HashSet<>(conditions.declared());
+    if (!leaving.isEmpty() && staying(members, leaving, declared) < Group.HOMES) {
+      // The third copy has nowhere else to go. They go on asking, and leave when there is room.
+      return new View(view.number() + 1, members, Set.of(), declared, view.groups());
+    }
     List<Group> groups = place(view, conditions);
     members.keySet().removeAll(departed(current, conditions));
     leaving.retainAll(members.keySet());
@@ -59,14 +64,20 @@ final class Steward {
         leaving.remove(member.name());
       } else if (report.stage() == Stage.LEAVING && member.equals(members.get(member.name()))) {
         // Several may ask at once, each believing that the others stay.
-        if (members.size() - leaving.size() > Group.HOMES) {
+        if (staying(members, leaving, declared) > Group.HOMES) {
           leaving.add(member.name());
         }
       }
     }
-    Set<String> declared = new HashSet<>(conditions.declared());
     declared.retainAll(members.keySet());
     return new View(view.number() + 1, members, leaving, declared, groups);
+  }
+
+  private static long staying(
+      Map<String, Member> members, Set<String> leaving, Set<String> declared) {
+    return members.keySet().stream()
+        .filter(name -> !leaving.contains(name) && !declared.contains(name))
+        .count();
   }
 
   /**

@@ -37,8 +37,7 @@ final class Round {
     for (Member member : view.members().values()) {
       String name = member.name();
       int zone = zones.computeIfAbsent(member.zone(), _ -> zones.size());
-      Seatholder node =
-          new Seatholder(name, zone, conditions.isLive(name), conditions.isStaying(view, name));
+      Seatholder node = new Seatholder(name, zone, view, conditions);
       nodes.put(name, node);
       // A seat raises the majority at once, so it must not go to a node that cannot serve yet.
       if (node.staying && conditions.hasSettled(name, 1)) {
@@ -85,7 +84,7 @@ final class Round {
         return false;
       }
     }
-    // With no home left to copy from, a step could drop the silent one that has the only copy.
+    // With no home left to copy from, a new one could not settle.
     boolean stateIsAccountedFor =
         group.homes().stream().anyMatch(home -> conditions.hasSettled(home, group.since()))
             || conditions.declared().containsAll(group.homes());

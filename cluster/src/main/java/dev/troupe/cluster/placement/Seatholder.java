@@ -1,6 +1,7 @@
 package dev.troupe.cluster.placement;
 
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
 
 /** A member, and the seats that it holds so far in a round. */
 final class Seatholder {
@@ -8,14 +9,16 @@ final class Seatholder {
   final int zone;
   final boolean live;
   final boolean staying;
+  final boolean declared;
   private int homes;
   private int spares;
 
-  Seatholder(String name, int zone, boolean live, boolean staying) {
+  Seatholder(String name, int zone, View view, Conditions conditions) {
     this.name = name;
     this.zone = zone;
-    this.live = live;
-    this.staying = staying;
+    live = conditions.isLive(name);
+    staying = conditions.isStaying(view, name);
+    declared = conditions.declared().contains(name);
   }
 
   /** How many seats it has of the kind at that position: homes cost disk, the others little. */

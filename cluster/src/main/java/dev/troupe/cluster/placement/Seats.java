@@ -71,7 +71,11 @@ final class Seats {
         });
   }
 
-  /** Drops the seat that is missed least. If that is a home, another seat becomes one. */
+  /**
+   * Drops the seat that is missed least. A home first changes places with another seat, and is
+   * dropped in a later step: until its heir has caught up, it may have the last of the three
+   * copies.
+   */
   void shrink() {
     int worst = seats.size() - 1;
     for (int position = worst - 1; position >= 0; position--) {
@@ -80,29 +84,31 @@ final class Seats {
       }
     }
     int position = worst;
-    Seatholder dropped = seats.get(position);
+    Seatholder leaver = seats.get(position);
     Seatholder heir = position < Group.HOMES ? bestFor(position, List.copyOf(seats)) : null;
-    change(
-        () -> {
-          if (heir != null) {
-            Collections.swap(seats, position, seats.indexOf(heir));
-          }
-          seats.remove(dropped);
-        });
+    if (heir != null) {
+      give(position, heir);
+    }
+    if (heir == null || leaver.declared) {
+      change(() -> seats.remove(leaver));
+    }
   }
 
+  /** A silent home comes before any seat that may hold a copy, since it cannot have settled. */
   private int unfitness(int position) {
     Seatholder node = seats.get(position);
-    if (node.staying) {
-      // A home keeps its data through a short silence; another seat has none to keep.
-      return node.live || position < Group.HOMES ? 0 : 2;
+    if (node.declared) {
+      return 5;
     }
-    return node.live ? 1 : 3;
+    if (node.live) {
+      return node.staying ? 0 : 1;
+    }
+    return position < Group.HOMES ? 4 : node.staying ? 2 : 3;
   }
 
   /** Orders candidates by fitness, zone, load, the zones of the other seats, and then luck. */
   private long cost(Seatholder node, int position) {
-    long cost = node.live && node.staying ? 0 : 1;
+    long cost = node.live ? node.staying ? 0 : 1 : 2;
     cost = cost << 3 | crowding(node, position);
     cost = cost << 20 | node.load(position);
     cost = cost << 3 | sharingZone(node, position, wanted);

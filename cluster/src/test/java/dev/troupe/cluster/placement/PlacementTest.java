@@ -107,6 +107,29 @@ class PlacementTest {
   }
 
   @Test
+  void aSilentHomeKeepsASeatUntilItsHeirHasSettled() {
+    View view = withGroup(cluster(5), "n0", "n1", "n2", "n3", "n4");
+    Conditions before = Conditions.allSettled(view, Set.of("n0"));
+
+    View demoted = new View(2, view.members(), Set.of(), Placement.next(view, before));
+
+    assertThat(demoted.group(0).homes()).doesNotContain("n0");
+    assertThat(demoted.group(0).seats()).contains("n0");
+    assertThat(Placement.next(demoted, before)).isEqualTo(demoted.groups());
+    assertThat(rest(demoted, Set.of("n0")).group(0).seats()).doesNotContain("n0");
+  }
+
+  @Test
+  void aFormerHomeKeepsASeatWhenItsHeirFallsSilentToo() {
+    View view = withGroup(cluster(8), "n5", "n1", "n2", "n3", "n4", "n0");
+
+    Group next = Placement.next(view, Conditions.allSettled(view, Set.of("n0", "n5"))).getFirst();
+
+    assertThat(next.homes()).doesNotContain("n0", "n5");
+    assertThat(next.seats()).contains("n0");
+  }
+
+  @Test
   void keysKeepTheirShardsAndAreSpreadEvenly() {
     int[] keys = new int[512];
     IntStream.range(0, 512_000).forEach(key -> keys[Shards.of("room/" + key, 512)]++);
@@ -155,6 +178,10 @@ class PlacementTest {
     Map<String, Member> members = new HashMap<>(view.members());
     members.put(member.name(), member);
     return new View(view.number() + 1, members, view.leaving(), view.groups());
+  }
+
+  private static View withGroup(View view, String... seats) {
+    return new View(1, view.members(), Set.of(), List.of(new Group(List.of(seats), 1)));
   }
 
   private static View cluster(int nodes) {

@@ -1,6 +1,7 @@
 package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -77,14 +78,27 @@ public record Settings(
     if (founders.isEmpty()) {
       require(sheet, Setting.SEEDS, "the node has an address, and founds no cluster");
     }
+    List<Address> seeds = sheet.get(Setting.SEEDS, Settings::addresses).orElse(List.of());
+    founders.ifPresent(count -> requireWitnesses(count, seeds));
     return Optional.of(
         new Network(
             sheet.get(Setting.CLUSTER, Settings::word).orElse("troupe"),
             given.get(),
             sheet.get(Setting.BIND, Address::parse).orElse(given.get()),
-            sheet.get(Setting.SEEDS, Settings::addresses).orElse(List.of()),
+            seeds,
             tls(sheet),
             founders));
+  }
+
+  /** Only a seed that has kept its disk stops a second founding, and any two disks may be lost. */
+  private static void requireWitnesses(int founders, List<Address> seeds) {
+    int needed = Math.min(founders, Group.HOMES);
+    if (founders > 1 && seeds.stream().distinct().count() < needed) {
+      throw new IllegalArgumentException(
+          ("With 'founders = %d', 'seeds' must list at least %d of those nodes, under the addresses"
+                  + " that they announce. Otherwise a lost disk could found a second cluster.")
+              .formatted(founders, needed));
+    }
   }
 
   private static Optional<Admin> admin(SettingsSheet sheet) {

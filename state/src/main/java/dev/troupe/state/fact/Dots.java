@@ -101,6 +101,24 @@ public final class Dots {
         });
   }
 
+  /** The dots that are also in {@code other}. */
+  public Dots intersection(Dots other) {
+    var both = new Dots();
+    other.byWriter.forEach(
+        (writer, counters) -> {
+          RoaringBitmap own = byWriter.get(writer);
+          if (own != null) {
+            both.put(writer, RoaringBitmap.and(own, counters));
+          }
+        });
+    return both;
+  }
+
+  /** Keeps each run of consecutive dots in a few bytes of memory. */
+  public void compact() {
+    byWriter.values().forEach(RoaringBitmap::runOptimize);
+  }
+
   /** Whether there are none. */
   public boolean isEmpty() {
     return byWriter.isEmpty();

@@ -113,6 +113,18 @@ public final class Ledger {
     return removed;
   }
 
+  /** Those of {@code dots} that are neither live nor removed. */
+  public Dots unseenAmong(Dots dots) {
+    var unseen = new Dots();
+    dots.byWriter.forEach(
+        (writer, counters) -> {
+          Account account = accounts.get(writer);
+          unseen.put(
+              writer, account == null ? counters : RoaringBitmap.andNot(counters, account.seen));
+        });
+    return unseen;
+  }
+
   /** The first live ones among {@code dots}. */
   public Dots liveAmong(Dots dots, int limit) {
     var live = new Dots();

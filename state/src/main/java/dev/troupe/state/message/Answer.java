@@ -1,6 +1,7 @@
 package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 
@@ -8,8 +9,9 @@ import java.util.ArrayList;
  * Answers a {@link Query}.
  *
  * @param removed encoded dots: those of the probe that are removed
+ * @param unseen encoded dots: those expected that the node knows nothing of
  */
-public record Answer(long id, Standing standing, Slice slice, Bytes removed) {
+public record Answer(long id, Standing standing, Slice slice, Bytes removed, Bytes unseen) {
   /** How much an answer is worth, from least to most. */
   public enum Standing {
     /** The node cannot answer now. */
@@ -22,7 +24,7 @@ public record Answer(long id, Standing standing, Slice slice, Bytes removed) {
 
   /** From a node that cannot answer now. */
   public static Answer declined(long id) {
-    return new Answer(id, Standing.DECLINED, Slice.EMPTY, Bytes.EMPTY);
+    return new Answer(id, Standing.DECLINED, Slice.EMPTY, Bytes.EMPTY, Bytes.EMPTY);
   }
 
   /** Whether it will do as a read. */
@@ -30,9 +32,9 @@ public record Answer(long id, Standing standing, Slice slice, Bytes removed) {
     return standing == Standing.CAUGHT_UP;
   }
 
-  /** The same rows, without the claim that they are all. */
-  public Answer asPartial() {
-    return new Answer(id, Standing.PARTIAL, slice, removed);
+  /** Whether it lacks the row of an expected dot only if that has been removed. */
+  public boolean hasSeenAll() {
+    return standing != Standing.DECLINED && unseen.length() == 0;
   }
 
   /** What two nodes know together: complete as far as the shorter slice goes. */
@@ -50,6 +52,14 @@ public record Answer(long id, Standing standing, Slice slice, Bytes removed) {
             rows,
             (endsFirst ? slice : other.slice).next(),
             (learnsType ? other.slice : slice).otherType()),
-        removed.length() > 0 ? removed : other.removed);
+        removed.length() > 0 ? removed : other.removed,
+        standing == Standing.DECLINED ? other.unseen : unseenByBoth(other));
+  }
+
+  private Bytes unseenByBoth(Answer other) {
+    if (hasSeenAll() || other.hasSeenAll()) {
+      return Bytes.EMPTY;
+    }
+    return Dots.decode(unseen).intersection(Dots.decode(other.unseen)).encode();
   }
 }

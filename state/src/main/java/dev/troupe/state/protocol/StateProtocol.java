@@ -116,7 +116,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     offerer = new Offerer(host, peers, queue, traffic, copies);
     puller = new Puller(host, peers, queue, traffic, catchUp);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
-    disturbances = new Disturbances(host, peers);
+    disturbances = new Disturbances(host);
     reader = new Reader(host, peers, disturbances);
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
@@ -137,7 +137,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
     @Override
     public void onLost() {
       settledView = 0;
-      disturbances.onOwnDiskFailure();
       catchUp.onStore(false);
       feeds.endUnserved();
     }
@@ -225,12 +224,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     switch (message) {
       case Put put -> replica.onPut(from, put);
       case Stored stored -> writer.onStored(from, stored);
-      case NotStored failure -> {
-        if (from.equals(peers.self())) {
-          disturbances.onOwnDiskFailure();
-        }
-        writer.onNotStored(from, failure);
-      }
+      case NotStored failure -> writer.onNotStored(from, failure);
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
       case Answers(var answers) -> answers.forEach(answer -> reader.onAnswer(from, answer));
       case ListKeys request -> replica.onListKeys(from, request);

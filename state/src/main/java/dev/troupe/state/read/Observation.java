@@ -6,22 +6,20 @@ import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Finds the rows that a write replaces, by joining what several nodes have.
  *
  * <p>It asks the homes, and this node, which keeps its own writes until the homes have them. When a
- * write may be on other nodes only, because a home is missing or a cut has just healed, it asks
- * every member in reach. It waits for all who are not slow, and for this node however slow it is.
+ * write may be on other nodes only, because a home is missing, a cut has just healed or nobody has
+ * seen an expected dot, it asks every member in reach. It waits for all who are not slow, for this
+ * node however slow it is, and for anyone while an expected dot is missing.
  */
 final class Observation extends Fetch {
   private final Disturbances disturbances;
-  private final Set<NodeId> witnesses = new HashSet<>();
   private Answer joined;
   private int homesCaughtUp;
 
@@ -35,7 +33,6 @@ final class Observation extends Fetch {
   @Override
   void take(NodeId from, Answer answer) {
     if (answer.standing() != Answer.Standing.DECLINED) {
-      witnesses.add(from);
       homesCaughtUp += answer.caughtUp() ? 1 : 0;
       joined = joined.join(answer);
     }
@@ -54,36 +51,28 @@ final class Observation extends Fetch {
     }
     // A write does not wait for homes to come back, since it may be able to do without.
     boolean hopeless = homes.isEmpty();
-    boolean waits = awaited.contains(peers.self()) || awaitsAnyoneNotLate();
-    return !waits && (joined.caughtUp() || hopeless) ? Optional.of(atTimeout()) : Optional.empty();
+    return !waits() && (joined.caughtUp() || hopeless) ? Optional.of(joined) : Optional.empty();
   }
 
   private boolean mayLieElsewhere(List<NodeId> homes) {
-    long expected = homes.stream().filter(h -> awaited.contains(h) && !peers.isLate(h)).count();
-    return homesCaughtUp + expected < Group.HOMES
+    long due = homes.stream().filter(h -> awaited.contains(h) && !peers.isLate(h)).count();
+    return homesCaughtUp + due < Group.HOMES
         || disturbances.hasJustHealed()
-        || !canVouchForOwnWrites();
+        || (missesDots() && due == 0);
   }
 
-  private boolean canVouchForOwnWrites() {
-    return !disturbances.mayHaveLostOwnWrites()
-        && (witnesses.contains(peers.self()) || awaited.contains(peers.self()));
+  private boolean waits() {
+    return awaited.contains(peers.self())
+        || awaitsAnyoneNotLate()
+        || (missesDots() && joined.caughtUp() && !awaited.isEmpty());
   }
 
-  /**
-   * Without its own record, a node knows of its writes if too few are missing to hide three copies.
-   */
+  private boolean missesDots() {
+    return query.expected().length() > 0 && !joined.hasSeenAll();
+  }
+
   @Override
   Answer atTimeout() {
-    boolean knowsOwnWrites =
-        (witnesses.contains(peers.self()) && !disturbances.mayHaveLostOwnWrites())
-            || missingOthers() + 1 < Group.HOMES;
-    return knowsOwnWrites ? joined : joined.asPartial();
-  }
-
-  private long missingOthers() {
-    return peers.view().members().values().stream()
-        .filter(member -> !member.id().equals(peers.self()) && !witnesses.contains(member.id()))
-        .count();
+    return joined;
   }
 }

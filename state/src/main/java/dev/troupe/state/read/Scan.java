@@ -27,16 +27,17 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
 
   /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
   public void read(Reader reader, @Nullable String replica, Consumer<Answer> done) {
-    new Walk(this, reader, replica, false, Bytes.EMPTY, done).fetch(from, FIRST_SLICE);
+    new Walk(this, reader, replica, false, Bytes.EMPTY, Bytes.EMPTY, done).fetch(from, FIRST_SLICE);
   }
 
   /**
    * Finds the dots that the homes and this node have there, each perhaps several times.
    *
    * @param probe at most one encoded dot, to learn whether any of them knows it to be removed
+   * @param expected encoded dots that must not be overlooked; see {@link Answer#hasSeenAll}
    */
-  public void observe(Reader reader, Bytes probe, Consumer<Answer> done) {
-    new Walk(this, reader, null, true, probe, done).fetch(from, FIRST_SLICE);
+  public void observe(Reader reader, Bytes probe, Bytes expected, Consumer<Answer> done) {
+    new Walk(this, reader, null, true, probe, expected, done).fetch(from, FIRST_SLICE);
   }
 
   private static final class Walk {
@@ -45,6 +46,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
     private final @Nullable String replica;
     private final boolean observing;
     private final Bytes probe;
+    private final Bytes expected;
     private final Consumer<Answer> done;
     private final List<Row> rows = new ArrayList<>();
 
@@ -54,29 +56,31 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
         @Nullable String replica,
         boolean observing,
         Bytes probe,
+        Bytes expected,
         Consumer<Answer> done) {
       this.scan = scan;
       this.reader = reader;
       this.replica = replica;
       this.observing = observing;
       this.probe = probe;
+      this.expected = expected;
       this.done = done;
     }
 
     void fetch(Bytes from, int slice) {
       int limit = Math.min(slice, scan.limit - rows.size());
-      var query = new Query(0, scan.key, scan.scope, from, limit, observing, probe);
+      var query = new Query(0, scan.key, scan.scope, from, limit, observing, probe, expected);
       reader.fetch(query, replica, this::fetched);
     }
 
     private void fetched(Answer answer) {
       Slice slice = answer.slice();
       rows.addAll(slice.rows());
-      if (answer.caughtUp() && slice.hasMore() && rows.size() < scan.limit) {
+      if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && rows.size() < scan.limit) {
         fetch(slice.next(), LATER_SLICES);
       } else {
         var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
-        done.accept(new Answer(0, answer.standing(), all, answer.removed()));
+        done.accept(new Answer(0, answer.standing(), all, answer.removed(), answer.unseen()));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Stores the writes that it is sent, whether or not this node is their home, and answers reads of
@@ -119,12 +121,17 @@ public final class Replica {
         store
             .rows()
             .within(query.key(), query.scope(), query.from(), query.limit(), !query.observing());
-    Bytes removed =
-        query.probe().length() == 0
-            ? Bytes.EMPTY
-            : store.ledger(shard).removedAmong(Dots.decode(query.probe())).encode();
+    Ledger ledger = store.ledger(shard);
     return new Answer(
-        query.id(), isRead ? Answer.Standing.CAUGHT_UP : Answer.Standing.PARTIAL, slice, removed);
+        query.id(),
+        isRead ? Answer.Standing.CAUGHT_UP : Answer.Standing.PARTIAL,
+        slice,
+        select(query.probe(), ledger::removedAmong),
+        select(query.expected(), ledger::unseenAmong));
+  }
+
+  private static Bytes select(Bytes dots, UnaryOperator<Dots> selection) {
+    return dots.length() == 0 ? dots : selection.apply(Dots.decode(dots)).encode();
   }
 
   /** Lists the keys of those shards asked for that it has caught up on. */

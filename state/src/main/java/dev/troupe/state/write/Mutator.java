@@ -20,6 +20,9 @@ import java.util.function.Consumer;
  *
  * <p>Invariant: a mutation is refused only while nothing of it has been stored anywhere. Once it
  * has a delta, the only retry is that same delta.
+ *
+ * <p>Invariant: a removal is made only if a home that has caught up was observed, and the nodes
+ * observed have between them seen every row of the shard that was acknowledged to this node.
  */
 public final class Mutator {
   /** A larger removal is made in several deltas, so that no replica stalls on it. */
@@ -32,6 +35,7 @@ public final class Mutator {
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
+  private final OwnWrites ownWrites = new OwnWrites();
   private long writtenBytes;
 
   /** With fewer than {@code copies} members in reach, mutations are refused. */
@@ -88,6 +92,7 @@ public final class Mutator {
         replace,
         Scan.all(replace.key(), replace.place()),
         Bytes.EMPTY,
+        Bytes.EMPTY,
         done,
         seen -> {
           Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
@@ -100,12 +105,11 @@ public final class Mutator {
         remove,
         new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL),
         Bytes.EMPTY,
+        ownWrites.in(shard),
         done,
         seen -> {
-          if (!seen.caughtUp()) {
-            String detail =
-                "no home of '" + remove.key() + "' could say for sure what there is to remove";
-            done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, detail));
+          if (!seen.caughtUp() || !seen.hasSeenAll()) {
+            done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen)));
             return;
           }
           var delta = new Delta(shard, List.of(), dotsOf(seen));
@@ -116,11 +120,21 @@ public final class Mutator {
         });
   }
 
+  private static String doubt(Remove remove, Answer seen) {
+    String doubt = "no home of '" + remove.key() + "' could say for sure what there is to remove";
+    return seen.caughtUp()
+        ? doubt
+            + ": some of this node's writes are only on disks out of reach. If all three of those"
+            + " are lost for good, restart this node"
+        : doubt;
+  }
+
   private void increment(int shard, Increment increment, Consumer<Ending> done) {
     observe(
         increment,
         new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1),
         tallies.latestDot(increment),
+        Bytes.EMPTY,
         done,
         seen -> {
           Delta delta = tallies.add(shard, increment, seen.removed());
@@ -151,10 +165,16 @@ public final class Mutator {
   }
 
   private void observe(
-      Mutation mutation, Scan scan, Bytes probe, Consumer<Ending> done, Consumer<Answer> then) {
+      Mutation mutation,
+      Scan scan,
+      Bytes probe,
+      Bytes expected,
+      Consumer<Ending> done,
+      Consumer<Answer> then) {
     scan.observe(
         reader,
         probe,
+        expected,
         seen -> {
           String held = seen.slice().otherType();
           if (held.isEmpty() || scan.from().length() > 0) {
@@ -167,7 +187,7 @@ public final class Mutator {
 
   private void write(Mutation mutation, Delta delta, boolean checked, Consumer<Ending> done) {
     writtenBytes += delta.bytes();
-    writer.write(
+    deliver(
         delta,
         checked,
         outcome ->
@@ -181,7 +201,7 @@ public final class Mutator {
   }
 
   private void send(Resend resend, Consumer<Ending> done) {
-    writer.write(
+    deliver(
         resend.delta(),
         false,
         outcome -> {
@@ -192,6 +212,18 @@ public final class Mutator {
           } else {
             done.accept(Ending.ACKNOWLEDGED);
           }
+        });
+  }
+
+  private void deliver(Delta delta, boolean checked, Consumer<WriteOutcome> done) {
+    writer.write(
+        delta,
+        checked,
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Acknowledged) {
+            ownWrites.onAcknowledged(delta);
+          }
+          done.accept(outcome);
         });
   }
 

@@ -5,6 +5,7 @@ import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.stack.StackScenario;
+import dev.troupe.verify.state.SiegeScenario;
 import dev.troupe.verify.state.StateScenario;
 import dev.troupe.verify.streams.StreamScenario;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class Scenarios {
     all.put("streams", StreamScenario::new);
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
+    all.put("siege", SiegeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("stack", StackScenario::new);
     return all;

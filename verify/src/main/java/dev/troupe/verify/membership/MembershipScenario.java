@@ -140,19 +140,27 @@ public final class MembershipScenario implements Scenario {
     Machine machine = node.machine();
     long staying = simulation.machines().stream().filter(this::isStaying).count();
     boolean isSpare = staying > Group.HOMES;
-    // A node that is leaving would wait for ever if fewer than three others were left.
-    boolean canDie = isSpare || (staying == Group.HOMES && staying == simulation.machines().size());
+    boolean canDie = staying >= Group.HOMES;
     if (node.view().isEmpty()) {
       return;
     }
     if (canDie && simulation.random().nextInt(3) == 0 && mayLoseDisk(machine)) {
-      simulation.count("node destroyed");
-      behind.remove(machine.name());
-      destroyed.add(machine.name());
-      machine.retire();
+      destroy(machine);
+      if (!isSpare && !simulation.machines().stream().allMatch(this::isStaying)) {
+        // A node that is leaving waits until three others can stay, so the operator adds one.
+        simulation.count("node destroyed while the fourth leaves");
+        simulation.after(Duration.ofMillis(simulation.random().nextInt(20_000)), simulation::join);
+      }
     } else if (isSpare) {
       leave(node);
     }
+  }
+
+  void destroy(Machine machine) {
+    simulation.count("node destroyed");
+    behind.remove(machine.name());
+    destroyed.add(machine.name());
+    machine.retire();
   }
 
   @Override
@@ -231,7 +239,7 @@ public final class MembershipScenario implements Scenario {
         });
   }
 
-  private void declareTheDestroyed() {
+  void declareTheDestroyed() {
     if (!destroyed.isEmpty() && !simulation.nodes().isEmpty()) {
       Membership membership = simulation.pick(simulation.nodes()).part(Membership.class);
       for (String name : destroyed) {

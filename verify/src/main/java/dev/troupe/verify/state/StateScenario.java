@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Sets, counters, registers and presence under every fault, and with disks that fill up, fail to
  * sync and rot. At most two disks are lost between one calm moment and the next.
  */
-public final class StateScenario extends StateCluster {
+public sealed class StateScenario extends StateCluster permits SiegeScenario {
   private static final int BEARABLE_LOSSES = 2;
 
   /** How long the cluster must have been at rest for everything before that to be everywhere. */
   private static final Duration CALM = Duration.ofSeconds(3);
 
-  private final Clients clients;
+  final Clients clients;
   private final SetWorkload sets;
   private final List<Workload> workloads;
   private int lostDisks;
@@ -160,7 +160,7 @@ public final class StateScenario extends StateCluster {
     sets.audit();
   }
 
-  private CompletableFuture<?> startSurvey() {
+  CompletableFuture<?> startSurvey() {
     var parts = new ArrayList<CompletableFuture<?>>();
     workloads.forEach(workload -> parts.add(workload.survey()));
     simulation.nodes().forEach(node -> parts.add(state(node).flag("alive/" + node).enable()));

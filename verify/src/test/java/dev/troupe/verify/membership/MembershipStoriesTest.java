@@ -227,6 +227,21 @@ class MembershipStoriesTest {
   }
 
   @Test
+  void aNodeThatIsLeavingStaysAsTheThirdHomeIfAnotherIsLostForGood() {
+    form(4);
+    CompletableFuture<Void> leave = membership(simulation.machine(3)).leave();
+    simulation.runUntil(ofSeconds(5), () -> view().leaving().contains("n3"));
+    scenario.destroy(simulation.machine(2));
+    scenario.declareTheDestroyed();
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(view().members()).containsOnlyKeys("n0", "n1", "n3");
+    assertThat(view().groups()).allMatch(group -> group.homes().contains("n3"));
+    simulation.join();
+    simulation.runUntil(ofSeconds(60), leave::isDone);
+  }
+
+  @Test
   void oneOfOnlyThreeNodesIsToldWhyItCannotLeave() {
     form(3);
     CompletableFuture<Void> leave = membership(simulation.machine(1)).leave();
@@ -250,6 +265,21 @@ class MembershipStoriesTest {
     assertThat(status(founder).stage()).isEqualTo(Stage.FOUNDING);
     cut.heal();
     simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+  }
+
+  @Test
+  void twoSeedsWithEmptyDisksFoundNoSecondClusterWhileTheThirdIsAway() {
+    form(5);
+    simulation.machines().forEach(Machine::crash);
+    List<Machine> blank = simulation.machines().subList(0, 2);
+    blank.forEach(Machine::emptyDisk);
+    blank.forEach(Machine::start);
+    IntStream.range(0, 3).forEach(_ -> simulation.join());
+
+    simulation.runFor(ofSeconds(30));
+    assertThat(status(blank.getFirst()).waitingFor().orElseThrow()).contains("every seed", "n2");
+    simulation.machines().subList(2, 5).forEach(Machine::start);
+    simulation.runUntilPasses(ofSeconds(90), scenario::checkProgress);
   }
 
   @Test

@@ -156,6 +156,58 @@ class LostDisksTest {
     assertThat(story.await(set.read())).contains("e");
   }
 
+  @Test
+  void aSilentHomeIsWaitedForIfTheOtherTwoLoseTheirDisksBeforeItsHeirHasCaughtUp() {
+    var story = new Story(6, 5);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    SharedSet<String> set = story.on(others.getFirst()).set(KEY, String.class);
+    story.await(set.add("e"));
+    story.awaitRest();
+    var cut = story.isolate(others);
+    homes.getFirst().crash();
+    story.simulation.runUntil(
+        Duration.ofSeconds(20),
+        () -> !story.on(others.getFirst()).homes(KEY).contains(homes.getFirst().name()));
+
+    homes.subList(1, 3).forEach(Machine::crash);
+    homes.subList(1, 3).forEach(LostDisksTest::startEmpty);
+    cut.heal();
+    story.pass(15_000);
+
+    assertThat(story.await(set.read().exceptionally(_ -> Set.of("e"))))
+        .as("unless it is refused")
+        .contains("e");
+    homes.getFirst().start();
+    story.awaitRest();
+    assertThat(story.await(set.read())).contains("e");
+  }
+
+  @Test
+  void aRemoveWaitsForTheWritersOwnFailingDiskIfTheOtherTwoCopiesOfItsAddAreLost() {
+    var story = new Story(3, 6);
+    List<Machine> others = story.others(KEY);
+    Machine writer = others.getFirst();
+    SharedSet<String> set = story.on(writer).set(KEY, String.class);
+    var cut = story.isolate(others);
+    story.pass(4_000);
+    story.await(set.add("e"));
+    SimulatedStorage.of(writer).become(Condition.NOT_SYNCING);
+    others.subList(1, 3).forEach(Machine::crash);
+    story.await(set.add("so that the disk fails").outcome());
+    others.subList(1, 3).forEach(LostDisksTest::startEmpty);
+    cut.heal();
+    story.pass(4_000);
+
+    var remove = set.remove("e").retrying(Duration.ofSeconds(30));
+    story.pass(6_000);
+    SimulatedStorage.of(writer).become(Condition.SOUND);
+    story.await(remove);
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).doesNotContain("e");
+  }
+
   private static void startEmpty(Machine machine) {
     machine.emptyDisk();
     machine.start();

@@ -1,0 +1,34 @@
+package dev.troupe.state.write;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The dots of this node's acknowledged rows, which are about one run for each shard. They are kept
+ * in memory, so that a removal can check its witnesses against them whatever became of any disk.
+ */
+final class OwnWrites {
+  private static final int ROWS_BETWEEN_COMPACTIONS = 64;
+
+  private final Map<Integer, Dots> byShard = new HashMap<>();
+
+  void onAcknowledged(Delta delta) {
+    for (Row row : delta.rows()) {
+      Dots dots = byShard.computeIfAbsent(delta.shard(), _ -> new Dots());
+      dots.add(row.writer(), row.counter());
+      if (row.counter() % ROWS_BETWEEN_COMPACTIONS == 0) {
+        dots.compact();
+      }
+    }
+  }
+
+  /** Those in a shard, encoded. */
+  Bytes in(int shard) {
+    Dots dots = byShard.get(shard);
+    return dots == null ? Bytes.EMPTY : dots.encode();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.troupe.verify.state;
+
+import static dev.troupe.verify.simulation.Violation.check;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.verify.simulation.SimulatedNode;
+import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.verify.state.Clients.Attempt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * A node adds an element, perhaps again, and soon removes it. If all of that was acknowledged, the
+ * element is gone for good.
+ */
+final class SecondThoughts implements Workload {
+  private static final int KEYS = 8;
+  private static final int PENDING_PER_NODE = 12;
+
+  private record Element(int number, List<Attempt> attempts) {
+    boolean isAcknowledged() {
+      return attempts.stream().allMatch(Attempt::isAcknowledged);
+    }
+
+    boolean hasFailed() {
+      return attempts.stream().anyMatch(one -> one.ended < Long.MAX_VALUE && !one.isAcknowledged());
+    }
+  }
+
+  private final Clients clients;
+  private final Simulation simulation;
+  private final Map<NodeId, List<Element>> pending = new HashMap<>();
+  private final List<Element> removed = new ArrayList<>();
+  private int added;
+
+  SecondThoughts(Clients clients) {
+    this.clients = clients;
+    simulation = clients.simulation;
+  }
+
+  @Override
+  public void act(SimulatedNode node) {
+    List<Element> own = pending.computeIfAbsent(node.id(), _ -> new ArrayList<>());
+    own.removeIf(Element::hasFailed);
+    int choice = simulation.random().nextInt(PENDING_PER_NODE);
+    if (choice >= own.size()) {
+      own.add(new Element(added++, new ArrayList<>()));
+      add(node, own.getLast());
+    } else if (simulation.random().nextInt(3) == 0) {
+      add(node, own.get(choice));
+    } else if (own.get(choice).isAcknowledged()) {
+      Element element = own.remove(choice);
+      var set = set(StateCluster.state(node), element.number);
+      element.attempts.add(clients.record(node, set.remove(element.number), () -> {}));
+      removed.add(element);
+    }
+  }
+
+  private void add(SimulatedNode node, Element element) {
+    var set = set(StateCluster.state(node), element.number);
+    element.attempts.add(clients.record(node, set.add(element.number), () -> {}));
+  }
+
+  @Override
+  public CompletableFuture<?> survey() {
+    return Clients.all(
+        IntStream.range(0, KEYS)
+            .mapToObj(key -> clients.survey(key(key), state -> set(state, key), this::checkValue))
+            .toList());
+  }
+
+  private void checkValue(Set<Integer> value) {
+    for (Element element : removed) {
+      check(!(element.isAcknowledged() && value.contains(element.number)), "%s is there", element);
+    }
+  }
+
+  private static SharedSet<Integer> set(State state, int number) {
+    return state.set(key(number), Integer.class);
+  }
+
+  private static String key(int number) {
+    return "thoughts/" + number % KEYS;
+  }
+}

@@ -1,0 +1,55 @@
+package dev.troupe.verify.state;
+
+import dev.troupe.verify.simulation.Fault;
+import dev.troupe.verify.simulation.Simulation;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The loads and checks of {@link StateScenario}, under faults that aim at one shard at a time. Most
+ * of its checks bite only on what was written before a calm, and faults that fall at random seldom
+ * follow a calm with the four or five blows to one group that a wrong answer takes.
+ */
+public final class SiegeScenario extends StateScenario {
+  private final Siege siege;
+  private final SecondThoughts secondThoughts;
+
+  /** A scenario for one simulation. */
+  public SiegeScenario(Simulation simulation) {
+    super(simulation);
+    siege = new Siege(simulation, seats, this::mayLoseDisk);
+    secondThoughts = new SecondThoughts(clients);
+  }
+
+  @Override
+  public Set<Fault> faults() {
+    return EnumSet.of(Fault.RESET, Fault.JOIN, Fault.DRAIN);
+  }
+
+  @Override
+  public void startLoad() {
+    super.startLoad();
+    simulation.every(Duration.ofMillis(300), () -> siege.beginIfCalmSince(clients.calmSince));
+    simulation.every(Duration.ofMillis(60), this::act);
+  }
+
+  private void act() {
+    if (siege.isUnderWay() && !simulation.nodes().isEmpty()) {
+      var node = simulation.pick(simulation.nodes());
+      node.execute(() -> secondThoughts.act(node));
+    }
+  }
+
+  @Override
+  public void onHealed() {
+    super.onHealed();
+    siege.lift();
+  }
+
+  @Override
+  CompletableFuture<?> startSurvey() {
+    return CompletableFuture.allOf(super.startSurvey(), secondThoughts.survey());
+  }
+}
