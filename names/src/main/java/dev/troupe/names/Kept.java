@@ -49,9 +49,8 @@ public interface Kept<M> extends Named<M> {
    * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
    * forgets its id. A later message starts it anew.
    *
-   * <p>The stop is confirmed only if it is certain that the id is off the disks. One case escapes
-   * that: if the id was written twice, and one of the writes has lain on an unreachable node ever
-   * since, the process is started once more after that node returns.
+   * <p>The stop is confirmed once it is on three disks, where it leaves one small row for good: no
+   * start that was written before it, however late that arrives, brings the process back.
    *
    * @return whether it was running; fails with {@link NameUnavailableException} if the stop is not
    *     confirmed within 10 s, in which case the process may come back

@@ -27,6 +27,9 @@ public interface SharedSet<E> extends Shared<Set<E>, SharedSet.Change<E>> {
   /** The first elements, in an order that is arbitrary but fixed. */
   CompletableFuture<Page<E>> page(int limit);
 
-  /** The next page, given the last element of the one before. */
+  /**
+   * The elements that follow {@code after}, which need not be in the set. Strings of the same
+   * length in UTF-8 are in the order of their bytes.
+   */
   CompletableFuture<Page<E>> page(E after, int limit);
 }

@@ -59,6 +59,11 @@ public final class Directory {
     }
   }
 
+  /** Whether the resident has won its name, and no other node can have it now. */
+  public boolean holds(Resident resident) {
+    return resident.candidacy == null && resident.hold != null && holder.isValid(resident.hold);
+  }
+
   /** Stops claiming or holding. No process may act under the name any more. */
   public void remove(Resident resident, Parting parting) {
     residents.remove(resident.name(), resident);

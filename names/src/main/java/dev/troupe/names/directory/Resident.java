@@ -57,7 +57,7 @@ public abstract class Resident implements Hold.Owner {
   }
 
   /** Notes a node that will send to the present process without asking again. */
-  protected final void addCacher(NodeId node) {
+  protected void addCacher(NodeId node) {
     if (!Arrays.asList(cachers).contains(node)) {
       cachers = Arrays.copyOf(cachers, cachers.length + 1);
       cachers[cachers.length - 1] = node;

@@ -68,7 +68,7 @@ final class Auditor {
 
   void tick() {
     long now = site.now();
-    if (last != null && keeper.bookkeeper.isCalm()) {
+    if (last != null && keeper.calm.prevails()) {
       if (now >= nextRoutine) {
         planRoutine(now);
       }
@@ -99,7 +99,7 @@ final class Auditor {
 
   private void audit(int shard) {
     pending.clear(shard);
-    provisional.set(shard, !keeper.bookkeeper.isCalm());
+    provisional.set(shard, !keeper.calm.prevails());
     running++;
     keeper.bookkeeper.list(shard, names -> onListed(shard, names));
   }

@@ -1,139 +1,126 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.lock.Holder;
+import dev.troupe.names.directory.Directory;
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.site.Site;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Uses the ledger from within the protocol, and writes new names to it in batches.
+ * Uses the ledger from within the protocol, and writes starts to it in batches.
  *
- * <p>An add may wait unseen on a node that is out of reach, and would then outlive a removal. So a
- * name's absence is believed only in a {@linkplain #isCalm calm} cluster, a name that may have been
- * added is not added again until then, and a removal is certain only if it took away a row that it
- * had seen, or the cluster is calm.
+ * <p>A stamp is used only if the name was held from before it was drawn until after, so the stamps
+ * of one name rise from holder to holder.
  */
 final class Bookkeeper {
   private static final int WRITES_AT_ONCE = 32;
   private static final int NAMES_PER_WRITE = 512;
-  private static final long LATER = Duration.ofSeconds(5).toNanos();
 
-  /** Connected replicas converge within 3 s. */
-  private static final long TO_CALM_DOWN = Duration.ofSeconds(4).toNanos();
-
-  private static final int CHECKS_AT_ONCE = 64;
-
-  private record Postponed(Ward ward, long due) {}
+  /** The stamps of a name's newest start and stop, each 0 if there is none. */
+  record History(long started, long stopped) {
+    boolean isKept() {
+      return started > stopped;
+    }
+  }
 
   private final Site site;
-  private final Holder holder;
+  private final Directory directory;
   private final Ledger ledger;
   private final SequencedMap<Integer, List<Ward>> unsaved = new LinkedHashMap<>();
-  private final ArrayDeque<Postponed> postponed = new ArrayDeque<>();
-  private final ArrayDeque<Ward> unchecked = new ArrayDeque<>();
   private int writing;
-  private int checking;
-  private long calmFrom;
 
-  Bookkeeper(Site site, Holder holder, Ledger ledger) {
+  Bookkeeper(Site site, Directory directory, Ledger ledger) {
     this.site = site;
-    this.holder = holder;
+    this.directory = directory;
     this.ledger = ledger;
   }
 
-  /** Whether every member has been in touch for so long that no add is still on its way. */
-  boolean isCalm() {
-    return site.now() >= calmFrom;
-  }
-
-  /** Saves a name that may have been added before. */
-  void saveIfMissing(Ward ward) {
-    unchecked.add(ward);
-    check();
-  }
-
-  /** Saves a name that is new. */
+  /** Writes a start, and tells the ward. */
   void save(Ward ward) {
     unsaved.computeIfAbsent(shardOf(ward.name()), _ -> new ArrayList<>()).add(ward);
     write();
   }
 
-  /** For a name that is most likely saved already, which is no reason to slow a recovery. */
-  void saveLater(Ward ward) {
-    postponed.add(new Postponed(ward, site.now() + LATER));
+  /** Writes a stop, and tells whether it is on disk, where it outweighs every earlier start. */
+  void erase(Resident resident, Consumer<Boolean> then) {
+    String name = resident.name();
+    stamp(
+        resident,
+        stamp -> {
+          if (stamp.isEmpty() || !directory.holds(resident)) {
+            then.accept(false);
+            return;
+          }
+          await(
+              ledger.addStop(shardOf(name), name, stamp.getAsLong()).thenApply(_ -> true),
+              done -> {
+                done.ifPresent(_ -> removeStartsBefore(name, stamp.getAsLong()));
+                then.accept(done.isPresent());
+              });
+        });
   }
 
-  /** Removes a name as well as can be, for a stop that nobody waits to have confirmed. */
-  void remove(String name, Runnable then) {
-    await(ledger.remove(shardOf(name), name), _ -> then.run());
+  /**
+   * Removes a name's starts as well as can be, for an end that nobody waits to have confirmed.
+   *
+   * @param own the stamp of a start that may still be on its way, or 0
+   * @param isEnded must hold once the starts have been read, or one of them may be a successor's
+   */
+  void remove(String name, long own, BooleanSupplier isEnded, Runnable then) {
+    await(
+        ledger.starts(shardOf(name), name),
+        found -> {
+          Set<Long> stamps = new LinkedHashSet<>(own == 0 ? List.of() : List.of(own));
+          found.filter(_ -> isEnded.getAsBoolean()).ifPresent(stamps::addAll);
+          await(removeStarts(name, List.copyOf(stamps)), _ -> then.run());
+        });
   }
 
-  /** Removes a name, and tells whether it is certain to stay away. */
-  void erase(String name, Consumer<Boolean> then) {
-    boolean calm = isCalm();
-    contains(
-        name,
-        before ->
-            await(
-                ledger.remove(shardOf(name), name),
-                removed -> {
-                  if (removed.isPresent() && (before.orElse(false) || (calm && isCalm()))) {
-                    contains(name, after -> then.accept(!after.orElse(true)));
-                  } else {
-                    then.accept(false);
-                  }
-                }));
+  /** Tidies away the starts that a newer start or a stop has made void. */
+  void removeStartsBefore(String name, long stamp) {
+    await(
+        ledger.starts(shardOf(name), name),
+        found -> {
+          var older = found.orElse(List.of()).stream().filter(start -> start < stamp).toList();
+          await(removeStarts(name, older), _ -> {});
+        });
   }
 
-  /** Like {@link #list}, this gives nothing if the ledger cannot be read. */
-  void contains(String name, Consumer<Optional<Boolean>> then) {
-    await(ledger.contains(shardOf(name), name), then);
+  /** Like all reads, this gives nothing if the ledger cannot be read. */
+  void read(String name, Consumer<Optional<History>> then) {
+    int shard = shardOf(name);
+    await(lastStart(shard, name).thenCombine(ledger.lastStop(shard, name), History::new), then);
+  }
+
+  /** The cheaper half of {@link #read}, for a process that is known not to have been stopped. */
+  void readStart(String name, Consumer<Optional<History>> then) {
+    await(lastStart(shardOf(name), name).thenApply(started -> new History(started, 0)), then);
   }
 
   void list(int shard, Consumer<Optional<List<String>>> then) {
     await(ledger.list(shard), then);
   }
 
-  /** A stream that has just opened may be bringing adds. */
-  void onPeerUp() {
-    calmFrom = site.now() + TO_CALM_DOWN;
+  private CompletionStage<Long> lastStart(int shard, String name) {
+    return ledger.starts(shard, name).thenApply(stamps -> stamps.stream().reduce(0L, Math::max));
   }
 
-  void tick() {
-    long now = site.now();
-    if (site.hasView()
-        && !site.view().members().values().stream().allMatch(it -> holder.isResponsive(it.id()))) {
-      calmFrom = now + TO_CALM_DOWN;
-    }
-    while (isCalm() && !postponed.isEmpty() && postponed.getFirst().due() <= now) {
-      postponed.remove().ward().ensureSaved();
-    }
-  }
-
-  private void check() {
-    while (checking < CHECKS_AT_ONCE && !unchecked.isEmpty()) {
-      Ward ward = unchecked.remove();
-      boolean calm = isCalm();
-      checking++;
-      contains(
-          ward.name(),
-          present -> {
-            checking--;
-            if (calm && !present.orElse(true)) {
-              ward.add();
-            } else {
-              ward.onSaved(present.orElse(false));
-            }
-            check();
-          });
-    }
+  private CompletionStage<?> removeStarts(String name, List<Long> stamps) {
+    return CompletableFuture.allOf(
+        stamps.stream()
+            .map(stamp -> ledger.removeStart(shardOf(name), name, stamp).toCompletableFuture())
+            .toArray(CompletableFuture[]::new));
   }
 
   private void write() {
@@ -143,22 +130,47 @@ final class Bookkeeper {
       if (wards.size() > NAMES_PER_WRITE) {
         unsaved.put(next.getKey(), new ArrayList<>(wards.subList(NAMES_PER_WRITE, wards.size())));
       }
-      write(next.getKey(), wards.stream().limit(NAMES_PER_WRITE).filter(Ward::isKept).toList());
+      List<Ward> batch = wards.stream().limit(NAMES_PER_WRITE).filter(Ward::isKept).toList();
+      if (!batch.isEmpty()) {
+        writing++;
+        stamp(batch.getFirst(), stamp -> write(next.getKey(), batch, stamp));
+      }
     }
   }
 
-  private void write(int shard, List<Ward> wards) {
+  private void write(int shard, List<Ward> batch, OptionalLong drawn) {
+    List<Ward> wards = new ArrayList<>();
+    for (Ward ward : batch) {
+      if (drawn.isPresent() && ward.isKept() && directory.holds(ward)) {
+        ward.onStamped(drawn.getAsLong());
+        wards.add(ward);
+      } else {
+        ward.onNotSaved();
+      }
+    }
     if (wards.isEmpty()) {
+      onWritten();
       return;
     }
-    writing++;
+    long stamp = drawn.orElseThrow();
     await(
-        ledger.add(shard, wards.stream().map(Ward::name).toList()).thenApply(_ -> true),
+        ledger
+            .addStarts(shard, wards.stream().map(Ward::name).toList(), stamp)
+            .thenApply(_ -> true),
         done -> {
-          writing--;
-          wards.forEach(ward -> ward.onSaved(done.isPresent()));
-          write();
+          wards.forEach(done.isPresent() ? ward -> ward.onSaved(stamp) : Ward::onNotSaved);
+          onWritten();
         });
+  }
+
+  private void onWritten() {
+    writing--;
+    write();
+  }
+
+  /** A draw can fail at once, and so is reported in a later step. */
+  private void stamp(Resident resident, Consumer<OptionalLong> then) {
+    Fencing.draw(site, resident.hold(), stamp -> site.soon(() -> then.accept(stamp)));
   }
 
   private <T> void await(CompletionStage<T> stage, Consumer<Optional<T>> then) {

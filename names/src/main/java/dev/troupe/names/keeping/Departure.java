@@ -20,9 +20,19 @@ import org.jspecify.annotations.Nullable;
 final class Departure {
   private static final Duration TO_STOP = Duration.ofSeconds(30);
 
+  /** What the ledger is told, if the process does not move. */
+  enum Ending {
+    /** A stop, which somebody waits to have confirmed. */
+    STOP,
+    /** Its starts are removed. */
+    RETIREMENT,
+    /** Nothing: it ran by mistake. */
+    RETRACTION
+  }
+
   private final Keeper keeper;
   private final Ward ward;
-  private final boolean mustBeCertain;
+  private final Ending ending;
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
   private Host.@Nullable Scheduled kill;
@@ -30,12 +40,8 @@ final class Departure {
   private boolean over;
 
   Departure(
-      Keeper keeper,
-      Ward ward,
-      @Nullable NodeId heir,
-      boolean mustBeCertain,
-      Consumer<Boolean> then) {
-    this.mustBeCertain = mustBeCertain;
+      Keeper keeper, Ward ward, @Nullable NodeId heir, Ending ending, Consumer<Boolean> then) {
+    this.ending = ending;
     this.keeper = keeper;
     this.ward = ward;
     this.heir = heir;
@@ -83,14 +89,16 @@ final class Departure {
   }
 
   private void letGo() {
-    if (mustBeCertain) {
-      keeper.bookkeeper.erase(ward.name(), this::forget);
-    } else if (heir == null) {
-      keeper.bookkeeper.remove(ward.name(), () -> forget(true));
-    } else {
+    if (heir != null) {
       ward.leave(Parting.ABANDON, new Answer.Elsewhere(heir));
       keeper.site.tell(heir, new Question.Summon(ward.name(), Purpose.REVIVE));
       then.accept(true);
+      return;
+    }
+    switch (ending) {
+      case STOP -> keeper.bookkeeper.erase(ward, this::forget);
+      case RETIREMENT -> ward.removeStarts(() -> forget(true));
+      case RETRACTION -> forget(true);
     }
   }
 

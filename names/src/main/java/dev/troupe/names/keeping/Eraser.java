@@ -19,22 +19,13 @@ final class Eraser extends Resident {
   }
 
   @Override
-  public boolean isTentative() {
-    return true;
-  }
-
-  @Override
   protected void onHeld(boolean known) {
-    if (!asker.isWaiting()) {
-      leave(Plain.UNSURE);
-      return;
-    }
-    keeper.bookkeeper.erase(
-        name(),
-        removed -> {
-          if (keeper.directory.get(name()) == this) {
-            keeper.directory.forget(
-                this, forgotten -> asker.reply(removed && forgotten ? Plain.NO : Plain.UNSURE));
+    asker.isStillWaiting(
+        waiting -> {
+          if (waiting && isResident()) {
+            keeper.bookkeeper.erase(this, this::onErased);
+          } else if (isResident()) {
+            leave(Plain.UNSURE);
           }
         });
   }
@@ -57,6 +48,21 @@ final class Eraser extends Resident {
   @Override
   protected Answer whereabouts() {
     return Plain.BUSY;
+  }
+
+  private void onErased(boolean erased) {
+    if (!isResident()) {
+      return;
+    }
+    if (erased) {
+      keeper.directory.forget(this, forgotten -> asker.reply(forgotten ? Plain.NO : Plain.UNSURE));
+    } else {
+      leave(Plain.UNSURE);
+    }
+  }
+
+  private boolean isResident() {
+    return keeper.directory.get(name()) == this;
   }
 
   private void leave(Answer answer) {

@@ -32,7 +32,9 @@ public final class Keeper {
   final Site site;
   final Holder holder;
   final Directory directory;
+  final Calm calm;
   final Bookkeeper bookkeeper;
+  final Reviewer reviewer;
   final Market market;
   private final Mover mover;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
@@ -44,7 +46,9 @@ public final class Keeper {
     this.site = site;
     this.holder = holder;
     this.directory = directory;
-    bookkeeper = new Bookkeeper(site, holder, ledger);
+    calm = new Calm(site, holder);
+    bookkeeper = new Bookkeeper(site, directory, ledger);
+    reviewer = new Reviewer(site, calm);
     market = new Market(site, holder);
     mover = new Mover(this);
   }
@@ -97,7 +101,7 @@ public final class Keeper {
   }
 
   public void onPeerUp(NodeId peer) {
-    bookkeeper.onPeerUp();
+    calm.disturb(); // It may be bringing writes.
     sendOffer(peer);
   }
 
@@ -107,7 +111,8 @@ public final class Keeper {
 
   public void tick() {
     market.tick();
-    bookkeeper.tick();
+    calm.tick();
+    reviewer.tick();
     mover.tick();
     if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
       offer();
@@ -164,6 +169,17 @@ public final class Keeper {
     if (resident == null) {
       directory.admit(new Eraser(this, name, asker));
     } else if (resident instanceof Ward ward && ward.mayLeave()) {
+      // A start that comes between the question and its answer may be the later request.
+      int starts = ward.startsAsked();
+      asker.isStillWaiting(
+          waiting -> dismiss(ward, asker, waiting && ward.startsAsked() == starts));
+    } else {
+      asker.reply(Plain.UNSURE);
+    }
+  }
+
+  private static void dismiss(Ward ward, Asker asker, boolean waiting) {
+    if (waiting && ward.mayLeave()) {
       Answer stopped = ward.isKept() ? Plain.YES : Plain.NO;
       ward.dismiss(done -> asker.reply(done ? stopped : Plain.UNSURE));
     } else {

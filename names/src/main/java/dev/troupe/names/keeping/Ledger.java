@@ -4,17 +4,28 @@ import java.util.List;
 import java.util.concurrent.CompletionStage;
 
 /**
- * The names of all kept processes, on disk, for when the replicas' memory is gone. Each stage ends
- * within seconds, on any thread; a write's stage completes normally only if it is durable.
+ * The starts and stops of kept processes, on disk, for when the replicas' memory is gone.
+ *
+ * <p>Each is stamped with a fencing token of its name, and a process is kept if its newest start is
+ * newer than its newest stop. So it does not matter in which order writes arrive, or how late.
+ *
+ * <p>Each stage ends within seconds, on any thread. That of a write completes normally only if the
+ * write is durable.
  */
 public interface Ledger {
-  CompletionStage<?> add(int shard, List<String> names);
+  CompletionStage<?> addStarts(int shard, List<String> names, long stamp);
 
-  /** Undoes the adds that have reached the ledger's homes. One still on its way stays. */
-  CompletionStage<?> remove(int shard, String name);
+  CompletionStage<?> removeStart(int shard, String name, long stamp);
 
-  /** What a majority of the ledger's homes say. */
-  CompletionStage<Boolean> contains(int shard, String name);
+  /** Also waits until {@link #lastStop} will find it. It stays until a newer stop replaces it. */
+  CompletionStage<?> addStop(int shard, String name, long stamp);
 
+  /** The stamps of a name's starts. A recent one may be missing, and a removed one be there. */
+  CompletionStage<List<Long>> starts(int shard, String name);
+
+  /** The stamp of a name's newest stop, or 0. */
+  CompletionStage<Long> lastStop(int shard, String name);
+
+  /** The names that have a start. */
   CompletionStage<List<String>> list(int shard);
 }

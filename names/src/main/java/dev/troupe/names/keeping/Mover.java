@@ -97,7 +97,7 @@ final class Mover {
     }
     keeper
         .wards(share.kind())
-        .filter(ward -> ward.isRunning() && ward.mayMove())
+        .filter(Ward::isRunning)
         .limit(count)
         .forEach(ward -> planned.add(new Move(ward, heir)));
   }
@@ -120,7 +120,7 @@ final class Mover {
       Move move = planned.remove();
       Ward ward = move.ward();
       NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());
-      if (ward.mayMove() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
+      if (ward.mayLeave() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         moving++;
         ward.moveTo(heir, _ -> onMoved());
       }

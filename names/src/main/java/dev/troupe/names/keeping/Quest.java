@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.names.site.Request;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Question;
@@ -51,15 +52,17 @@ final class Quest<T> {
     site.ask(
         node,
         question,
-        answer -> {
-          if (!(answer instanceof Answer.Elsewhere(NodeId next))) {
-            reader.onAnswer(node, answer);
-          } else if (redirects++ < FREE_REDIRECTS) {
-            ask(next, question, reader);
-          } else {
-            site.retry(failures++, () -> ask(next, question, reader));
-          }
-        });
+        new Request(() -> !done, answer -> onAnswer(node, question, reader, answer)));
+  }
+
+  private void onAnswer(NodeId node, Question question, Reader reader, Answer answer) {
+    if (!(answer instanceof Answer.Elsewhere(NodeId next))) {
+      reader.onAnswer(node, answer);
+    } else if (redirects++ < FREE_REDIRECTS) {
+      ask(next, question, reader);
+    } else {
+      site.retry(failures++, () -> ask(next, question, reader));
+    }
   }
 
   void retry() {

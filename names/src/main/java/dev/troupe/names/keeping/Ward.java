@@ -3,6 +3,8 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Bookkeeper.History;
+import dev.troupe.names.keeping.Departure.Ending;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -13,10 +15,18 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One kept process on this node. It keeps the name while the process is restarted. */
+/**
+ * One kept process on this node. It keeps the name while the process is restarted.
+ *
+ * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
+ * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
+ * is newer than any stop. The ledger is eventually consistent, so the last reason is not passed on
+ * to the replicas until a review has found the same.
+ */
 final class Ward extends Resident {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
@@ -25,7 +35,7 @@ final class Ward extends Resident {
 
   private enum Simple implements Phase {
     CLAIMING,
-    /** The name is won, and the ledger is asked whether the process should run. */
+    /** The name is won, but it is not yet known whether the process should run. */
     VERIFYING,
     RUNNING,
     RESTARTING,
@@ -38,19 +48,27 @@ final class Ward extends Resident {
   private record Leaving(Departure departure) implements Phase {}
 
   private enum Saving {
-    NOT_YET,
-    CHECKING,
-    ADDING,
-    DONE
+    /** The ledger may or may not have a start. */
+    UNKNOWN,
+    /** It has one, but whether that is on three disks only its writer knows. */
+    SEEN,
+    WRITING,
+    ACKNOWLEDGED
   }
 
   final Kind kind;
   private final Keeper keeper;
   private Phase phase = Simple.CLAIMING;
-  private Saving saving = Saving.NOT_YET;
+  private Saving saving = Saving.UNKNOWN;
+  private boolean proven;
 
-  /** Whether a claim has gone out while nobody was waiting for the process. */
-  private boolean tentative;
+  /** Whether the ledger may have starts that the next one will make void. */
+  private boolean hasPast;
+
+  /** Of the newest start that this has written or read. */
+  private long stamp;
+
+  private short startsAsked;
 
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
@@ -77,13 +95,13 @@ final class Ward extends Resident {
     return phase == Simple.RUNNING || phase == Simple.RESTARTING || phase instanceof Failed;
   }
 
-  /** Its heir would not know of an add that is on its way. */
-  boolean mayMove() {
-    return mayLeave() && !(saving == Saving.ADDING && isKept());
-  }
-
   @Nullable Worker worker() {
     return worker;
+  }
+
+  /** It wraps around, and so tells only whether there have been more. */
+  int startsAsked() {
+    return startsAsked;
   }
 
   void summon(Summons summons) {
@@ -91,31 +109,42 @@ final class Ward extends Resident {
       waiting = new ArrayList<>(1);
     }
     waiting.add(summons);
+    if (summons.purpose() == Purpose.START) {
+      startsAsked++;
+    }
     if (summons.purpose() == Purpose.START && phase instanceof Failed) {
       restarts = null;
       begin();
+    } else if (phase == Simple.VERIFYING) {
+      inquire(summons);
     }
     serve();
   }
 
   @Override
-  public boolean isTentative() {
-    tentative |= phase == Simple.CLAIMING && !isWanted();
-    return tentative;
+  public boolean isProven() {
+    return proven;
   }
 
   @Override
   protected void onHeld(boolean known) {
     if (known) {
-      tentative = false;
-      run();
-      keeper.bookkeeper.saveLater(this);
-    } else if (isWanted()) {
-      begin();
-    } else {
-      phase = Simple.VERIFYING;
-      verify();
+      proven = true;
+      revive();
+      return;
     }
+    phase = Simple.VERIFYING;
+    if (waiting == null) {
+      consultLedger();
+    } else {
+      waiting.forEach(this::inquire);
+    }
+  }
+
+  @Override
+  protected void addCacher(NodeId node) {
+    super.addCacher(node);
+    prove();
   }
 
   @Override
@@ -166,17 +195,17 @@ final class Ward extends Resident {
 
   /** {@code then} hears whether that worked. One that was given up is only forgotten. */
   void moveTo(NodeId heir, Consumer<Boolean> then) {
-    depart(new Departure(keeper, this, phase instanceof Failed ? null : heir, false, then));
+    depart(phase instanceof Failed ? null : heir, Ending.RETIREMENT, then);
   }
 
   /** Stops for good. {@code then} hears whether that is certain. */
   void dismiss(Consumer<Boolean> then) {
-    depart(new Departure(keeper, this, null, true, then));
+    depart(null, Ending.STOP, then);
   }
 
   /** Stops for good, with nobody waiting to hear of it. */
   void retire() {
-    depart(new Departure(keeper, this, null, false, _ -> {}));
+    depart(null, Ending.RETIREMENT, _ -> {});
   }
 
   /** Stays down until it is started by hand. */
@@ -186,8 +215,7 @@ final class Ward extends Resident {
       worker.evict(Reason.SHUTDOWN);
       dropWorker();
     }
-    saving = Saving.NOT_YET;
-    keeper.bookkeeper.remove(name(), () -> {});
+    removeStarts(() -> {});
     kind.owner.accept(new Escalation(kind.name, Keys.id(name()), reason));
     serve();
   }
@@ -204,52 +232,128 @@ final class Ward extends Resident {
     answerAll(answer);
   }
 
-  void ensureSaved() {
-    if (saving == Saving.NOT_YET && isKept()) {
-      saving = Saving.CHECKING;
-      keeper.bookkeeper.saveIfMissing(this);
-    }
+  void removeStarts(Runnable then) {
+    Phase ended = phase;
+    keeper.bookkeeper.remove(
+        name(), stamp, () -> phase == ended && keeper.directory.holds(this), then);
+    saving = Saving.UNKNOWN;
+    stamp = 0;
   }
 
-  void add() {
-    if (isKept()) {
-      saving = Saving.ADDING;
-      keeper.bookkeeper.save(this);
-    }
+  void onStamped(long stamp) {
+    this.stamp = stamp;
   }
 
-  void onSaved(boolean saved) {
-    if (saving != Saving.CHECKING && saving != Saving.ADDING) {
-      return;
-    }
-    saving = saved ? Saving.DONE : Saving.NOT_YET;
-    if (saved) {
+  void onSaved(long written) {
+    if (written == stamp) {
+      saving = Saving.ACKNOWLEDGED;
+      if (hasPast) {
+        keeper.bookkeeper.removeStartsBefore(name(), stamp);
+      }
       serve();
-    } else {
-      keeper.bookkeeper.saveLater(this);
+    }
+  }
+
+  void onNotSaved() {
+    if (saving == Saving.WRITING && isKept()) {
+      saving = Saving.UNKNOWN;
+      hasPast = true;
+      keeper.reviewer.reviewLater(this);
       answerAll(Plain.UNSURE);
     }
   }
 
-  private void depart(Departure departure) {
+  /** Compares itself with the ledger, and returns false if there is no need. */
+  boolean review(Runnable then) {
+    if (!needsReview()) {
+      return false;
+    }
+    Consumer<Optional<History>> reader =
+        history -> {
+          if (needsReview()) {
+            history.ifPresentOrElse(this::onReviewed, () -> keeper.reviewer.reviewLater(this));
+          }
+          then.run();
+        };
+    if (proven) {
+      keeper.bookkeeper.readStart(name(), reader);
+    } else {
+      keeper.bookkeeper.read(name(), reader);
+    }
+    return true;
+  }
+
+  private boolean needsReview() {
+    return saving == Saving.UNKNOWN && mayLeave() && isKept();
+  }
+
+  private void onReviewed(History history) {
+    if (!proven && history.stopped() > Math.max(stamp, history.started())) {
+      depart(null, Ending.RETRACTION, _ -> {});
+    } else if (history.isKept()) {
+      saving = Saving.SEEN;
+      prove();
+    } else {
+      save();
+    }
+  }
+
+  private void save() {
+    prove();
+    saving = Saving.WRITING;
+    keeper.bookkeeper.save(this);
+  }
+
+  private void prove() {
+    if (!proven) {
+      proven = true;
+      keeper.holder.affirm(hold());
+    }
+  }
+
+  private void depart(@Nullable NodeId heir, Ending ending, Consumer<Boolean> then) {
+    var departure = new Departure(keeper, this, heir, ending, then);
     phase = new Leaving(departure);
     departure.start();
   }
 
-  /** A stale replica, or a slow request, must not bring back a process that was stopped. */
-  private void verify() {
-    boolean calm = keeper.bookkeeper.isCalm();
-    keeper.bookkeeper.contains(
+  /** A slow request must not bring back a process that was stopped after its asker gave up. */
+  private void inquire(Summons summons) {
+    summons.asker().isStillWaiting(wanted -> onInquired(summons, wanted));
+  }
+
+  private void onInquired(Summons summons, boolean wanted) {
+    if (phase != Simple.VERIFYING || waiting == null) {
+      return;
+    }
+    if (wanted) {
+      begin();
+      return;
+    }
+    waiting.remove(summons);
+    summons.asker().reply(Plain.UNSURE);
+    if (waiting.isEmpty()) {
+      waiting = null;
+      consultLedger();
+    }
+  }
+
+  private void consultLedger() {
+    boolean calm = keeper.calm.prevails();
+    keeper.bookkeeper.read(
         name(),
-        listed -> {
+        history -> {
           if (phase != Simple.VERIFYING) {
             return;
           }
-          if (listed.orElse(false) || isWanted()) {
-            saving = listed.orElse(false) ? Saving.DONE : Saving.NOT_YET;
-            begin();
-          } else {
-            leave(listed.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
+          if (history.filter(History::isKept).isPresent()) {
+            stamp = history.get().started();
+            revive();
+          } else if (waiting == null) {
+            history
+                .filter(stale -> stale.started() > 0)
+                .ifPresent(stale -> keeper.bookkeeper.removeStartsBefore(name(), stale.stopped()));
+            leave(history.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
           }
         });
   }
@@ -277,16 +381,16 @@ final class Ward extends Resident {
     }
   }
 
-  /** Runs a process that is new, or of which the replicas were not sure. */
+  /** Runs a process that has been asked for. */
   private void begin() {
-    if (tentative) {
-      tentative = false;
-      keeper.holder.affirm(hold());
-    }
     phase = Simple.RUNNING;
-    if (saving == Saving.NOT_YET) {
-      add();
-    }
+    save();
+    run();
+  }
+
+  private void revive() {
+    hasPast = true;
+    keeper.reviewer.reviewLater(this);
     run();
   }
 
@@ -304,10 +408,6 @@ final class Ward extends Resident {
     }
   }
 
-  private boolean isWanted() {
-    return waiting != null && waiting.stream().anyMatch(summons -> summons.asker().isWaiting());
-  }
-
   /** Answers those who need wait no longer. */
   private void serve() {
     if (phase instanceof Failed(Reason reason)) {
@@ -321,8 +421,10 @@ final class Ward extends Resident {
   private boolean serve(Summons summons, Answer here) {
     if (summons.purpose() == Purpose.USE) {
       addCacher(summons.asker().node());
-    } else if (saving != Saving.DONE) {
-      ensureSaved();
+    } else if (saving != Saving.ACKNOWLEDGED) {
+      if (saving != Saving.WRITING) {
+        save();
+      }
       return false;
     }
     summons.asker().reply(here);

@@ -19,17 +19,16 @@ final class Ballot {
 
   final List<Seat> refusals = new ArrayList<>(0);
 
-  /** Whether every granter so far knew of a kept process that should be running. */
-  boolean known = true;
+  /** A bit for each seat of the group that was sure of the kept process. */
+  int knowing;
 
   private long majoritySince = Long.MAX_VALUE;
 
-  void count(Seat seat, boolean granted, boolean wasKnown) {
+  void count(Seat seat, boolean granted) {
     refusals.remove(seat);
     if (!granted) {
       refusals.add(seat);
     }
-    known &= wasKnown || !granted;
   }
 
   /** Call this while the claim has a majority. */

@@ -10,23 +10,23 @@ import java.util.function.Consumer;
 
 /**
  * Draws one fencing token: reads the highest from a majority, and writes the next to a majority.
- * The token is handed out only if the hold is still valid after that, so any later holder reads it.
+ * The token may be used only if the hold is still valid after that, so any later holder reads it.
  */
 public final class Fencing {
   private final Site site;
-  private final Hold hold;
+  private final Shard shard;
   private final Group group;
   private final Consumer<OptionalLong> then;
   private long highest;
 
   private Fencing(Site site, Hold hold, Consumer<OptionalLong> then) {
     this.site = site;
-    this.hold = hold;
+    shard = hold.shard;
     this.then = then;
     group = hold.shard.group();
   }
 
-  /** Gives {@code then} a token, or nothing if this try has failed. */
+  /** Gives {@code then} a token for the hold's whole shard, or nothing if this try has failed. */
   public static void draw(Site site, Hold hold, Consumer<OptionalLong> then) {
     var fencing = new Fencing(site, hold, then);
     fencing.raise(0, fencing::write);
@@ -43,7 +43,7 @@ public final class Fencing {
             group.seats().size(),
             group.majority(),
             reached -> {
-              if (reached && hold.isValid(site.now()) && group.equals(hold.shard.group())) {
+              if (reached && group.equals(shard.group())) {
                 next.run();
               } else {
                 then.accept(OptionalLong.empty());

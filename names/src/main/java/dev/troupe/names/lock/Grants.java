@@ -17,6 +17,11 @@ import java.util.function.Supplier;
  *
  * <p>The name of a kept process stays in the table when its holder is lost, as an <i>orphan</i>.
  * Anyone may claim it, and the replicas thus know what to start again without reading a disk.
+ *
+ * <p>Invariant: if a majority of a group is {@link Standing#SURE} of a name, no stop of it has been
+ * confirmed since it was last asked for. A stop clears a majority; only a valid holder makes a
+ * replica sure again, and only under a grant that it has already; and a change of the group, after
+ * which those that missed the stop might be a majority, leaves nobody sure.
  */
 public final class Grants {
   /**
@@ -30,6 +35,9 @@ public final class Grants {
   private final Site site;
   private final Tenant nobody;
   private final NameTable<Grant> table = new NameTable<>();
+
+  /** The newest group that a holder has spoken for. */
+  private long since;
 
   Grants(Site site) {
     this.site = site;
@@ -65,31 +73,32 @@ public final class Grants {
     table.removeIf(grant -> isOrphan(grant, now));
   }
 
-  /** In a changed group, the replicas that missed a stop could come to be a majority. */
-  void doubtOrphans(long now) {
-    table.replaceAll(
-        grant -> {
-          Standing before = grant.before() == Standing.SURE ? Standing.DOUBTFUL : grant.before();
-          return grant
-              .tenant()
-              .grant(before, isOrphan(grant, now) ? Standing.DOUBTFUL : grant.standing());
-        });
-  }
-
   int size() {
     return table.size();
   }
 
-  Answer claim(Tenant claimant, String name, boolean tentative, long now) {
+  Answer claim(Tenant claimant, long group, String name, long now) {
+    follow(group);
     Grant grant = table.get(name);
     if (grant != null && isRivals(grant, claimant.node, now)) {
       return Plain.NO;
     }
     Standing before = grant == null ? Standing.NONE : grant.standing();
-    // A revival that dies before it has read the ledger must not look like a process that ran.
-    Standing kept = tentative && before != Standing.SURE ? Standing.DOUBTFUL : Standing.SURE;
-    table.put(name, claimant.grant(before, Keys.isKept(name) ? kept : Standing.NONE));
-    return before == Standing.SURE ? Plain.KNOWN : Plain.YES;
+    boolean isNew = before == Standing.NONE && Keys.isKept(name);
+    table.put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before));
+    return before == Standing.SURE && group == since ? Plain.KNOWN : Plain.YES;
+  }
+
+  void affirm(Tenant holder, long group, String name) {
+    follow(group);
+    if (group == since && isGrantedTo(holder, name)) {
+      table.put(name, holder.grant(Standing.SURE, Standing.SURE));
+    }
+  }
+
+  boolean isGrantedTo(Tenant tenant, String name) {
+    Grant grant = table.get(name);
+    return grant != null && grant.tenant() == tenant;
   }
 
   /** Returns whether this left an orphan. */
@@ -118,6 +127,18 @@ public final class Grants {
   /** Gives back the memory of registered names whose lease is over. They are free already. */
   void sweep(long now) {
     table.removeIf(grant -> grant.standing() == Standing.NONE && !grant.tenant().isLive(now));
+  }
+
+  private void follow(long group) {
+    if (group > since) {
+      since = group;
+      table.replaceAll(
+          grant -> grant.tenant().grant(doubted(grant.before()), doubted(grant.standing())));
+    }
+  }
+
+  private static Standing doubted(Standing standing) {
+    return standing == Standing.SURE ? Standing.DOUBTFUL : standing;
   }
 
   private void leaveAs(Standing standing, String name) {

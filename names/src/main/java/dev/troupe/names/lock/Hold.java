@@ -11,15 +11,12 @@ public final class Hold {
     /** The name in question. */
     String name();
 
-    /** Whether this is a kept process that may turn out to have been stopped for good. */
-    default boolean isTentative() {
+    /** Whether this is a kept process of which it is certain that it has not been stopped. */
+    default boolean isProven() {
       return false;
     }
 
-    /**
-     * {@code known}: all that granted it knew of a kept process of this name that was never
-     * stopped.
-     */
+    /** {@code known}: a majority is sure that this is a kept process which was not stopped. */
     void onWon(boolean known);
 
     /** The claim cannot win: there is a rival, or no majority within reach. */

@@ -52,9 +52,9 @@ public final class Holder {
     return hold;
   }
 
-  /** Tells the replicas that a hold is no longer {@linkplain Hold.Owner#isTentative tentative}. */
+  /** Tells the replicas that a hold has become {@linkplain Hold.Owner#isProven proven}. */
   public void affirm(Hold hold) {
-    hold.shard.claimAll(hold);
+    hold.shard.affirm(hold, 0);
   }
 
   /** Gives up a hold, under which nothing may act any more. */
@@ -135,7 +135,11 @@ public final class Holder {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
-      hold.owner.onWon(ballot.known);
+      boolean known = Integer.bitCount(ballot.knowing) >= hold.shard.group().majority();
+      hold.owner.onWon(known);
+      if (known) {
+        hold.shard.affirm(hold, ballot.knowing);
+      }
     }
   }
 

@@ -40,7 +40,7 @@ public final class Replica {
 
   private final List<Tenant> running = new ArrayList<>();
   private long servesFrom = Long.MAX_VALUE;
-  private long lastView;
+
   private long fencingToken;
 
   public Replica(Site site, Listener listener) {
@@ -83,12 +83,6 @@ public final class Replica {
       settlement.onRenewalsUntil(servesFrom);
     }
     settlement.onView(view.number(), site.now());
-    for (int shard = 0; shard < shards.size(); shard++) {
-      if (view.group(shard).since() > lastView) {
-        grants(shard).doubtOrphans(site.now());
-      }
-    }
-    lastView = view.number();
   }
 
   public void onRenew(NodeId from, NamesMessage.Renew renew) {
@@ -117,9 +111,15 @@ public final class Replica {
       return Plain.UNSURE;
     }
     return switch (question) {
-      case Question.Claim(long lease, String name, boolean tentative) -> {
+      case Question.Claim(long lease, long since, String name) -> {
         Tenant tenant = liveTenant(from, lease, now);
-        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, name, tentative, now);
+        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, since, name, now);
+      }
+      case Question.Affirm(long lease, long since, String name) -> {
+        if (liveTenant(from, lease, now) instanceof Tenant tenant) {
+          grantsOf(name).affirm(tenant, since, name);
+        }
+        yield Plain.YES;
       }
       case Question.Release release -> release(from, release, now);
       case Question.Find(String name) -> grantsOf(name).find(name, now, site.view().number());
@@ -144,14 +144,16 @@ public final class Replica {
   }
 
   private Answer release(NodeId from, Question.Release release, long now) {
-    if (liveTenant(from, release.lease(), now) == null) {
+    Tenant tenant = liveTenant(from, release.lease(), now);
+    if (tenant == null) {
       return Plain.UNSURE;
     }
     int shard = site.view().shardOf(release.name());
+    boolean had = grants(shard).isGrantedTo(tenant, release.name());
     if (grants(shard).release(from, release.name(), release.parting(), now)) {
       listener.onAbandoned(shard);
     }
-    return Plain.YES;
+    return had ? Plain.YES : Plain.NO;
   }
 
   /** A restart forgets the token, but it also brings a newer view, and so a higher floor. */

@@ -2,7 +2,6 @@ package dev.troupe.names.lock;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.names.site.Site;
-import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
@@ -25,6 +24,8 @@ final class Shard {
   private final List<Seat> seats = new ArrayList<>();
   private final List<Backing> backings = new ArrayList<>();
 
+  private long since;
+
   Shard(Site site, int number, Listener listener) {
     this.site = site;
     this.number = number;
@@ -41,6 +42,10 @@ final class Shard {
     List<String> voters = group().seats();
     seats.removeIf(seat -> !seat.isInUse());
     seats.forEach(seat -> seat.setVoting(voters.contains(seat.node()), now));
+    if (since != group().since()) {
+      since = group().since();
+      holds.forEach(this::onGroupChanged);
+    }
     for (String voter : voters) {
       Lease lease = leases.with(voter);
       if (lease != null && seats.stream().noneMatch(seat -> seat.lease == lease)) {
@@ -76,13 +81,21 @@ final class Shard {
   void add(Hold hold) {
     hold.index = holds.size();
     holds.add(hold);
-    claimAll(hold);
-  }
 
-  void claimAll(Hold hold) {
     for (Seat seat : seats) {
       if (seat.votes()) {
         claim(hold, seat, 0);
+      }
+    }
+  }
+
+  /**
+   * Affirms a hold at the seats that have granted it, but for those whose bit is in {@code sure}.
+   */
+  void affirm(Hold hold, int sure) {
+    for (Seat seat : hold.backing.seats) {
+      if (seat.isInUse() && seat.votes() && (sure & bitOf(seat)) == 0) {
+        affirm(hold, seat);
       }
     }
   }
@@ -92,10 +105,11 @@ final class Shard {
     seats.forEach(seat -> site.tell(seat.lease.replica, release(hold, seat, parting)));
   }
 
-  /** Forgets a name, and tells whether a majority has done so. */
+  /** Forgets a name, and tells whether it was held until a majority had done so. */
   void forget(Hold hold, Consumer<Boolean> then) {
+    boolean valid = hold.isValid(site.now());
     remove(hold);
-    var poll = new Poll(seats.size(), group().majority(), then);
+    var poll = new Poll(seats.size(), group().majority(), done -> then.accept(valid && done));
     for (Seat seat : seats) {
       site.ask(
           seat.lease.replica,
@@ -128,21 +142,24 @@ final class Shard {
 
   /** The answer is bound to this hold and this seat, so it cannot count for a later claim. */
   private void claim(Hold hold, Seat seat, int failures) {
+    long asked = since;
     site.ask(
         seat.lease.replica,
-        new Question.Claim(seat.lease.number, hold.owner.name(), hold.owner.isTentative()),
+        new Question.Claim(seat.lease.number, asked, hold.owner.name()),
         answer -> {
-          if (!hold.isReleased()
-              && seat.isInUse()
-              && !(seat.votes() && count(hold, seat, answer))) {
-            insist(hold, seat, failures);
+          boolean granted = answer == Plain.YES || answer == Plain.KNOWN;
+          if (!hold.isReleased() && seat.isInUse()) {
+            if (seat.votes()) {
+              count(hold, seat, granted, answer == Plain.KNOWN && asked == since);
+            }
+            if (!granted || !seat.votes()) {
+              insist(hold, seat, failures);
+            }
           }
         });
   }
 
-  /** Returns whether the answer was a grant. */
-  private boolean count(Hold hold, Seat seat, Answer answer) {
-    boolean granted = answer == Plain.YES || answer == Plain.KNOWN;
+  private void count(Hold hold, Seat seat, boolean granted, boolean known) {
     if (granted) {
       long now = site.now();
       List<Seat> backers =
@@ -150,11 +167,34 @@ final class Shard {
       backers.add(seat);
       back(hold, backers);
     }
-    if (hold.ballot != null) {
-      hold.ballot.count(seat, granted, answer == Plain.KNOWN);
+    Ballot ballot = hold.ballot;
+    if (ballot != null) {
+      ballot.count(seat, granted);
+      ballot.knowing = known ? ballot.knowing | bitOf(seat) : ballot.knowing & ~bitOf(seat);
+    } else if (granted && !known) {
+      affirm(hold, seat);
     }
     listener.onAnswer(hold);
-    return granted;
+  }
+
+  private void affirm(Hold hold, Seat seat) {
+    if (hold.owner.isProven() && hold.isValid(site.now())) {
+      var affirmation = new Question.Affirm(seat.lease.number, since, hold.owner.name());
+      site.tell(seat.lease.replica, affirmation);
+    }
+  }
+
+  /** What the replicas were sure of under the last group no longer counts. */
+  private void onGroupChanged(Hold hold) {
+    if (hold.ballot != null) {
+      hold.ballot.knowing = 0;
+    } else {
+      affirm(hold, 0);
+    }
+  }
+
+  private int bitOf(Seat seat) {
+    return 1 << group().seats().indexOf(seat.node());
   }
 
   /** A winner goes on claiming every seat, so that it survives the loss of any two. */

@@ -12,7 +12,7 @@ final class Tenant {
     NONE,
     /** Perhaps; the ledger decides. */
     DOUBTFUL,
-    /** It was asked for or has run, and this replica has not heard of a stop. */
+    /** A holder has affirmed it under the present group, and no stop has been heard of since. */
     SURE
   }
 

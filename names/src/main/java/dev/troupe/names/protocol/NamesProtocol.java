@@ -101,6 +101,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           asker.reply(directory.confirm(from, name, caching));
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
+      case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
   }
 

@@ -9,18 +9,28 @@ import java.util.concurrent.CompletionStage;
 /** For a node with no cluster and no data folder, after which there is nothing to start again. */
 final class NoLedger implements Ledger {
   @Override
-  public CompletionStage<?> add(int shard, List<String> names) {
+  public CompletionStage<?> addStarts(int shard, List<String> names, long stamp) {
     return completedFuture(true);
   }
 
   @Override
-  public CompletionStage<?> remove(int shard, String name) {
+  public CompletionStage<?> removeStart(int shard, String name, long stamp) {
     return completedFuture(true);
   }
 
   @Override
-  public CompletionStage<Boolean> contains(int shard, String name) {
-    return completedFuture(false);
+  public CompletionStage<?> addStop(int shard, String name, long stamp) {
+    return completedFuture(true);
+  }
+
+  @Override
+  public CompletionStage<List<Long>> starts(int shard, String name) {
+    return completedFuture(List.of());
+  }
+
+  @Override
+  public CompletionStage<Long> lastStop(int shard, String name) {
+    return completedFuture(0L);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.troupe.names.site;
 
 import dev.troupe.names.wire.Answer;
 import dev.troupe.process.NodeId;
+import java.util.function.Consumer;
 
 /** Whoever put a question to this node. */
 public interface Asker {
@@ -11,8 +12,9 @@ public interface Asker {
   void reply(Answer answer);
 
   /**
-   * False once the stream has ended. The asker has then gone elsewhere, and to do what it asked
-   * could undo what it has done since.
+   * Asks whether it still waits for the answer. One that has given up may have gone elsewhere, and
+   * to do what it asked could undo what it has done since. Only the asker can tell: a stream ends
+   * at different times on its two sides.
    */
-  boolean isWaiting();
+  void isStillWaiting(Consumer<Boolean> then);
 }

@@ -59,6 +59,8 @@ final class Conversation {
   void onBatch(Batch batch) {
     for (Note note : batch.notes()) {
       switch (note) {
+        case Asked(long number, Question.StillWanted(long earlier)) ->
+            add(new Answered(number, isWanted(earlier) ? Answer.Plain.YES : Answer.Plain.NO));
         case Asked(long number, Question question) ->
             respondent.onQuestion(new Inquiry(number), question);
         case Answered(long number, Answer answer) -> {
@@ -84,6 +86,10 @@ final class Conversation {
     unsent.clear();
     unanswered.values().forEach(asker -> asker.accept(Answer.Plain.UNSURE));
     unanswered.clear();
+  }
+
+  private boolean isWanted(long number) {
+    return unanswered.get(number) instanceof Request request && request.wanted().getAsBoolean();
   }
 
   private void add(Note note) {
@@ -128,8 +134,12 @@ final class Conversation {
     }
 
     @Override
-    public boolean isWaiting() {
-      return !ended;
+    public void isStillWaiting(Consumer<Boolean> then) {
+      if (ended) {
+        host.execute(() -> then.accept(false));
+      } else {
+        ask(new Question.StillWanted(number), answer -> then.accept(answer == Answer.Plain.YES));
+      }
     }
   }
 }

@@ -9,7 +9,7 @@ public sealed interface Answer {
   enum Plain implements Answer {
     /** Done. For a claim: granted, and the replica did not know the name. */
     YES,
-    /** Granted, and the replica knew of a process of this name that was never stopped. */
+    /** Granted; the process was affirmed under this group, and the replica has heard of no stop. */
     KNOWN,
     /** Refused, or not here. */
     NO,

@@ -7,13 +7,13 @@ public sealed interface Question {
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
-  /**
-   * Grant this name for as long as the lease lasts. It is {@code tentative} if its process may have
-   * been stopped.
-   */
-  record Claim(long lease, String name, boolean tentative) implements ToReplica {}
+  /** Grant this name for as long as the lease lasts. {@code since} is that of the asker's group. */
+  record Claim(long lease, long since, String name) implements ToReplica {}
 
-  /** Take back this node's grant. */
+  /** You have granted me this name, I hold it now, and its process has not been stopped. */
+  record Affirm(long lease, long since, String name) implements ToReplica {}
+
+  /** Take back this node's grant, and tell whether it had one. */
   record Release(long lease, String name, Parting parting) implements ToReplica {}
 
   /** To whom is the name granted? */
@@ -29,6 +29,9 @@ public sealed interface Question {
 
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
+
+  /** Do you still want an answer to your question of this number? */
+  record StillWanted(long number) implements Question {}
 
   /** For a node that keeps processes alive. */
   sealed interface ToKeeper extends Question {}

@@ -1,6 +1,7 @@
 package dev.troupe.verify.command;
 
 import dev.troupe.verify.membership.MembershipScenario;
+import dev.troupe.verify.names.Cycles;
 import dev.troupe.verify.names.NamesScenario;
 import dev.troupe.verify.simulation.Scenario;
 import dev.troupe.verify.simulation.Simulation;
@@ -9,6 +10,7 @@ import dev.troupe.verify.state.SiegeScenario;
 import dev.troupe.verify.state.StateScenario;
 import dev.troupe.verify.streams.StreamScenario;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -24,6 +26,8 @@ final class Scenarios {
     all.put("siege", SiegeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("stack", StackScenario::new);
+    all.put(
+        "keeping", simulation -> new StackScenario(simulation, List.of(new Cycles(simulation))));
     return all;
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -17,30 +18,42 @@ final class FlakyLedger implements Ledger {
   private static final int FAILS_ONE_IN = 30;
 
   private final Simulation simulation;
-  private final Map<Integer, Set<String>> shards = new HashMap<>();
+  private final Map<Integer, Map<String, Set<Long>>> shards = new HashMap<>();
+  private final Map<String, Long> stops = new HashMap<>();
 
   FlakyLedger(Simulation simulation) {
     this.simulation = simulation;
   }
 
   @Override
-  public CompletionStage<?> add(int shard, List<String> names) {
-    return attempt(() -> names(shard).addAll(names));
+  public CompletionStage<?> addStarts(int shard, List<String> names, long stamp) {
+    return attempt(() -> names.stream().map(name -> stamps(shard, name).add(stamp)).toList());
   }
 
   @Override
-  public CompletionStage<?> remove(int shard, String name) {
-    return attempt(() -> names(shard).remove(name));
+  public CompletionStage<?> removeStart(int shard, String name, long stamp) {
+    return attempt(() -> stamps(shard, name).remove(stamp));
   }
 
   @Override
-  public CompletionStage<Boolean> contains(int shard, String name) {
-    return attempt(() -> names(shard).contains(name));
+  public CompletionStage<?> addStop(int shard, String name, long stamp) {
+    return attempt(() -> stops.merge(name, stamp, Math::max));
+  }
+
+  @Override
+  public CompletionStage<List<Long>> starts(int shard, String name) {
+    return attempt(() -> List.copyOf(stamps(shard, name)));
+  }
+
+  @Override
+  public CompletionStage<Long> lastStop(int shard, String name) {
+    return attempt(() -> stops.getOrDefault(name, 0L));
   }
 
   @Override
   public CompletionStage<List<String>> list(int shard) {
-    return attempt(() -> List.copyOf(names(shard)));
+    return attempt(
+        () -> names(shard).keySet().stream().filter(it -> !stamps(shard, it).isEmpty()).toList());
   }
 
   private <T> CompletionStage<T> attempt(Supplier<T> operation) {
@@ -58,7 +71,11 @@ final class FlakyLedger implements Ledger {
     return outcome;
   }
 
-  private Set<String> names(int shard) {
-    return shards.computeIfAbsent(shard, _ -> new TreeSet<>());
+  private Set<Long> stamps(int shard, String name) {
+    return names(shard).computeIfAbsent(name, _ -> new TreeSet<>());
+  }
+
+  private Map<String, Set<Long>> names(int shard) {
+    return shards.computeIfAbsent(shard, _ -> new TreeMap<>());
   }
 }

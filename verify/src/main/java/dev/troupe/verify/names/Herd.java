@@ -49,6 +49,7 @@ final class Herd {
             KIND,
             OPTIONS,
             (name, hold) -> {
+              check(!stopped.contains(name), "%s was stopped, but starts on %s", name, node);
               var puppet =
                   new Puppet(
                       stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The loads and checks of the three protocols at once, with no stand-in between them: state and
@@ -37,13 +38,18 @@ public final class StackScenario implements Scenario {
 
   /** A scenario for one simulation. */
   public StackScenario(Simulation simulation) {
+    this(simulation, List.of());
+  }
+
+  /** The same, with more load on top. */
+  public StackScenario(Simulation simulation, List<Scenario> more) {
     this.simulation = simulation;
     var repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 20, 60)));
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
     state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
     var names = new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node)));
-    layers = List.of(state, names, membership);
+    layers = Stream.concat(Stream.of(state, names, membership), more.stream()).toList();
   }
 
   @Override
