@@ -39,13 +39,8 @@ before the id had reached its homes. An absence is now believed only in a calm c
 was too soon. For the same reason an audit made while a node is away is repeated when it is back: after a crash of all, one seed had an id on that
 node's disk alone.
 
-For the ledger we considered tombstones ordered by fencing tokens. They are exact, but could never be deleted, and every idle stop would leave
-one. Instead: the ledger is read from a majority of its homes; an id that may be there is added again only if it is absent *and* every member
-has been in touch for 4 s; and a stop is confirmed only if it saw the row go, or the cluster has been that calm. What remains is an id that was
-written twice, with one write on a node that has been unreachable since. `Kept.stop` says so.
-
-Since then 1,600 seeds with the stand-in and 600 with the real ledger have shown no undone stop. A search of thousands more on other machines
-showed one (`stack`, seed 4400375), which did not replay here. Whether it is that window or another is **not known**.
+For the ledger we first turned down tombstones ordered by fencing tokens, since they can never be deleted, and relied on reading a majority of its
+homes and on waiting for calm. That left about one undone stop in 15,000 runs. [The next attempt](keeping-a-process-stopped.md) took the tombstones.
 
 ## A joiner's share
 Each node gave a joiner its share once. On a loaded machine the joiner came up short, and a story showed why: while it stalls, the wardens take
