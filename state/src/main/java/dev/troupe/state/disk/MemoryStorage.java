@@ -25,6 +25,7 @@ public class MemoryStorage implements Storage, Table {
   private final SortedMap<byte[], byte @Nullable []> unsynced =
       new TreeMap<>(Arrays::compareUnsigned);
   private Condition condition = Condition.SOUND;
+  private long version;
 
   /** From now on the disk behaves so. Damage stays until it is set aside. */
   public void become(Condition next) {
@@ -36,6 +37,11 @@ public class MemoryStorage implements Storage, Table {
     return condition;
   }
 
+  /** A number that changes whenever what is synced does. */
+  public long version() {
+    return version;
+  }
+
   /** The power fails. */
   public void dropUnsynced() {
     unsynced.clear();
@@ -44,6 +50,7 @@ public class MemoryStorage implements Storage, Table {
   /** Takes over what is synced in {@code other}. */
   public void copyFrom(MemoryStorage other) {
     synced.putAll(other.synced);
+    version++;
   }
 
   /** The size of all keys and values. */
@@ -62,8 +69,15 @@ public class MemoryStorage implements Storage, Table {
     return this;
   }
 
+  /** So little that rows soon have to leave it. */
+  @Override
+  public long memoryBytes() {
+    return 16 << 10;
+  }
+
   @Override
   public void setAside() {
+    version++;
     synced.clear();
     unsynced.clear();
     condition = Condition.SOUND;
@@ -98,6 +112,7 @@ public class MemoryStorage implements Storage, Table {
   }
 
   private void sync() {
+    version++;
     for (var change : unsynced.entrySet()) {
       byte[] value = change.getValue();
       if (value == null) {

@@ -22,7 +22,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * A RocksDB in one directory, which takes up to 350 MB of native memory. One thread uses it at a
+ * A RocksDB in one directory, which takes up to 200 MB of native memory. One thread uses it at a
  * time; the lock only keeps {@link #close} from freeing it under that thread.
  */
 public final class RocksStorage implements Storage, Table {
@@ -55,7 +55,7 @@ public final class RocksStorage implements Storage, Table {
 
   private RocksDB openDatabase() throws RocksDBException {
     // The database takes its own references to all three.
-    try (var cache = new LRUCache(192 * MIB);
+    try (var cache = new LRUCache(128 * MIB);
         var filter = new BloomFilter(10);
         var options = new Options()) {
       options
@@ -63,9 +63,9 @@ public final class RocksStorage implements Storage, Table {
           .setTableFormatConfig(
               new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
-          .setWriteBufferSize(48 * MIB)
-          .setMaxWriteBufferNumber(3)
-          .setMaxBytesForLevelBase(192 * MIB)
+          .setWriteBufferSize(16 * MIB)
+          .setMaxWriteBufferNumber(4)
+          .setMaxBytesForLevelBase(128 * MIB)
           // Most writes look up a key that is not there.
           .setMemtablePrefixBloomSizeRatio(0.02)
           .setMemtableWholeKeyFiltering(true)
@@ -73,6 +73,12 @@ public final class RocksStorage implements Storage, Table {
           .setKeepLogFileNum(3);
       return RocksDB.open(options, directory.toString());
     }
+  }
+
+  /** A node with a larger heap has more processes, and so more state. */
+  @Override
+  public long memoryBytes() {
+    return Math.max(32 * MIB, Runtime.getRuntime().maxMemory() / 8);
   }
 
   @Override

@@ -5,6 +5,9 @@ public interface Storage {
   /** Opens what is there, or an empty table. Whatever was opened before is closed first. */
   Table open();
 
+  /** How much memory may hold recent rows, which spares the table most of its work. */
+  long memoryBytes();
+
   /** Moves damaged contents out of the way, so that the next {@link #open} starts empty. */
   void setAside();
 

@@ -60,6 +60,13 @@ public final class Dots {
     return dots;
   }
 
+  /** One dot. */
+  public static Dots of(long writer, int counter) {
+    var dots = new Dots();
+    dots.add(writer, counter);
+    return dots;
+  }
+
   /** The dots of some rows. */
   public static Dots of(List<Row> rows) {
     var dots = new Dots();

@@ -2,10 +2,10 @@ package dev.troupe.state.fact;
 
 import dev.troupe.process.Bytes;
 import java.io.ByteArrayOutputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -69,13 +69,8 @@ public final class Ledger {
     account.changed();
   }
 
-  /**
-   * Notes removals.
-   *
-   * @param changedWriters is told of each writer for whom any of this is news
-   * @return the dots that were live until now
-   */
-  public Dots remove(Dots dots, Consumer<Long> changedWriters) {
+  /** Notes removals, and returns the dots that were live until now. */
+  public Dots remove(Dots dots) {
     var wereLive = new Dots();
     dots.byWriter.forEach(
         (writer, counters) -> {
@@ -83,7 +78,6 @@ public final class Ledger {
           RoaringBitmap news = RoaringBitmap.andNot(counters, account.removed);
           if (!news.isEmpty()) {
             wereLive.put(writer, remove(writer, account, news));
-            changedWriters.accept(writer);
           }
         });
     return wereLive;
@@ -141,15 +135,20 @@ public final class Ledger {
     return live;
   }
 
+  /** How many {@link #writers} there are. */
+  public int writerCount() {
+    return accounts.size();
+  }
+
   /** The writers of whom anything was seen. */
   public List<Long> writers() {
     return List.copyOf(accounts.keySet());
   }
 
-  /** All that was seen of one writer. */
-  public Dots seen(long writer) {
+  /** All that was seen. */
+  public Dots seen() {
     var seen = new Dots();
-    seen.put(writer, account(writer).seen.clone());
+    accounts.forEach((writer, account) -> seen.put(writer, account.seen.clone()));
     return seen;
   }
 
@@ -183,9 +182,18 @@ public final class Ledger {
 
   /** What another replica needs to work out which facts this one lacks. */
   public Bytes outline() {
+    return outline(accounts.keySet());
+  }
+
+  /** The same for some writers. Of any other, this ledger will seem to lack everything. */
+  public Bytes outline(Collection<Long> writers) {
     var out = new ByteArrayOutputStream();
-    accounts.forEach(
-        (writer, account) -> Outline.write(out, writer, account.seen, account.removed));
+    for (long writer : writers) {
+      Account account = accounts.get(writer);
+      if (account != null) {
+        Outline.write(out, writer, account.seen, account.removed);
+      }
+    }
     return Bytes.copyOf(out.toByteArray());
   }
 

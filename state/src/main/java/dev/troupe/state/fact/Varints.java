@@ -4,10 +4,11 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 
 /** Natural numbers in seven bits a byte. */
-final class Varints {
+public final class Varints {
   private Varints() {}
 
-  static void write(ByteArrayOutputStream out, int number) {
+  /** Writes one. */
+  public static void write(ByteArrayOutputStream out, int number) {
     int rest = number;
     for (; rest >= 0x80; rest >>>= 7) {
       out.write(rest | 0x80);
@@ -15,7 +16,8 @@ final class Varints {
     out.write(rest);
   }
 
-  static int read(ByteBuffer in) {
+  /** Reads one. */
+  public static int read(ByteBuffer in) {
     int number = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = in.get();

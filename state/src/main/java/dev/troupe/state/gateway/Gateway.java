@@ -45,6 +45,7 @@ public final class Gateway {
   private static final String STOPPED = "this node has stopped";
 
   private final Host<StateMessage> host;
+  private final Intake intake;
   private final ProcessPort processes;
   private final StateProtocol protocol;
   private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
@@ -61,6 +62,7 @@ public final class Gateway {
   /** Makes the protocol too; see {@link StateProtocol}. */
   public Gateway(Host<StateMessage> host, Storage storage, int copies, ProcessPort processes) {
     this.host = host;
+    intake = new Intake(host);
     this.processes = processes;
     protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
   }
@@ -200,14 +202,14 @@ public final class Gateway {
     if (closed) {
       follower.onStopped();
     } else {
-      host.execute(() -> protocol.mirrors().follow(follower));
+      intake.add(() -> protocol.mirrors().follow(follower));
     }
   }
 
   /** Undoes {@link #follow}, if that is still to be done. */
   public void unfollow(Follower follower) {
     if (followers.remove(follower)) {
-      host.execute(() -> protocol.mirrors().unfollow(follower));
+      intake.add(() -> protocol.mirrors().unfollow(follower));
     }
   }
 
@@ -258,7 +260,7 @@ public final class Gateway {
     if (closed) {
       abort(abort);
     } else {
-      host.execute(step);
+      intake.add(step);
     }
   }
 
@@ -279,6 +281,6 @@ public final class Gateway {
   }
 
   private void onDeath(Pid<?> process) {
-    host.execute(() -> protocol.onDeath(process));
+    intake.add(() -> protocol.onDeath(process));
   }
 }

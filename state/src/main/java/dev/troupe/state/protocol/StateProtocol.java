@@ -38,6 +38,7 @@ import dev.troupe.state.repair.Puller;
 import dev.troupe.state.repair.Traffic;
 import dev.troupe.state.replica.Feeds;
 import dev.troupe.state.replica.Replica;
+import dev.troupe.state.replica.Settler;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.replica.Sweeper;
 import dev.troupe.state.store.KeyChange;
@@ -69,6 +70,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Replica replica;
   private final Feeds feeds;
   private final Sweeper sweeper;
+  private final Settler settler;
   private final Traffic traffic;
   private final CatchUp catchUp;
   private final Offerer offerer;
@@ -113,6 +115,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     replica = new Replica(host, peers, queue, catchUp::isCaughtUp);
     feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
     sweeper = new Sweeper(host, peers, queue);
+    settler = new Settler(host, queue);
     offerer = new Offerer(host, peers, queue, traffic, copies);
     puller = new Puller(host, peers, queue, traffic, catchUp);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
@@ -216,6 +219,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     queue.open();
     offerer.round();
     sweeper.start();
+    settler.start();
     review.set();
   }
 
@@ -248,7 +252,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     peers.onUp(peer);
     disturbances.onPeerUp();
     mirrors.onPeerUp();
-    offerer.round();
+    offerer.onPeerUp();
   }
 
   @Override

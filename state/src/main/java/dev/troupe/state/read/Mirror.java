@@ -69,6 +69,10 @@ final class Mirror {
     }
   }
 
+  boolean hasSnapshot() {
+    return visible != null;
+  }
+
   /** A new feed begins. Followers see the old rows until it has caught up. */
   void startLoading() {
     loading = new RowSet(subject.key());

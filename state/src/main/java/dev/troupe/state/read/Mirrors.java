@@ -140,7 +140,7 @@ public final class Mirrors {
   public void onPeerDown(NodeId peer) {
     for (Mirror mirror : fedBy(peer)) {
       detach(mirror);
-      due.add(mirror);
+      resume(mirror);
     }
     requests.discard(peer);
     refilter.set();
@@ -179,13 +179,22 @@ public final class Mirrors {
       if (!candidates.equals(List.of(silent))) {
         detach(mirror);
         mirror.attempts = candidates.indexOf(silent) + 1;
-        due.add(mirror);
+        resume(mirror);
       }
     }
   }
 
+  /** Followers that are seeing old rows come before those that have yet to see any. */
+  private void resume(Mirror mirror) {
+    if (mirror.hasSnapshot()) {
+      due.addFirst(mirror);
+    } else {
+      due.addLast(mirror);
+    }
+  }
+
   private void retry(Set<Mirror> waiting) {
-    due.addAll(waiting);
+    waiting.forEach(this::resume);
     waiting.clear();
     attachDue();
   }

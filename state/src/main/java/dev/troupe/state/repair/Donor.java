@@ -18,7 +18,7 @@ import java.util.function.IntPredicate;
 
 /** Answers the homes that ask what this node holds, and for the facts that they lack. */
 public final class Donor {
-  private static final int WEIGHT_PER_ANSWER = 2048;
+  private static final int WEIGHT_PER_ANSWER = 4096;
 
   private final Peers peers;
   private final StoreQueue queue;
@@ -37,15 +37,18 @@ public final class Donor {
   public void onCensus(NodeId from, Census census) {
     long view = peers.view().number();
     var served = new HashSet<>(census.shards().stream().filter(caughtUp::test).toList());
-    queue.run(
-        1,
-        store ->
-            census.shards().stream()
-                .map(
-                    shard -> new Holding(shard, store.ledger(shard).hash(), served.contains(shard)))
-                .toList(),
-        holdings -> traffic.send(from, new Holdings(view, holdings)),
-        () -> traffic.send(from, new Holdings(0, List.of())));
+    queue
+        .repair()
+        .run(
+            1,
+            store ->
+                census.shards().stream()
+                    .map(
+                        shard ->
+                            new Holding(shard, store.ledger(shard).hash(), served.contains(shard)))
+                    .toList(),
+            holdings -> traffic.send(from, new Holdings(view, holdings)),
+            () -> traffic.send(from, new Holdings(0, List.of())));
   }
 
   /** Sends as many of the missing facts as fit one answer. */
@@ -53,14 +56,16 @@ public final class Donor {
     long view = peers.view().number();
     List<Integer> served =
         pull.wants().stream().map(Pull.Want::shard).filter(caughtUp::test).toList();
-    queue.run(
-        WEIGHT_PER_ANSWER,
-        store -> supply(store, pull.wants()),
-        supplies -> {
-          traffic.noteSupplies(supplies);
-          traffic.send(from, new Supplies(view, supplies, served));
-        },
-        () -> traffic.send(from, new Supplies(0, List.of(), List.of())));
+    queue
+        .repair()
+        .run(
+            WEIGHT_PER_ANSWER,
+            store -> supply(store, pull.wants()),
+            supplies -> {
+              traffic.noteSupplies(supplies);
+              traffic.send(from, new Supplies(view, supplies, served));
+            },
+            () -> traffic.send(from, new Supplies(0, List.of(), List.of())));
   }
 
   private static List<Supply> supply(Store store, List<Pull.Want> wants) {

@@ -8,7 +8,9 @@ import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.replica.Line;
 import dev.troupe.state.replica.StoreQueue;
+import dev.troupe.state.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,17 +30,34 @@ public final class Offerer {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(750);
   private static final int ROWS_FORGOTTEN_PER_JOB = 512;
 
-  private record Stock(Map<Integer, Long> hashes, long rows) {}
+  private static final int FEW_WRITERS = 16;
+
+  /** A heal brings back a hundred peers at once, and one round serves many. */
+  private static final Duration AFTER_PEER_UP = Duration.ofMillis(20);
+
+  private record Stock(Map<Integer, Long> hashes, Map<Integer, List<Long>> writers, long rows) {
+    static Stock of(Store store) {
+      Map<Integer, Long> hashes = store.hashes();
+      var writers = new HashMap<Integer, List<Long>>();
+      for (int shard : hashes.keySet()) {
+        if (store.ledger(shard).writerCount() <= FEW_WRITERS) {
+          writers.put(shard, store.ledger(shard).writers());
+        }
+      }
+      return new Stock(hashes, writers, store.rowCount());
+    }
+  }
 
   private final Peers peers;
   private final StoreQueue queue;
   private final Traffic traffic;
   private final int copies;
   private final Alarm nextRound;
+  private final Alarm earlyRound;
   private final Map<NodeId, Map<Integer, Long>> covered = new HashMap<>();
   private boolean takingStock;
   private boolean forgetting;
-  private Stock stock = new Stock(Map.of(), 0);
+  private Stock stock = new Stock(Map.of(), Map.of(), 0);
   private long stockView;
 
   /** No shard is forgotten while it has fewer homes than {@code copies}. */
@@ -48,6 +67,7 @@ public final class Offerer {
     this.traffic = traffic;
     this.copies = copies;
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
+    earlyRound = new Alarm(host, AFTER_PEER_UP, this::round);
   }
 
   /** How many rows the store had at the last round. */
@@ -71,9 +91,11 @@ public final class Offerer {
     if (!takingStock && peers.hasJoined()) {
       takingStock = true;
       long view = peers.view().number();
-      queue.run(
+      // A node that is about to go must count the writes that it has queued.
+      Line line = peers.isAboutToGo() ? queue.clients() : queue.repair();
+      line.run(
           1,
-          store -> new Stock(store.hashes(), store.rowCount()),
+          Stock::of,
           taken -> {
             takingStock = false;
             stock = taken;
@@ -83,6 +105,11 @@ public final class Offerer {
           },
           () -> takingStock = false);
     }
+  }
+
+  /** A home may be back, and lack what was written meanwhile. */
+  public void onPeerUp() {
+    earlyRound.set();
   }
 
   /** Confirmations hold for one view. */
@@ -111,13 +138,17 @@ public final class Offerer {
         (shard, hash) -> {
           for (Member home : peers.homesInReach(shard)) {
             if (!home.id().equals(peers.self()) && !isCovered(home, shard, hash)) {
-              offers
-                  .computeIfAbsent(home.id(), _ -> new ArrayList<>())
-                  .add(new Holding(shard, hash, false));
+              offers.computeIfAbsent(home.id(), _ -> new ArrayList<>()).add(holding(shard, hash));
             }
           }
         });
     offers.forEach((home, holdings) -> traffic.send(home, new Offers(List.copyOf(holdings))));
+  }
+
+  /** A hint has few writers, and the home need not tell what it has of all the others. */
+  private Holding holding(int shard, long hash) {
+    List<Long> writers = peers.isHome(shard) ? null : stock.writers.get(shard);
+    return new Holding(shard, hash, false, writers == null ? List.of() : writers);
   }
 
   private boolean isCovered(Member home, int shard, long hash) {
@@ -138,24 +169,47 @@ public final class Offerer {
       stock.hashes.entrySet().stream()
           .filter(held -> mayForget(held.getKey(), held.getValue()))
           .findFirst()
-          .ifPresent(held -> forget(held.getKey(), held.getValue(), peers.view().number()));
+          .ifPresent(held -> forgetAfterReads(held.getKey(), held.getValue()));
     }
+  }
+
+  /**
+   * Reads that were accepted while this node was a home must come first. Repair's jobs that are
+   * accepted once it is one again must come later, so the forgetting itself goes in their line.
+   */
+  private void forgetAfterReads(int shard, long hash) {
+    long view = peers.view().number();
+    forgetting = true;
+    queue
+        .clients()
+        .run(
+            0,
+            _ -> view,
+            _ -> {
+              forgetting = false;
+              if (view == peers.view().number() && mayForget(shard, hash)) {
+                forget(shard, hash, view);
+              }
+            },
+            () -> forgetting = false);
   }
 
   /** One job at a time, and each only if no fact has arrived since the last. */
   private void forget(int shard, long hash, long view) {
     forgetting = true;
-    queue.run(
-        ROWS_FORGOTTEN_PER_JOB,
-        store -> {
-          if (store.ledger(shard).hash() != hash) {
-            return new Remainder(store.ledger(shard).hash(), false);
-          }
-          store.forget(shard, ROWS_FORGOTTEN_PER_JOB);
-          return new Remainder(store.ledger(shard).hash(), true);
-        },
-        rest -> forgot(shard, rest, view),
-        () -> forgetting = false);
+    queue
+        .repair()
+        .run(
+            ROWS_FORGOTTEN_PER_JOB,
+            store -> {
+              if (store.ledger(shard).hash() != hash) {
+                return new Remainder(store.ledger(shard).hash(), false);
+              }
+              store.forget(shard, ROWS_FORGOTTEN_PER_JOB);
+              return new Remainder(store.ledger(shard).hash(), true);
+            },
+            rest -> forgot(shard, rest, view),
+            () -> forgetting = false);
   }
 
   private record Remainder(long hash, boolean isCovered) {}

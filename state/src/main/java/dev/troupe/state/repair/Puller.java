@@ -1,7 +1,9 @@
 package dev.troupe.state.repair;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Holdings;
@@ -14,20 +16,18 @@ import dev.troupe.state.store.Store;
 import dev.troupe.state.store.Supply;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 
 /**
  * Fetches what this node lacks of the shards that it is home to.
  *
- * <p>A shard is pulled from one node at a time, so a fact that several nodes offer crosses once.
- * Only a few pulls are under way, each for a bounded answer, which paces repair.
+ * <p>A writer's facts in a shard are pulled from one node at a time, so a fact that several nodes
+ * offer crosses once. Only a few pulls are under way, each for a bounded answer, which paces
+ * repair.
  */
 public final class Puller {
   private static final int DELETIONS_PER_SUPPLY = 2048;
@@ -36,26 +36,13 @@ public final class Puller {
   /** Readers see what a shard in service lacks. After a heal that is a little from many nodes. */
   private static final int MAX_PULLS_IN_SERVICE = 16;
 
-  private static final int SHARDS_PER_PULL = 64;
+  private static final int SHARDS_PER_PULL = 32;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
 
   /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private record Merged(List<Supply> supplies, int newBytes) {}
-
-  private static final class Source {
-    final NodeId peer;
-    final Set<Integer> wanted = new LinkedHashSet<>();
-    List<Integer> pulling = List.of();
-    long pulls;
-    boolean answered;
-    int storeFailures;
-
-    Source(NodeId peer) {
-      this.peer = peer;
-    }
-  }
 
   private final Host<?> host;
   private final Peers peers;
@@ -100,14 +87,16 @@ public final class Puller {
     source.answered = true;
     traffic.noteSupplies(answer.supplies());
     long view = peers.view().number();
-    queue.change(
-        answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
-        store -> merge(store, answer.supplies()),
-        merged -> {
-          traffic.countRepaired(merged.newBytes);
-          merged(source, view, new Supplies(answer.view(), merged.supplies, answer.caughtUp()));
-        },
-        () -> giveUp(source));
+    queue
+        .repair()
+        .change(
+            answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
+            store -> merge(store, answer.supplies()),
+            merged -> {
+              traffic.countRepaired(merged.newBytes);
+              merged(source, view, new Supplies(answer.view(), merged.supplies, answer.caughtUp()));
+            },
+            () -> giveUp(source));
   }
 
   private static Merged merge(Store store, List<Supply> supplies) {
@@ -129,25 +118,28 @@ public final class Puller {
   private void compare(NodeId from, long theirView, List<Holding> holdings) {
     long view = peers.view().number();
     List<Holding> ours = holdings.stream().filter(held -> peers.isHome(held.shard())).toList();
-    queue.run(
-        1,
-        store ->
-            ours.stream()
-                .collect(
-                    Collectors.partitioningBy(
-                        held ->
-                            held.hash() == 0 || held.hash() == store.ledger(held.shard()).hash())),
-        isKnown -> {
-          absorbed(from, theirView, view, isKnown.getOrDefault(true, List.of()));
-          want(from, isKnown.getOrDefault(false, List.of()));
-        },
-        () -> catchUp.onCensusDone(from));
+    queue
+        .repair()
+        .run(
+            1,
+            store ->
+                ours.stream()
+                    .collect(
+                        Collectors.partitioningBy(
+                            held ->
+                                held.hash() == 0
+                                    || held.hash() == store.ledger(held.shard()).hash())),
+            isKnown -> {
+              absorbed(from, theirView, view, isKnown.getOrDefault(true, List.of()));
+              want(from, isKnown.getOrDefault(false, List.of()));
+            },
+            () -> catchUp.onCensusDone(from));
   }
 
   private void want(NodeId from, List<Holding> holdings) {
     if (!holdings.isEmpty() && peers.isInReach(from)) {
       Source source = sources.computeIfAbsent(from, Source::new);
-      holdings.forEach(holding -> source.wanted.add(holding.shard()));
+      holdings.forEach(holding -> source.wanted.put(holding.shard(), holding));
       startPulls();
     } else if (!sources.containsKey(from)) {
       catchUp.onCensusDone(from);
@@ -166,7 +158,7 @@ public final class Puller {
   private void startPulls(BiPredicate<NodeId, Integer> eligible) {
     for (Source source : List.copyOf(sources.values())) {
       if (source.pulling.isEmpty()) {
-        source.wanted.removeIf(shard -> !peers.isHome(shard));
+        source.wanted.keySet().removeIf(shard -> !peers.isHome(shard));
         if (source.wanted.isEmpty()) {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
@@ -178,31 +170,50 @@ public final class Puller {
   }
 
   private void pull(Source source, BiPredicate<NodeId, Integer> eligible) {
-    var busy = new HashSet<Integer>();
-    active.forEach(other -> busy.addAll(other.pulling));
-    List<Integer> shards =
-        source.wanted.stream()
-            .filter(shard -> !busy.contains(shard) && eligible.test(source.peer, shard))
-            .filter(shard -> active.size() < MAX_PULLS || catchUp.isCaughtUp(shard))
-            .limit(SHARDS_PER_PULL)
-            .toList();
+    List<Holding> shards = new ArrayList<>();
+    for (Holding holding : source.wanted.values()) {
+      if (shards.size() < SHARDS_PER_PULL
+          && (active.size() < MAX_PULLS || catchUp.isCaughtUp(holding.shard()))
+          && eligible.test(source.peer, holding.shard())
+          && !isBeingPulled(holding)) {
+        shards.add(holding);
+        source.pulling.put(holding.shard(), holding);
+      }
+    }
     if (shards.isEmpty()) {
       return;
     }
-    source.pulling = shards;
     source.storeFailures = queue.failures();
     active.add(source);
     // To the back, so that every node gets its turn.
     sources.remove(source.peer);
     sources.put(source.peer, source);
-    queue.run(
-        shards.size(), store -> outline(store, shards), p -> send(source, p), () -> giveUp(source));
+    queue
+        .repair()
+        .run(
+            shards.size(),
+            store -> outline(store, shards),
+            p -> send(source, p),
+            () -> giveUp(source));
   }
 
-  private static Pull outline(Store store, List<Integer> shards) {
+  private boolean isBeingPulled(Holding holding) {
+    for (Source other : active) {
+      if (other.overlaps(holding)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Pull outline(Store store, List<Holding> shards) {
     var wants = new ArrayList<Pull.Want>();
     for (int i = 0, bytes = 0; i < shards.size() && bytes < OUTLINE_BYTES_PER_PULL; i++) {
-      wants.add(new Pull.Want(shards.get(i), store.ledger(shards.get(i)).outline()));
+      Holding theirs = shards.get(i);
+      Ledger ledger = store.ledger(theirs.shard());
+      Bytes outline =
+          theirs.writers().isEmpty() ? ledger.outline() : ledger.outline(theirs.writers());
+      wants.add(new Pull.Want(theirs.shard(), outline));
       bytes += wants.getLast().outline().length();
     }
     return new Pull(List.copyOf(wants));
@@ -229,7 +240,8 @@ public final class Puller {
       int shard = supply.facts().shard();
       source.wanted.remove(shard);
       if (!supply.complete()) {
-        source.wanted.add(shard);
+        // With all writers: the rows of one that was left out would come again and again.
+        source.wanted.put(shard, new Holding(shard, supply.hash(), false));
       } else if (peers.isHome(shard)) {
         complete.add(new Holding(shard, supply.hash(), answer.caughtUp().contains(shard)));
       }
@@ -244,7 +256,7 @@ public final class Puller {
   }
 
   private void endPull(Source source) {
-    source.pulling = List.of();
+    source.pulling.clear();
     source.pulls++;
     source.answered = false;
     active.remove(source);

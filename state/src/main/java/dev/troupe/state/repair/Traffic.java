@@ -3,6 +3,7 @@ package dev.troupe.state.repair;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Census;
 import dev.troupe.state.message.StateMessage.Covered;
@@ -62,11 +63,17 @@ public final class Traffic {
     repairedBytes = repairedBytes + bytes;
   }
 
+  private static int bytes(List<Holding> holdings) {
+    return holdings.stream()
+        .mapToInt(holding -> HOLDING_BYTES + holding.writers().size() * Long.BYTES)
+        .sum();
+  }
+
   private static int bytes(StateMessage message) {
     return switch (message) {
-      case Offers(var holdings) -> holdings.size() * HOLDING_BYTES;
-      case Holdings(var _, var holdings) -> holdings.size() * HOLDING_BYTES;
-      case Covered(var _, var holdings) -> holdings.size() * HOLDING_BYTES;
+      case Offers(var holdings) -> bytes(holdings);
+      case Holdings(var _, var holdings) -> bytes(holdings);
+      case Covered(var _, var holdings) -> bytes(holdings);
       case Census(var shards) -> shards.size() * Integer.BYTES;
       case Pull(var wants) ->
           wants.stream().mapToInt(want -> Integer.BYTES + want.outline().length()).sum();

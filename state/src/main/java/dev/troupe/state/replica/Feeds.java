@@ -142,14 +142,17 @@ public final class Feeds {
       host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
       return;
     }
-    queue.run(
-        Query.weight(limit),
-        store -> {
-          store.watch(feed.key, true);
-          return store.rows().within(feed.key, feed.scope, from, limit, true);
-        },
-        slice -> loaded(feed, slice),
-        () -> end(feed, ""));
+    int shard = peers.view().shardOf(feed.key);
+    queue
+        .clients()
+        .run(
+            Query.weight(limit),
+            store -> {
+              store.watch(feed.key, true);
+              return store.rows().within(shard, feed.key, feed.scope, from, limit, true);
+            },
+            slice -> loaded(feed, slice),
+            () -> end(feed, ""));
   }
 
   private void loaded(Feed feed, Slice slice) {
@@ -195,21 +198,28 @@ public final class Feeds {
     byKey.put(key, ofKey);
     if (ofKey.isEmpty()) {
       byKey.remove(key);
-      queue.run(0, store -> store.watch(key, false), _ -> {}, () -> {});
+      queue.clients().run(0, store -> store.watch(key, false), _ -> {}, () -> {});
     }
   }
 
-  /** It waits its turn at the store, so that followers leave a replica whose disk is stuck. */
+  /**
+   * It takes a turn of the store, so that followers leave a replica whose disk is stuck. It passes
+   * the clients, since followers that left a busy replica would only make more work for all.
+   */
   private void showLife() {
     if (!byFollower.isEmpty()) {
-      queue.run(
-          1,
-          _ -> new Updates(List.of()),
-          none -> {
-            byFollower.keySet().forEach(follower -> host.sendUnhurried(follower, Lane.LIVE, none));
-            signOfLife.set();
-          },
-          signOfLife::set);
+      queue
+          .repair()
+          .run(
+              1,
+              _ -> new Updates(List.of()),
+              none -> {
+                byFollower
+                    .keySet()
+                    .forEach(follower -> host.sendUnhurried(follower, Lane.LIVE, none));
+                signOfLife.set();
+              },
+              signOfLife::set);
     }
   }
 

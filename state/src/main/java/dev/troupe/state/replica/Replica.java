@@ -60,11 +60,13 @@ public final class Replica {
       host.send(from, Lane.LIVE, new NotStored(put.batch()));
       return;
     }
-    queue.change(
-        put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
-        store -> merge(store, put),
-        stored -> host.send(from, Lane.LIVE, stored),
-        () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
+    queue
+        .clients()
+        .change(
+            put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
+            store -> merge(store, put),
+            stored -> host.send(from, Lane.LIVE, stored),
+            () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
   }
 
   private static Stored merge(Store store, Put put) {
@@ -74,9 +76,7 @@ public final class Replica {
     for (int index = 0; index < entries.size(); index++) {
       Delta delta = entries.get(index).delta();
       Optional<String> otherType =
-          entries.get(index).checked()
-              ? store.typeInsteadOf(delta.rows().getFirst())
-              : Optional.empty();
+          entries.get(index).checked() ? store.typeInsteadOf(delta) : Optional.empty();
       if (otherType.isPresent()) {
         clashes.add(new Stored.Clash(index, otherType.get()));
       } else {
@@ -103,24 +103,27 @@ public final class Replica {
       decline.run();
       return;
     }
-    queue.run(
-        Query.weight(query.limit()),
-        store -> answer(store, shard, query, isRead),
-        answer -> {
-          if (host.backlog(from, Lane.LIVE) > MAX_BACKLOG) {
-            decline.run();
-          } else {
-            answers.add(from, answer, Delta.weight(1, Row.bytes(answer.slice().rows())));
-          }
-        },
-        decline);
+    queue
+        .clients()
+        .run(
+            Query.weight(query.limit()),
+            store -> answer(store, shard, query, isRead),
+            answer -> {
+              if (host.backlog(from, Lane.LIVE) > MAX_BACKLOG) {
+                decline.run();
+              } else {
+                answers.add(from, answer, Delta.weight(1, Row.bytes(answer.slice().rows())));
+              }
+            },
+            decline);
   }
 
   private static Answer answer(Store store, int shard, Query query, boolean isRead) {
     Slice slice =
         store
             .rows()
-            .within(query.key(), query.scope(), query.from(), query.limit(), !query.observing());
+            .within(
+                shard, query.key(), query.scope(), query.from(), query.limit(), !query.observing());
     Ledger ledger = store.ledger(shard);
     return new Answer(
         query.id(),
@@ -146,10 +149,13 @@ public final class Replica {
     View view = peers.view();
     var wanted = new HashSet<>(shards);
     Predicate<String> isWanted = key -> wanted.contains(view.shardOf(key));
-    queue.run(
-        Query.weight(request.limit()),
-        store -> store.rows().keys(request.prefix(), request.after(), request.limit(), isWanted),
-        keys -> host.send(from, Lane.LIVE, new Keys(request.id(), shards, keys)),
-        decline);
+    queue
+        .clients()
+        .run(
+            Query.weight(request.limit()),
+            store ->
+                store.rows().keys(request.prefix(), request.after(), request.limit(), isWanted),
+            keys -> host.send(from, Lane.LIVE, new Keys(request.id(), shards, keys)),
+            decline);
   }
 }

@@ -3,16 +3,14 @@ package dev.troupe.state.replica;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
+import dev.troupe.state.memory.Cells;
 import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.replica.Line.Job;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Store;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +19,16 @@ import org.slf4j.LoggerFactory;
  * The only way to the store. Jobs run in turns, off the protocol's thread: all the changes in a
  * turn, then one sync, then the other jobs in order.
  *
- * <p>Invariant: a job's result is handed over only after the sync, and a job sees every change that
- * was queued before it. If the disk fails or hangs, all jobs fail until the store has been opened
- * anew.
+ * <p>Invariant: a job's result is handed over only after the sync. If the disk fails or hangs, all
+ * jobs fail until the store has been opened anew.
+ *
+ * <p>There are two lines, and each has a share of every turn. So repair keeps its pace however many
+ * clients wait, and they keep theirs while a replica is filled.
  */
 public final class StoreQueue {
   private static final Logger LOG = LoggerFactory.getLogger(StoreQueue.class);
-  private static final int TURN_WEIGHT = 1024;
-  private static final int MAX_WEIGHT = 100_000;
+  private static final int CLIENTS_PER_TURN = 2048;
+  private static final int REPAIR_PER_TURN = 16_384;
   private static final Duration BEFORE_REOPENING = Duration.ofSeconds(2);
 
   /** Counted one by one, so that a pause of the whole node is not taken for a hang. */
@@ -46,23 +46,16 @@ public final class StoreQueue {
     void onCommitted(List<KeyChange> changes);
   }
 
-  private record Job<T>(
-      boolean changes, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    Runnable run(Store store) {
-      T result = work.apply(store);
-      return () -> done.accept(result);
-    }
-  }
-
   private record Turn(List<KeyChange> changes, List<Runnable> results) {}
 
   private final Host<?> host;
   private final Storage storage;
+  private final Cells cells;
   private final boolean hasOtherCopies;
   private final Listener listener;
-  private final Deque<Job<?>> waiting = new ArrayDeque<>();
+  private final Line clients = new Line(this, CLIENTS_PER_TURN);
+  private final Line repair = new Line(this, REPAIR_PER_TURN);
   private final Alarm hangCheck;
-  private int waitingWeight;
   private List<Job<?>> running = List.of();
   private int secondsRunning;
   private @Nullable Store idle;
@@ -74,6 +67,7 @@ public final class StoreQueue {
   public StoreQueue(Host<?> host, Storage storage, boolean hasOtherCopies, Listener listener) {
     this.host = host;
     this.storage = storage;
+    cells = new Cells(storage.memoryBytes());
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
     hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
@@ -89,7 +83,7 @@ public final class StoreQueue {
             storage.setAside();
             LOG.error("The damaged store was set aside; its data is fetched from other nodes");
           }
-          return new Store(storage.open());
+          return new Store(storage.open(), cells);
         },
         this::opened,
         this::fail);
@@ -105,23 +99,21 @@ public final class StoreQueue {
     return failures;
   }
 
-  /** Queues work that merges facts. */
-  public <T> void change(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    add(new Job<>(true, weight, work, done, failed));
+  /** For writes, reads and subscriptions. */
+  public Line clients() {
+    return clients;
   }
 
-  /** Queues work that leaves nothing uncommitted. */
-  public <T> void run(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    add(new Job<>(false, weight, work, done, failed));
+  /** For repair, whose jobs are few. */
+  public Line repair() {
+    return repair;
   }
 
-  private void add(Job<?> job) {
-    if (failing || waitingWeight > MAX_WEIGHT) {
-      host.execute(job.failed);
+  void add(Line line, Job<?> job) {
+    if (failing || !line.offer(job)) {
+      host.execute(job.failed());
       return;
     }
-    waiting.add(job);
-    waitingWeight += job.weight;
     if (idle != null) {
       // What has already arrived may as well share the sync.
       Store store = idle;
@@ -140,17 +132,13 @@ public final class StoreQueue {
   }
 
   private void startTurn(Store store) {
-    if (waiting.isEmpty()) {
+    if (clients.isEmpty() && repair.isEmpty()) {
       idle = store;
       return;
     }
     var jobs = new ArrayList<Job<?>>();
-    int weight = 0;
-    while (weight < TURN_WEIGHT && !waiting.isEmpty()) {
-      jobs.add(waiting.remove());
-      weight += jobs.getLast().weight;
-    }
-    waitingWeight -= weight;
+    repair.takeTurn(jobs);
+    clients.takeTurn(jobs);
     running = jobs;
     secondsRunning = 0;
     hangCheck.set();
@@ -184,10 +172,18 @@ public final class StoreQueue {
 
   private static Turn runTurn(Store store, List<Job<?>> jobs) {
     var results = new ArrayList<Runnable>(jobs.size());
-    jobs.stream().filter(Job::changes).forEach(job -> results.add(job.run(store)));
+    run(store, jobs, true, results);
     List<KeyChange> changes = store.commit();
-    jobs.stream().filter(job -> !job.changes).forEach(job -> results.add(job.run(store)));
+    run(store, jobs, false, results);
     return new Turn(changes, results);
+  }
+
+  private static void run(Store store, List<Job<?>> jobs, boolean changes, List<Runnable> results) {
+    for (Job<?> job : jobs) {
+      if (job.changes() == changes) {
+        results.add(job.run(store));
+      }
+    }
   }
 
   private void fail(Exception failure) {
@@ -207,10 +203,9 @@ public final class StoreQueue {
     failures++;
     listener.onLost();
     var jobs = new ArrayList<>(running);
-    jobs.addAll(waiting);
+    repair.takeAll(jobs);
+    clients.takeAll(jobs);
     running = List.of();
-    waiting.clear();
-    waitingWeight = 0;
-    jobs.forEach(job -> job.failed.run());
+    jobs.forEach(job -> job.failed().run());
   }
 }

@@ -38,16 +38,18 @@ public final class Sweeper {
       return;
     }
     int[] shards = IntStream.range(first, end).filter(peers::isHome).toArray();
-    queue.change(
-        ROWS_PER_JOB,
-        store -> {
-          int room = ROWS_PER_JOB;
-          for (int shard : shards) {
-            room -= store.expire(shard, row -> Attendee.hasEnded(row, view), room);
-          }
-          return room > 0;
-        },
-        finished -> sweepFrom(finished ? end : first),
-        nextSweep::set);
+    queue
+        .clients()
+        .change(
+            ROWS_PER_JOB,
+            store -> {
+              int room = ROWS_PER_JOB;
+              for (int shard : shards) {
+                room -= store.expire(shard, row -> Attendee.hasEnded(row, view), room);
+              }
+              return room > 0;
+            },
+            finished -> sweepFrom(finished ? end : first),
+            nextSweep::set);
   }
 }

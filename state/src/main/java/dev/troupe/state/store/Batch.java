@@ -47,7 +47,12 @@ final class Batch {
   }
 
   void commit() {
-    contents.forEach((key, changed) -> changes.put(Layout.key(key), changed.encode()));
+    contents.forEach(
+        (key, held) -> {
+          if (held.hasChanged()) {
+            changes.put(Layout.key(key), held.encode());
+          }
+        });
     contents.clear();
     if (!changes.isEmpty()) {
       table.commit(changes);

@@ -9,9 +9,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** How many rows of each type a key has. Only a race leaves it with more than one type. */
+/** How many settled rows of each type a key has. Only a race leaves it with more than one type. */
 final class Contents {
+  /** Of a key without any. It must not be changed. */
+  static final Contents NONE = new Contents();
+
   private final Map<String, Long> rowsByType = new TreeMap<>();
+  private boolean changed;
 
   static Contents decode(byte @Nullable [] encoded) {
     var contents = new Contents();
@@ -40,12 +44,16 @@ final class Contents {
     return rowsByType.containsKey(type);
   }
 
-  /** What the key holds instead of {@code type}, if anything. */
-  Optional<String> insteadOf(String type) {
-    return has(type) ? Optional.empty() : rowsByType.keySet().stream().findFirst();
+  Optional<String> anyType() {
+    return rowsByType.keySet().stream().findFirst();
+  }
+
+  boolean hasChanged() {
+    return changed;
   }
 
   void count(String type, long change) {
+    changed = true;
     if (rowsByType.merge(type, change, Long::sum) == 0) {
       rowsByType.remove(type);
     }

@@ -11,16 +11,18 @@ import java.nio.ByteBuffer;
  * The entries of the table.
  *
  * <pre>
- * r key NUL place writer   counter value   a row
- * d shard writer counter   the row's entry a live dot; together these are the bitmap of live dots
- * s shard writer           dots            the dots seen, as of the last removal
- * k key                    types, counts   a key that has rows
+ * l shard number           records         a page of the shard's {@link Log}
+ * s shard                  dots            the dots seen, as of when the log was last shortened
+ * r key NUL place writer   counter value   a settled row; a recent one has the same form
+ * d shard writer counter   the row's entry the dot of a settled row
+ * k key                    types, counts   a key that has settled rows
  * </pre>
  *
- * A removed dot is one that was seen and is not live, so a removal leaves nothing behind.
+ * A dot that was seen and has no row is removed, so a removal leaves nothing behind.
  */
 final class Layout {
   static final byte[] ALL_DOTS = {'d'};
+  static final byte[] ALL_PAGES = {'l'};
   static final byte[] ALL_SEEN = {'s'};
 
   private Layout() {}
@@ -28,13 +30,46 @@ final class Layout {
   /** The entry of a row, given its position; or the start of those within a place. */
   static byte[] row(String key, Bytes position) {
     byte[] text = key.getBytes(UTF_8);
-    var out = ByteBuffer.allocate(text.length + 2 + position.length());
-    return out.put((byte) 'r').put(text).put((byte) 0).put(position.asBuffer()).array();
+    byte[] entry = new byte[text.length + 2 + position.length()];
+    entry[0] = 'r';
+    System.arraycopy(text, 0, entry, 1, text.length);
+    position.copyTo(entry, text.length + 2);
+    return entry;
+  }
+
+  static byte[] entry(Row row) {
+    byte[] place = row(row.key(), row.place());
+    return ByteBuffer.allocate(place.length + Long.BYTES).put(place).putLong(row.writer()).array();
+  }
+
+  /** The start of the rows of all keys with a prefix. */
+  static byte[] rowsOfKeys(String prefix) {
+    return ('r' + prefix).getBytes(UTF_8);
+  }
+
+  /** The start of the rows of the keys that follow this one. */
+  static byte[] rowsAfter(String key) {
+    return rowsOfKeys(key + '\1');
   }
 
   static byte[] rowValue(Row row) {
-    var out = ByteBuffer.allocate(Integer.BYTES + row.value().length());
-    return out.putInt(row.counter()).put(row.value().asBuffer()).array();
+    byte[] value = new byte[Integer.BYTES + row.value().length()];
+    ByteBuffer.wrap(value).putInt(row.counter());
+    row.value().copyTo(value, Integer.BYTES);
+    return value;
+  }
+
+  static String keyOf(byte[] rowEntry) {
+    return new String(rowEntry, 1, nul(rowEntry, 1) - 1, UTF_8);
+  }
+
+  static String typeOf(byte[] rowEntry) {
+    int start = nul(rowEntry, 1) + 1;
+    return new String(rowEntry, start, nul(rowEntry, start) - start, UTF_8);
+  }
+
+  static long writer(byte[] rowEntry) {
+    return ByteBuffer.wrap(rowEntry).getLong(rowEntry.length - Long.BYTES);
   }
 
   static int counter(byte[] rowValue) {
@@ -47,17 +82,17 @@ final class Layout {
   }
 
   static Row decodeRow(byte[] entry, int counter, Bytes value) {
-    int nul = 1;
-    while (entry[nul] != 0) {
-      nul++;
+    int placeAt = nul(entry, 1) + 1;
+    Bytes place = Bytes.copyOf(entry, placeAt, entry.length - Long.BYTES - placeAt);
+    return new Row(keyOf(entry), place, writer(entry), counter, value);
+  }
+
+  private static int nul(byte[] entry, int from) {
+    int at = from;
+    while (entry[at] != 0) {
+      at++;
     }
-    int writerAt = entry.length - Long.BYTES;
-    return new Row(
-        new String(entry, 1, nul - 1, UTF_8),
-        Bytes.copyOf(entry, nul + 1, writerAt - nul - 1),
-        ByteBuffer.wrap(entry).getLong(writerAt),
-        counter,
-        value);
+    return at;
   }
 
   static byte[] dot(int shard, long writer, int counter) {
@@ -65,11 +100,24 @@ final class Layout {
     return out.putChar((char) shard).putLong(writer).putInt(counter).array();
   }
 
-  static byte[] seen(int shard, long writer) {
-    return ByteBuffer.allocate(11).put(ALL_SEEN).putChar((char) shard).putLong(writer).array();
+  static byte[] seen(int shard) {
+    return ByteBuffer.allocate(3).put(ALL_SEEN).putChar((char) shard).array();
   }
 
-  /** Of a {@link #dot} or {@link #seen} entry. */
+  /** The start of a shard's pages. */
+  static byte[] pages(int shard) {
+    return ByteBuffer.allocate(3).put(ALL_PAGES).putChar((char) shard).array();
+  }
+
+  static byte[] page(int shard, long number) {
+    return ByteBuffer.allocate(11).put(pages(shard)).putLong(number).array();
+  }
+
+  static long pageNumber(byte[] pageEntry) {
+    return ByteBuffer.wrap(pageEntry).getLong(3);
+  }
+
+  /** Of a {@link #dot}, {@link #seen} or {@link #page} entry. */
   static int shard(byte[] entry) {
     return ByteBuffer.wrap(entry).getChar(1);
   }

@@ -4,21 +4,59 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.memory.RowTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Reads committed rows and keys. */
+/** Reads rows and keys, recent and settled alike. Nothing may be uncommitted. */
 public final class Rows {
   /** A slice ends early once its values average more than this. */
   private static final int BYTES_PER_ROW = 128;
 
   private final Table table;
+  private final Map<Integer, Shard> shards;
 
-  /** Reads a table that a {@link Store} writes. */
-  public Rows(Table table) {
+  Rows(Table table, Map<Integer, Shard> shards) {
     this.table = table;
+    this.shards = shards;
+  }
+
+  /** Takes rows in order, until it is full. */
+  private static final class Gatherer implements BiPredicate<byte[], byte[]> {
+    final List<Row> rows = new ArrayList<>();
+    final int limit;
+    final boolean withValues;
+    long room;
+    Bytes next = Bytes.EMPTY;
+
+    Gatherer(int limit, boolean withValues) {
+      this.limit = limit;
+      this.withValues = withValues;
+      room = (long) limit * BYTES_PER_ROW;
+    }
+
+    @Override
+    public boolean test(byte[] entry, byte[] value) {
+      Row row = Layout.decodeRow(entry, value);
+      if (rows.size() == limit || room <= 0) {
+        next = row.position();
+        return false;
+      }
+      rows.add(withValues ? row : row.withoutValue());
+      room -= rows.getLast().bytes();
+      return true;
+    }
+
+    boolean isFull() {
+      return next.length() > 0;
+    }
   }
 
   /**
@@ -26,50 +64,92 @@ public final class Rows {
    *
    * @param from the position to start at, or empty for the first
    */
-  public Slice within(String key, Bytes scope, Bytes from, int limit, boolean withValues) {
-    byte[] start = Layout.row(key, scope);
-    var rows = new ArrayList<Row>();
-    Bytes[] next = {Bytes.EMPTY};
-    long[] room = {(long) limit * BYTES_PER_ROW};
+  public Slice within(
+      int shard, String key, Bytes scope, Bytes from, int limit, boolean withValues) {
+    Shard held = shards.get(shard);
+    if (held == null) {
+      return Slice.EMPTY;
+    }
+    byte[] prefix = Layout.row(key, scope);
+    byte[] start = from.length() == 0 ? prefix : Layout.row(key, from);
+    var found = new Gatherer(limit, withValues);
+    if (held.settled.isEmpty() || table.get(Layout.key(key)) == null) {
+      held.recent.scan(start, Places.after(prefix), found);
+    } else {
+      scanBoth(held.recent, start, Places.after(prefix), found);
+    }
+    boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
+    return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
+  }
+
+  /** Before each settled row come the recent ones that lie between it and the last. */
+  private void scanBoth(RowTree recent, byte[] from, byte[] to, Gatherer found) {
+    var nextRecent =
+        new Object() {
+          byte @Nullable [] entry = recent.first(from, to);
+        };
     table.scan(
-        from.length() == 0 ? start : Layout.row(key, from),
-        Places.after(start),
+        from,
+        to,
         (entry, value) -> {
-          Row row = Layout.decodeRow(entry, value);
-          if (rows.size() == limit || room[0] <= 0) {
-            next[0] = row.position();
-            return false;
+          byte[] pending = nextRecent.entry;
+          if (pending != null && Arrays.compareUnsigned(pending, entry) < 0) {
+            recent.scan(pending, entry, found);
+            nextRecent.entry = recent.first(entry, to);
           }
-          rows.add(withValues ? row : row.withoutValue());
-          room[0] -= rows.getLast().bytes();
-          return true;
+          return !found.isFull() && found.test(entry, value);
         });
-    return new Slice(rows, next[0], rows.isEmpty() ? otherType(key, scope) : "");
+    if (!found.isFull() && nextRecent.entry != null) {
+      recent.scan(nextRecent.entry, to, found);
+    }
   }
 
   /**
    * Up to {@code limit} of the wanted keys that start with {@code prefix} and follow {@code after}.
+   *
+   * @param wanted must be the same for all keys of a shard
    */
   public List<String> keys(String prefix, String after, int limit, Predicate<String> wanted) {
-    byte[] start = Layout.key(prefix);
-    byte[] resume = Layout.key(after + '\0');
-    var keys = new ArrayList<String>();
+    var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
+    byte[] start = later(Layout.key(prefix), Layout.key(after + '\0'));
     table.scan(
-        Arrays.compareUnsigned(start, resume) > 0 ? start : resume,
-        Places.after(start),
+        start,
+        Places.after(Layout.key(prefix)),
         (entry, _) -> {
-          String key = Layout.decodeKey(entry);
-          if (wanted.test(key)) {
-            keys.add(key);
+          if (wanted.test(Layout.decodeKey(entry))) {
+            keys.add(entry);
           }
           return keys.size() < limit;
         });
-    return List.copyOf(keys);
+    byte[] from = later(Layout.rowsOfKeys(prefix), Layout.rowsAfter(after));
+    byte[] to = Places.after(Layout.rowsOfKeys(prefix));
+    shards.values().forEach(shard -> addKeys(shard.recent, from, to, wanted, keys, limit));
+    return keys.stream().map(Layout::decodeKey).toList();
   }
 
-  private String otherType(String key, Bytes scope) {
-    return scope.length() == 0
-        ? ""
-        : Contents.decode(table.get(Layout.key(key))).insteadOf(Places.type(scope)).orElse("");
+  /** Keeps the first {@code limit} of all keys so far. */
+  private static void addKeys(
+      RowTree recent,
+      byte[] from,
+      byte[] to,
+      Predicate<String> wanted,
+      NavigableSet<byte[]> keys,
+      int limit) {
+    for (byte[] row = recent.first(from, to); row != null; ) {
+      String key = Layout.keyOf(row);
+      byte[] entry = Layout.key(key);
+      if (!wanted.test(key)) {
+        return;
+      }
+      keys.add(entry);
+      if (keys.size() > limit && Arrays.equals(keys.removeLast(), entry)) {
+        return;
+      }
+      row = recent.first(Layout.rowsAfter(key), to);
+    }
+  }
+
+  private static byte[] later(byte[] one, byte[] other) {
+    return Arrays.compareUnsigned(one, other) > 0 ? one : other;
   }
 }

@@ -8,56 +8,67 @@ import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Outline;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.memory.Cells;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
  * The facts that one node holds, for the shards that it is home to and for any others.
  *
- * <p>Invariant: after each {@link #commit}, the table has a row for exactly the dots that the
- * ledgers call live, and opening it again gives the same ledgers. After any exception the two may
- * differ, so this object must be thrown away.
+ * <p>Invariant: after each {@link #commit}, opening the table again gives the same ledgers and the
+ * same rows. After any exception the two may differ, so this object must be thrown away.
  */
 public final class Store {
-  private record Account(int shard, long writer) {}
+  /** So many recent rows are deleted in the time that one settled row takes. */
+  private static final int RECENT_PER_SETTLED = 16;
 
-  private final Map<Integer, Ledger> ledgers = new TreeMap<>();
-  private final Set<Account> withNewRemovals = new HashSet<>();
-  private final Set<String> watched = new HashSet<>();
-  private final Map<String, KeyChange> changes = new LinkedHashMap<>();
+  /** The least that is taken from a log at a time is this share of the memory, up to a limit. */
+  private static final int STEPS_PER_BUDGET = 64;
+
+  private static final int MAX_STEP_BYTES = 32 << 10;
+
+  private final Table table;
+  private final Cells cells;
+  private final int stepBytes;
   private final Batch batch;
   private final Rows rows;
+  private final Watched watched = new Watched();
+  private final Map<Integer, Shard> shards = new HashMap<>();
+  private final SequencedSet<Shard> changed = new LinkedHashSet<>();
 
-  /** Rebuilds the ledgers, which takes one pass over the live dots. */
-  public Store(Table table) {
+  /**
+   * Rebuilds the ledgers and the recent rows, which takes one pass over the settled dots and one
+   * over the logs.
+   *
+   * @param cells where recent rows go; whatever they held is dropped
+   */
+  public Store(Table table, Cells cells) {
+    this.table = table;
+    this.cells = cells;
+    stepBytes = Math.clamp(cells.budget() / STEPS_PER_BUDGET, 1, MAX_STEP_BYTES);
     batch = new Batch(table);
-    rows = new Rows(table);
-    var live = new TreeMap<Integer, Dots>();
-    table.scan(
+    rows = new Rows(table, shards);
+    cells.clear();
+    var settled = new TreeMap<Integer, Dots>();
+    scan(
         Layout.ALL_DOTS,
-        Places.after(Layout.ALL_DOTS),
-        (entry, _) -> {
-          Layout.addDot(live.computeIfAbsent(Layout.shard(entry), _ -> new Dots()), entry);
-          return true;
-        });
-    live.forEach((shard, dots) -> ledgers.put(shard, Ledger.of(dots)));
-    table.scan(
-        Layout.ALL_SEEN,
-        Places.after(Layout.ALL_SEEN),
-        (entry, value) -> {
-          Dots removed = Dots.decode(Bytes.copyOf(value));
-          removed.removeAll(live.getOrDefault(Layout.shard(entry), new Dots()));
-          ledger(Layout.shard(entry)).remove(removed, _ -> {});
-          return true;
-        });
+        (dot, _) ->
+            Layout.addDot(settled.computeIfAbsent(Layout.shard(dot), _ -> new Dots()), dot));
+    settled.forEach((number, dots) -> shards.put(number, newShard(number, dots)));
+    scan(
+        Layout.ALL_PAGES,
+        (entry, page) -> shard(Layout.shard(entry)).replay(Layout.pageNumber(entry), page));
+    scan(Layout.ALL_SEEN, (entry, seen) -> shard(Layout.shard(entry)).replaySeen(seen));
   }
 
   /** What is committed. */
@@ -67,25 +78,27 @@ public final class Store {
 
   /** A shard's ledger, which the caller must not change. */
   public Ledger ledger(int shard) {
-    return ledgers.computeIfAbsent(shard, _ -> new Ledger());
+    return shard(shard).ledger();
   }
 
   /** The hash of each shard of which anything is held, in order. */
   public Map<Integer, Long> hashes() {
     var hashes = new TreeMap<Integer, Long>();
-    ledgers.forEach((shard, ledger) -> hashes.put(shard, ledger.hash()));
+    shards.forEach((number, shard) -> hashes.put(number, shard.ledger().hash()));
     hashes.values().removeIf(hash -> hash == 0);
     return hashes;
   }
 
   /** How many rows there are. */
   public long rowCount() {
-    return ledgers.values().stream().mapToLong(Ledger::liveCount).sum();
+    return shards.values().stream().mapToLong(shard -> shard.ledger().liveCount()).sum();
   }
 
-  /** What the row's key holds instead of the row's type, if anything. */
-  public Optional<String> typeInsteadOf(Row row) {
-    return batch.contents(row.key()).insteadOf(Places.type(row.place()));
+  /** What the key of a delta's first row holds instead of that row's type, if anything. */
+  public Optional<String> typeInsteadOf(Delta delta) {
+    Row row = delta.rows().getFirst();
+    String held = shard(delta.shard()).typeInsteadOf(row.key(), row.place());
+    return held.isEmpty() ? Optional.empty() : Optional.of(held);
   }
 
   /** Takes in facts, up to the next commit. Returns the size of those rows that were news. */
@@ -97,48 +110,59 @@ public final class Store {
    * The same, and notes in {@code replaced} the dots that gave way to their writer's later rows.
    */
   public int merge(Delta delta, Dots replaced) {
+    Shard shard = shard(delta.shard());
+    changed.add(shard);
     if (delta.removed().length() > 0) {
-      remove(delta.shard(), Dots.decode(delta.removed()));
+      shard.remove(delta.removed());
     }
-    Ledger ledger = ledger(delta.shard());
     int news = 0;
     for (Row row : delta.rows()) {
-      if (ledger.see(row.writer(), row.counter())) {
-        add(delta.shard(), row, replaced);
-        news += row.bytes();
-      }
+      news += shard.add(row, replaced) ? row.bytes() : 0;
     }
     return news;
   }
 
   /**
-   * As much of a supply as deletes about {@code limit} rows here. A few bytes may stand for the
-   * removal of millions of rows, which must not go into one commit.
+   * As much of a supply as takes as long to merge as deleting {@code limit} settled rows. A few
+   * bytes may stand for the removal of millions of rows, which must not go into one commit.
    */
   public Supply bounded(Supply supply, int limit) {
     Delta facts = supply.facts();
-    Dots doomed = ledger(facts.shard()).liveAmong(Dots.decode(facts.removed()), limit);
-    return doomed.size() < limit
+    Shard shard = shard(facts.shard());
+    int rows = shard.settled.isEmpty() ? limit * RECENT_PER_SETTLED : limit;
+    if (shard.ledger().liveCount() < rows) {
+      return supply;
+    }
+    Dots doomed = shard.ledger().liveAmong(Dots.decode(facts.removed()), rows);
+    return doomed.size() < rows
         ? supply
         : new Supply(new Delta(facts.shard(), facts.rows(), doomed.encode()), false, supply.hash());
   }
 
   /** Syncs all that was merged, and tells what that changed under the watched keys. */
   public List<KeyChange> commit() {
-    for (Account account : withNewRemovals) {
-      Dots seen = ledger(account.shard).seen(account.writer);
-      batch.put(Layout.seen(account.shard, account.writer), seen.encode().toArray());
+    while (!changed.isEmpty()) {
+      changed.removeFirst().prepareCommit(stepBytes);
     }
-    withNewRemovals.clear();
     batch.commit();
-    var committed = List.copyOf(changes.values());
-    changes.clear();
-    return committed;
+    return watched.takeChanges();
+  }
+
+  /**
+   * If memory is crowded, moves a few of the oldest rows out of it, up to the next commit. Returns
+   * whether it still is.
+   */
+  public boolean settle() {
+    if (cells.isCrowded()) {
+      Collections.max(shards.values(), Comparator.comparingLong(shard -> shard.recent.bytes()))
+          .settle(stepBytes);
+    }
+    return cells.isCrowded();
   }
 
   /** Starts or stops reporting the changes under a key. Returns whether that is a change. */
   public boolean watch(String key, boolean watching) {
-    return watching ? watched.add(key) : watched.remove(key);
+    return watched.set(key, watching);
   }
 
   /**
@@ -146,19 +170,20 @@ public final class Store {
    * come only with the last of the rows: a removal must not arrive without the row that replaced
    * what it removes, or losing this node in between would lose both.
    */
-  public Supply supply(int shard, Outline other, int weight) {
-    Ledger ledger = ledger(shard);
+  public Supply supply(int number, Outline other, int weight) {
+    Shard shard = shard(number);
+    Ledger ledger = shard.ledger();
     var missing = new ArrayList<Row>();
     int bytes = 0;
     for (var dots = ledger.rowsMissingFrom(other).cursor(); dots.advance(); ) {
       if (!missing.isEmpty() && Delta.weight(missing.size(), bytes) >= weight) {
-        return new Supply(new Delta(shard, missing, Bytes.EMPTY), false, ledger.hash());
+        return new Supply(new Delta(number, missing, Bytes.EMPTY), false, ledger.hash());
       }
-      missing.add(row(shard, dots.writer(), dots.counter()));
+      missing.add(shard.row(dots.writer(), dots.counter()));
       bytes += missing.getLast().bytes();
     }
     Bytes removed = ledger.removalsMissingFrom(other).encode();
-    return new Supply(new Delta(shard, missing, removed), true, ledger.hash());
+    return new Supply(new Delta(number, missing, removed), true, ledger.hash());
   }
 
   /**
@@ -167,91 +192,45 @@ public final class Store {
    * @param ended is shown one row of each
    * @return how many were removed, at most {@code limit}
    */
-  public int expire(int shard, Predicate<Row> ended, int limit) {
-    Ledger ledger = ledger(shard);
+  public int expire(int number, Predicate<Row> ended, int limit) {
+    Shard shard = shard(number);
+    Ledger ledger = shard.ledger();
     long before = ledger.liveCount();
     for (long writer : ledger.writers()) {
       int room = (int) (limit - (before - ledger.liveCount()));
       Dots live = Row.isEphemeral(writer) ? ledger.live(writer, room) : new Dots();
       var first = live.cursor();
-      if (first.advance() && ended.test(row(shard, writer, first.counter()))) {
-        remove(shard, live);
+      if (first.advance() && ended.test(shard.row(writer, first.counter()))) {
+        merge(new Delta(number, List.of(), live.encode()));
       }
     }
     return (int) (before - ledger.liveCount());
   }
 
   /**
-   * Unlearns a shard's removals and up to {@code limit} of its rows, and commits. Unlike a removal
-   * this is no fact: what is left is as if the rest had never arrived.
+   * Unlearns a shard's removals, its recent rows and up to {@code limit} settled ones, and commits.
+   * Unlike a removal this is no fact: what is left is as if the rest had never arrived.
    */
   public void forget(int shard, int limit) {
-    Ledger ledger = ledger(shard);
-    ledger.writers().forEach(writer -> batch.delete(Layout.seen(shard, writer)));
-    Dots live = ledger.live();
-    var forgotten = new Dots();
-    var dots = live.cursor();
-    for (int i = 0; i < limit && dots.advance(); i++) {
-      deleteRow(shard, dots.writer(), dots.counter());
-      forgotten.add(dots.writer(), dots.counter());
-    }
-    live.removeAll(forgotten);
-    ledgers.put(shard, Ledger.of(live));
+    shard(shard).forget(limit);
     batch.commit();
   }
 
-  private Row row(int shard, long writer, int counter) {
-    byte[] entry = batch.require(Layout.dot(shard, writer, counter));
-    return Layout.decodeRow(entry, batch.require(entry));
+  private Shard shard(int number) {
+    return shards.computeIfAbsent(number, _ -> newShard(number, new Dots()));
   }
 
-  private void add(int shard, Row row, Dots replaced) {
-    byte[] entry = Layout.row(row.key(), row.position());
-    String type = Places.type(row.place());
-    Contents contents = batch.contents(row.key());
-    byte[] existing = contents.has(type) ? batch.get(entry) : null;
-    if (existing == null) {
-      contents.count(type, 1);
-    } else {
-      int older = Math.min(row.counter(), Layout.counter(existing));
-      ledger(shard).remove(row.writer(), older);
-      replaced.add(row.writer(), older);
-      withNewRemovals.add(new Account(shard, row.writer()));
-      if (older == row.counter()) {
-        return;
-      }
-      batch.delete(Layout.dot(shard, row.writer(), older));
-      report(Layout.decodeRow(entry, older, Bytes.EMPTY), KeyChange::removed);
-    }
-    batch.put(entry, Layout.rowValue(row));
-    batch.put(Layout.dot(shard, row.writer(), row.counter()), entry);
-    report(row, KeyChange::added);
+  private Shard newShard(int number, Dots settled) {
+    return new Shard(number, settled, table, batch, cells, watched);
   }
 
-  private void remove(int shard, Dots dots) {
-    Dots wereLive =
-        ledger(shard).remove(dots, writer -> withNewRemovals.add(new Account(shard, writer)));
-    for (var live = wereLive.cursor(); live.advance(); ) {
-      report(deleteRow(shard, live.writer(), live.counter()), KeyChange::removed);
-    }
-  }
-
-  private Row deleteRow(int shard, long writer, int counter) {
-    byte[] dot = Layout.dot(shard, writer, counter);
-    byte[] entry = batch.require(dot);
-    Row row = Layout.decodeRow(entry, counter, Bytes.EMPTY);
-    batch.delete(dot);
-    batch.delete(entry);
-    batch.contents(row.key()).count(Places.type(row.place()), -1);
-    return row;
-  }
-
-  private void report(Row row, Function<KeyChange, List<Row>> list) {
-    if (watched.contains(row.key())) {
-      KeyChange change =
-          changes.computeIfAbsent(
-              row.key(), key -> new KeyChange(key, new ArrayList<>(), new ArrayList<>()));
-      list.apply(change).add(row);
-    }
+  private void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+    table.scan(
+        prefix,
+        Places.after(prefix),
+        (entry, value) -> {
+          visitor.accept(entry, value);
+          return true;
+        });
   }
 }

@@ -38,9 +38,7 @@ final class Mint {
   }
 
   Dots dot(long serial) {
-    var dot = new Dots();
-    dot.add(writer(serial), counter(serial));
-    return dot;
+    return Dots.of(writer(serial), counter(serial));
   }
 
   private static int counter(long serial) {

@@ -10,6 +10,7 @@ import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Outline;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.memory.Cells;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -25,6 +28,7 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 /** The store against a model that keeps every fact for ever. */
@@ -63,7 +67,7 @@ class StoreTest {
     assertThat(rows(store)).containsExactlyInAnyOrderElementsOf(model(deltas));
     assertThat(store.rowCount()).isEqualTo(rows(store).size());
     assertThat(store.hashes()).isEqualTo(storeOf(new MemoryStorage(), deltas).hashes());
-    assertThat(new Store(storage.open()).hashes()).isEqualTo(store.hashes());
+    assertThat(open(storage).hashes()).isEqualTo(store.hashes());
   }
 
   @Property(tries = 150)
@@ -89,13 +93,66 @@ class StoreTest {
     assertThat(other.hashes()).isEqualTo(one.hashes());
   }
 
+  @Property(tries = 150)
+  void answersDoNotDependOnHowMuchIsInMemory(
+      @ForAll("steps") List<Step> steps, @ForAll @IntRange(max = 20_000) int memory) {
+    var storage = new MemoryStorage();
+    var store = new Store(storage.open(), new Cells(memory));
+    List<Delta> deltas = deltas(steps);
+    for (int i = 0; i < deltas.size(); i++) {
+      store.merge(deltas.get(i));
+      if (i % 3 == 0) {
+        store.settle();
+        store.commit();
+      }
+      if (i % 99 == 0) {
+        store = new Store(storage.open(), new Cells(memory));
+      }
+    }
+    store.commit();
+
+    List<Row> expected =
+        model(deltas).stream().sorted(Comparator.comparing(Row::position)).toList();
+    assertThat(rowsInPages(store)).isEqualTo(expected);
+    assertThat(rowsInPages(open(storage))).isEqualTo(expected);
+    assertThat(open(storage).hashes()).isEqualTo(store.hashes());
+  }
+
+  @Property(tries = 50)
+  void keysAreListedInOrderWhereverTheirRowsAre(@ForAll @IntRange(max = 20_000) int memory) {
+    var store = new Store(new MemoryStorage().open(), new Cells(memory));
+    var keys = new TreeSet<String>();
+    for (int i = 0; i < 300; i++) {
+      int number = i * 37 % 120;
+      var row = new Row("k" + number, row(2, i, i).place(), 2, i, Bytes.EMPTY);
+      store.merge(new Delta(number % 5, List.of(row), Bytes.EMPTY));
+      store.settle();
+      store.commit();
+      keys.add(row.key());
+    }
+
+    Predicate<String> wanted = key -> Integer.parseInt(key.substring(1)) % 5 != 0;
+    assertThat(store.rows().keys("k1", "k10", 12, wanted))
+        .isEqualTo(keys.subSet("k100", "k2").stream().filter(wanted).limit(12).toList());
+  }
+
+  private static List<Row> rowsInPages(Store store) {
+    var rows = new ArrayList<Row>();
+    Slice slice = Slice.EMPTY;
+    do {
+      slice = store.rows().within(SHARD, "key", ROOT, slice.next(), 7, true);
+      rows.addAll(slice.rows());
+    } while (slice.hasMore());
+    return rows;
+  }
+
   @Property(tries = 50)
   void forgettingIsNoRemoval(@ForAll("steps") List<Step> steps) {
     List<Delta> deltas = deltas(steps);
     Store home = storeOf(new MemoryStorage(), deltas);
     var storage = new MemoryStorage();
     storeOf(storage, deltas).forget(SHARD, 5);
-    var halfForgotten = new Store(storage.open());
+    var halfForgotten = open(storage);
 
     pull(home, halfForgotten);
     halfForgotten.forget(SHARD, Integer.MAX_VALUE);
@@ -121,7 +178,7 @@ class StoreTest {
 
   @Test
   void churnLeavesNothingBehind() {
-    var store = new Store(disk.open());
+    var store = open(disk);
     for (int round = 0; round < 100; round++) {
       int first = round * 1000;
       List<Row> rows = IntStream.range(0, 1000).mapToObj(i -> row(1, first + i, i)).toList();
@@ -133,7 +190,7 @@ class StoreTest {
 
     assertThat(disk.bytes()).isLessThan(50);
     assertThat(store.ledger(SHARD).outline().length()).isLessThan(50);
-    assertThat(pullOnce(new Store(new MemoryStorage()), store).facts().bytes()).isLessThan(50);
+    assertThat(pullOnce(open(new MemoryStorage()), store).facts().bytes()).isLessThan(50);
   }
 
   @Test
@@ -193,7 +250,7 @@ class StoreTest {
     Store reversed = storeOf(disk, List.of(second, first));
 
     assertThat(rows(inOrder)).isEqualTo(second.rows()).isEqualTo(rows(reversed));
-    assertThat(new Store(disk.open()).hashes()).isEqualTo(inOrder.hashes());
+    assertThat(open(disk).hashes()).isEqualTo(inOrder.hashes());
   }
 
   private static Row row(long writer, int counter, int place) {
@@ -201,10 +258,17 @@ class StoreTest {
     return new Row("key", segment, writer, counter, Bytes.copyOf(new byte[] {(byte) counter}));
   }
 
+  private static Store open(MemoryStorage storage) {
+    return new Store(storage.open(), new Cells(storage.memoryBytes()));
+  }
+
   private static Store storeOf(MemoryStorage storage, List<Delta> deltas) {
-    var store = new Store(storage.open());
+    var store = open(storage);
     for (int i = 0; i < deltas.size(); i++) {
       store.merge(deltas.get(i));
+      if (i % 5 == 0) {
+        store.settle();
+      }
       if (i % 7 == 0) {
         store.commit();
       }
@@ -225,6 +289,6 @@ class StoreTest {
   }
 
   private static List<Row> rows(Store store) {
-    return store.rows().within("key", ROOT, Bytes.EMPTY, 100_000, true).rows();
+    return store.rows().within(SHARD, "key", ROOT, Bytes.EMPTY, 100_000, true).rows();
   }
 }

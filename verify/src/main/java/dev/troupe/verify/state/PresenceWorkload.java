@@ -2,13 +2,13 @@ package dev.troupe.verify.state;
 
 import static dev.troupe.verify.simulation.Violation.check;
 
+import dev.troupe.cluster.view.Shards;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Presence;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
-import dev.troupe.state.store.Rows;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.state.Clients.Attempt;
@@ -83,10 +83,11 @@ final class PresenceWorkload implements Workload {
             check(Objects.equals(entries.get(pid), tracks.size() - 1), "%s lacks %s", pid, last);
           }
         });
+    int shard = Shards.of(KEY, StateCluster.SHARDS);
     for (SimulatedNode node : simulation.nodes()) {
       check(entries.equals(subscribers.get(node.id())), "the subscriber on %s differs", node);
-      var disk = new Rows(SimulatedStorage.of(node.machine()));
-      int rows = disk.within(KEY, Bytes.EMPTY, Bytes.EMPTY, 10_000, false).rows().size();
+      var disk = SimulatedStorage.of(node.machine()).recovered();
+      int rows = disk.within(shard, KEY, Bytes.EMPTY, Bytes.EMPTY, 10_000, false).rows().size();
       check(rows <= entries.size(), "%s keeps %d rows for %d entries", node, rows, entries.size());
     }
   }

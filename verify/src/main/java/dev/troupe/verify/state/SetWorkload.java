@@ -4,12 +4,12 @@ import static dev.troupe.verify.simulation.Violation.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Shards;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.fact.Places;
-import dev.troupe.state.store.Rows;
 import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
@@ -157,8 +157,9 @@ final class SetWorkload implements Workload {
 
   private static boolean holds(Machine machine, String key, Bytes place) {
     var storage = SimulatedStorage.of(machine);
+    int shard = Shards.of(key, StateCluster.SHARDS);
     return storage.condition() != MemoryStorage.Condition.DAMAGED
-        && !new Rows(storage).within(key, place, Bytes.EMPTY, 1, false).rows().isEmpty();
+        && !storage.recovered().within(shard, key, place, Bytes.EMPTY, 1, false).rows().isEmpty();
   }
 
   @Override

@@ -15,7 +15,6 @@ import dev.troupe.state.WriteOutcome.Unknown;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.disk.MemoryStorage.Condition;
-import dev.troupe.state.store.Rows;
 import dev.troupe.verify.simulation.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -276,7 +275,7 @@ class WritesTest {
   }
 
   private static boolean holds(Machine machine, String key) {
-    return !new Rows(SimulatedStorage.of(machine)).keys(key, "", 1, key::equals).isEmpty();
+    return !SimulatedStorage.of(machine).recovered().keys(key, "", 1, key::equals).isEmpty();
   }
 
   private static void assertRefused(Story story, Write write, Why why, String detail) {

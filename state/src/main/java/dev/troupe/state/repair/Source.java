@@ -1,0 +1,34 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Holding;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** A node that may have facts which this one lacks, and the pull from it that is under way. */
+final class Source {
+  final NodeId peer;
+
+  /** By shard, in the order in which they are to be pulled. */
+  final Map<Integer, Holding> wanted = new LinkedHashMap<>();
+
+  final Map<Integer, Holding> pulling = new HashMap<>();
+  long pulls;
+  boolean answered;
+  int storeFailures;
+
+  Source(NodeId peer) {
+    this.peer = peer;
+  }
+
+  /** Whether this pull may bring some of the same facts as one for that holding would. */
+  boolean overlaps(Holding other) {
+    Holding own = pulling.get(other.shard());
+    return own != null
+        && (own.writers().isEmpty()
+            || other.writers().isEmpty()
+            || !Collections.disjoint(own.writers(), other.writers()));
+  }
+}

@@ -1,0 +1,70 @@
+package dev.troupe.state.replica;
+
+import dev.troupe.state.store.Store;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Jobs that wait for the store. Each sees every change that was queued before it in this line. */
+public final class Line {
+  private static final int MAX_WEIGHT = 100_000;
+
+  record Job<T>(
+      boolean changes, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    Runnable run(Store store) {
+      T result = work.apply(store);
+      return () -> done.accept(result);
+    }
+  }
+
+  private final StoreQueue queue;
+  private final int turnWeight;
+  private final Deque<Job<?>> waiting = new ArrayDeque<>();
+  private int weight;
+
+  Line(StoreQueue queue, int turnWeight) {
+    this.queue = queue;
+    this.turnWeight = turnWeight;
+  }
+
+  /** Queues work that merges facts. */
+  public <T> void change(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    queue.add(this, new Job<>(true, weight, work, done, failed));
+  }
+
+  /** Queues work that leaves nothing uncommitted. */
+  public <T> void run(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    queue.add(this, new Job<>(false, weight, work, done, failed));
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** Returns false if the line is full. */
+  boolean offer(Job<?> job) {
+    if (weight > MAX_WEIGHT) {
+      return false;
+    }
+    waiting.add(job);
+    weight += job.weight;
+    return true;
+  }
+
+  /** Moves this line's share of a turn to {@code jobs}. */
+  void takeTurn(List<Job<?>> jobs) {
+    int before = weight;
+    while (before - weight < turnWeight && !waiting.isEmpty()) {
+      jobs.add(waiting.remove());
+      weight -= jobs.getLast().weight;
+    }
+  }
+
+  void takeAll(List<Job<?>> jobs) {
+    jobs.addAll(waiting);
+    waiting.clear();
+    weight = 0;
+  }
+}
