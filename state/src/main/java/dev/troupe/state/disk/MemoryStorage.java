@@ -104,6 +104,11 @@ public class MemoryStorage implements Storage, Table {
   }
 
   @Override
+  public void check() {
+    failIf(condition == Condition.DAMAGED);
+  }
+
+  @Override
   public void commit(SortedMap<byte[], byte @Nullable []> changes) {
     failIf(condition == Condition.DAMAGED || condition == Condition.FULL);
     unsynced.putAll(changes);

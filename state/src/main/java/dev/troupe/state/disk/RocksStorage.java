@@ -124,6 +124,18 @@ public final class RocksStorage implements Storage, Table {
     }
   }
 
+  /** RocksDB reports an error of its background work to the next write, even an empty one. */
+  @Override
+  public synchronized void check() {
+    RocksDB open = database();
+    try (var nothing = new WriteBatch();
+        var options = new WriteOptions().setDisableWAL(true)) {
+      open.write(options, nothing);
+    } catch (RocksDBException failure) {
+      throw failed("use", failure);
+    }
+  }
+
   @Override
   public synchronized void commit(SortedMap<byte[], byte @Nullable []> changes) {
     RocksDB open = database();

@@ -12,6 +12,9 @@ public interface Table {
   /** Visits entries from {@code from} up to but not including {@code to}, until told "false". */
   void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor);
 
+  /** Throws if the table has found by itself, as in a compaction, that it cannot go on. */
+  void check();
+
   /**
    * Applies all changes or none, and returns once they are synced. After a failure the table must
    * be opened again.

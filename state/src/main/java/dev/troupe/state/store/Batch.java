@@ -54,7 +54,10 @@ final class Batch {
           }
         });
     contents.clear();
-    if (!changes.isEmpty()) {
+    if (changes.isEmpty()) {
+      // Reads from memory must not hide that the copy on disk is gone.
+      table.check();
+    } else {
       table.commit(changes);
       changes.clear();
     }
