@@ -39,6 +39,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final ProcessTable table = new ProcessTable();
   final Reports reports;
   final MailboxBudget budget;
+  final Burials burials = new Burials(this);
 
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);

@@ -192,7 +192,12 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** The burial is a task of its own, so a chain of a million links needs no stack. */
   @Override
   public final void terminate(Reason reason) {
-    if (die(reason)) {
+    if (!die(reason)) {
+      return;
+    }
+    if (reason == Reason.NAME_LOST) {
+      engine.burials.add(() -> buryWhenStill(reason));
+    } else {
       engine.execute(() -> buryWhenStill(reason));
     }
   }
