@@ -10,14 +10,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the signals of a mass death a slice at a time, so that live traffic gets its turn between.
- * They stay in order. Each slice queues behind the work of the last, and slices double with time, so
- * a busy node makes larger ones, not later ones.
+ * They stay in order. Each slice queues behind the work of the last, and slices double with time,
+ * so a busy node makes larger ones, not later ones.
  */
 final class SignalPacer {
   private static final Logger LOG = LoggerFactory.getLogger(SignalPacer.class);
 
   private static final int FIRST_SLICE = 64;
-  private static final long DOUBLES_EVERY_NANOS = 80_000_000;
+  private static final long DOUBLES_EVERY_NANOS = 50_000_000;
+  private static final long BETWEEN_SLICES_NANOS = 1_000_000;
 
   /**
    * What is left after this long is made at once: a node is missed after 3 s, and 5 s are promised.
@@ -60,7 +61,7 @@ final class SignalPacer {
             ? Integer.MAX_VALUE
             : FIRST_SLICE << (elapsed / DOUBLES_EVERY_NANOS));
     if (!waiting.isEmpty()) {
-      engine.execute(() -> step(ofRun));
+      engine.clock().after(BETWEEN_SLICES_NANOS, () -> engine.execute(() -> step(ofRun)));
     }
   }
 

@@ -5,9 +5,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Buries processes that die in a crowd, as when a partition takes half of a node's names. Each slice
- * queues behind the signals of the last, so live traffic never waits behind the whole crowd. Slices
- * double with time, so a busy node makes larger ones, and the signals are not late.
+ * Buries processes that die in a crowd, as when a partition takes half of a node's names. Each
+ * slice queues behind the signals of the last, so live traffic never waits behind the whole crowd.
+ * Slices double with time, so a busy node makes larger ones, and the signals are not late.
  */
 final class Burials {
   private static final int FIRST_SLICE = 16;

@@ -54,8 +54,7 @@ public final class Chat {
   private static final SpawnOptions SESSION =
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
-  private final Doorman doorman = new Doorman();
-  private final OpenPosts openPosts;
+  private final Admission admission;
   private final State state;
   private final KeepAlive<RoomMessage> rooms;
   private final KeepAlive<UserMessage> users;
@@ -63,14 +62,14 @@ public final class Chat {
 
   /** Starts the service, with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
-    openPosts = new OpenPosts(node.nanoTime());
+    admission = new Admission(node.nanoTime());
     state = node.state();
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
             .withRestartLimit(limit)
             .withOwner(node.spawn(new Caretaker(limit.period(), this::revive)));
-    rooms = node.keepAlive(ROOM, Room::new, options);
+    rooms = node.keepAlive(ROOM, name -> new Room(name, admission), options);
     users = node.keepAlive(USER, name -> new User(this, name), options);
     sessions = node.supervise(sessionSupervisor(limit));
   }
@@ -123,12 +122,8 @@ public final class Chat {
     return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
   }
 
-  OpenPosts openPosts() {
-    return openPosts;
-  }
-
-  Doorman doorman() {
-    return doorman;
+  Admission admission() {
+    return admission;
   }
 
   KeepAlive<RoomMessage> rooms() {

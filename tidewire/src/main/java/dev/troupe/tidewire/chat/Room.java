@@ -31,11 +31,19 @@ final class Room implements Behavior<RoomMessage> {
   /** Refusing is far cheaper than a fan-out, so the mailbox stays well below its bound. */
   static final int MAX_BACKLOG = 2000;
 
+  /**
+   * On a strained node a session may wait long for its turn, and the busiest rooms would overflow
+   * its mailbox meanwhile. So there each post spends so much of a second's credit.
+   */
+  private static final long STRAINED_POST = Duration.ofMillis(1).toNanos() / 2;
+
+  private static final long CREDIT = Duration.ofSeconds(1).toNanos();
   private static final Duration STOP_WHEN_EMPTY_FOR = Duration.ofMinutes(1);
 
   private record Member(String name, Monitor monitor) {}
 
   private final String name;
+  private final Admission admission;
   private final Map<Pid<UserMessage>, Member> members = HashMap.newHashMap(2);
 
   /** The members again, as a list, which is far quicker to walk. Null after a change. */
@@ -44,8 +52,11 @@ final class Room implements Behavior<RoomMessage> {
   /** Starts from the time, so that a restarted room does not use a number again. */
   private long number = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
-  Room(String name) {
+  private long creditSpentUntil = Long.MIN_VALUE;
+
+  Room(String name, Admission admission) {
     this.name = name;
+    this.admission = admission;
   }
 
   @Override
@@ -87,7 +98,7 @@ final class Room implements Behavior<RoomMessage> {
     if (author == null) {
       return new Refused(say.tag(), Refusal.NOT_IN_ROOM);
     }
-    if (self.backlog() > MAX_BACKLOG) {
+    if (self.backlog() > MAX_BACKLOG || !mayPost(self.processes().nanoTime())) {
       return new Refused(say.tag(), Refusal.OVERLOADED);
     }
     if (audience == null) {
@@ -95,6 +106,17 @@ final class Room implements Behavior<RoomMessage> {
     }
     self.sendAll(audience, new Said(name, ++number, author.name(), say.text(), say.tag()));
     return new Accepted(say.tag(), number);
+  }
+
+  private boolean mayPost(long now) {
+    if (!admission.isStrained(now)) {
+      return true;
+    }
+    if (creditSpentUntil > now + CREDIT) {
+      return false;
+    }
+    creditSpentUntil = Math.max(creditSpentUntil, now) + STRAINED_POST;
+    return true;
   }
 
   private void detach(Pid<?> user) {

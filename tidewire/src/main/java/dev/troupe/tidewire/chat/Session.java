@@ -124,25 +124,24 @@ final class Session implements Behavior<SessionMessage> {
   }
 
   private void post(Context<SessionMessage> self, Request.Post post) throws Exception {
-    long now = self.processes().nanoTime();
-    if (!chat.doorman().admits(post.madeAt(), now) || chat.openPosts().isFull(now)) {
-      client.onNotice(new Refused(post.tag(), Refusal.OVERLOADED));
+    long tag = post.tag();
+    Pid<UserMessage> author = admit(tag, post.room());
+    if (author == null) {
       return;
     }
-    Pid<UserMessage> author = admit(post.tag(), post.room());
-    if (author != null) {
-      Recipient<RoomMessage> room = chat.rooms().get(post.room());
-      long tag = post.tag();
-      Runnable answered = chat.openPosts().open(now);
-      self.<RoomMessage, Answer>ask(
-          room,
-          reply -> new Say(author, post.text(), tag, reply),
-          ANSWER_WITHIN,
-          outcome -> {
-            answered.run();
-            report(tag, outcome);
-          });
+    Runnable answered = chat.admission().admit(post.madeAt(), self.processes().nanoTime());
+    if (answered == null) {
+      client.onNotice(new Refused(tag, Refusal.OVERLOADED));
+      return;
     }
+    self.<RoomMessage, Answer>ask(
+        chat.rooms().get(post.room()),
+        reply -> new Say(author, post.text(), tag, reply),
+        ANSWER_WITHIN,
+        outcome -> {
+          answered.run();
+          report(tag, outcome);
+        });
   }
 
   private void change(Context<SessionMessage> self, long tag, String room, boolean join)

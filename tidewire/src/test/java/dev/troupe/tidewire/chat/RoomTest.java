@@ -17,6 +17,7 @@ import dev.troupe.tidewire.chat.RoomMessage.Attach;
 import dev.troupe.tidewire.chat.RoomMessage.Detach;
 import dev.troupe.tidewire.chat.RoomMessage.Say;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -33,7 +34,7 @@ class RoomTest {
                   @Override
                   public void onStart(Context<RoomMessage> self) {
                     self.processes().sleep(Duration.ofSeconds(1));
-                    self.become(new Room("busy"));
+                    self.become(new Room("busy", new Admission(0)));
                   }
 
                   @Override
@@ -52,9 +53,27 @@ class RoomTest {
   }
 
   @Test
+  void onAStrainedNodeABusyRoomRefusesOnceItsCreditIsSpent(
+      Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Boolean> attached) {
+    long now = testbed.processes().nanoTime();
+    var admission = new Admission(now);
+    IntStream.range(0, Admission.MOST_OPEN / 2).forEach(_ -> admission.admit(now, now));
+    Pid<RoomMessage> room = testbed.processes().spawn(new Room("busy", admission));
+    room.send(new Attach(user.pid(), "ada", attached.pid()));
+    for (int tag = 0; tag < 5000; tag++) {
+      room.send(new Say(user.pid(), "hello", tag, poster.pid()));
+      if (tag % 1000 == 999) {
+        testbed.advance(Duration.ZERO);
+      }
+    }
+    assertThat(poster.drain()).hasSize(5000);
+    assertThat(user.drain()).hasSize(2001);
+  }
+
+  @Test
   void aRoomStopsOnlyOnceItHasBeenEmptyForAWhile(
       Testbed testbed, Probe<UserMessage> user, Probe<Boolean> attached) {
-    Pid<RoomMessage> room = testbed.processes().spawn(new Room("quiet"));
+    Pid<RoomMessage> room = testbed.processes().spawn(new Room("quiet", new Admission(0)));
     user.monitor(room);
     room.send(new Attach(user.pid(), "ada", attached.pid()));
     testbed.advance(Duration.ofHours(1));

@@ -1,13 +1,14 @@
 package dev.troupe.tidewire.chat;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class DoormanTest {
+class AdmissionTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final Doorman doorman = new Doorman();
+  private final Admission admission = new Admission(0);
   private long now;
 
   @Test
@@ -35,12 +36,34 @@ class DoormanTest {
     assertThat(admitted(1, 1500)).isZero();
   }
 
+  @Test
+  void anAnswerMakesRoomForTheNextPost() {
+    Runnable answered = fill();
+    assertThat(admission.admit(0, 0)).isNull();
+    answered.run();
+    assertThat(admission.admit(0, 0)).isNotNull();
+  }
+
+  @Test
+  void postsThatAreNeverAnsweredGiveUpTheirPlacesWithinASecond() {
+    fill();
+    assertThat(admission.admit(500 * MILLISECOND, 500 * MILLISECOND)).isNull();
+    assertThat(admission.admit(1000 * MILLISECOND, 1000 * MILLISECOND)).isNotNull();
+  }
+
+  private Runnable fill() {
+    for (int i = 1; i < Admission.MOST_OPEN; i++) {
+      assertThat(admission.admit(0, 0)).isNotNull();
+    }
+    return requireNonNull(admission.admit(0, 0));
+  }
+
   /** Offers one post a millisecond. */
   private int admitted(int posts, long waitedMillis) {
     int admitted = 0;
     for (int i = 0; i < posts; i++) {
       now += MILLISECOND;
-      admitted += doorman.admits(now - waitedMillis * MILLISECOND, now) ? 1 : 0;
+      admitted += admission.admit(now - waitedMillis * MILLISECOND, now) != null ? 1 : 0;
     }
     return admitted;
   }
