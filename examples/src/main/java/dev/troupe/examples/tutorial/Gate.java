@@ -32,6 +32,7 @@ public final class Gate {
     try (Node node = Node.fromFile(Path.of(arguments[0])).messages(Message.class).start()) {
       var gate = new Gate(node);
       node.awaitReady(Duration.ofMinutes(10));
+      node.whenStopped().thenRunAsync(() -> System.exit(0)); // As after 'bin/troupe drain'.
       IO.println(node.id().name() + " is ready. " + USAGE);
       for (String line; (line = IO.readln()) != null; ) {
         IO.println(gate.answer(line.strip().split(" +")));
