@@ -1,5 +1,5 @@
 package dev.troupe.names.lock;
-
+import dev.troupe.names.wire.Spelling;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +22,7 @@ final class MapTable {
   public static void main(String[] arguments) {
     for (int round = 0; round < 3; round++) {
       MapTable.<Map<String, Object>>measure("HashMap", HashMap::new, (it, name) -> it.put(name, GRANT));
-      MapTable.<NameTable<Object>>measure("NameTable", NameTable::new, (it, name) -> it.put(name, GRANT));
+      MapTable.<NameTable<Object>>measure("NameTable", NameTable::new, (it, name) -> it.put(Spelling.of(name), GRANT));
     }
   }
 

@@ -50,7 +50,7 @@ final class Candidacy {
   }
 
   private void lookForWinner() {
-    new Lookup(directory.site, resident.name(), false, this::onSighting).start();
+    directory.askReplicas(resident.name(), false, this::onSighting);
   }
 
   private void onSighting(Sighting sighting) {

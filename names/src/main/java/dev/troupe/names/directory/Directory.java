@@ -11,6 +11,7 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,11 +25,15 @@ public final class Directory {
   public static final Duration PATIENCE = Duration.ofMillis(4800);
 
   private static final int FENCING_TRIES = 8;
+  private static final long FOR_ONE_REPLICA = Duration.ofMillis(50).toNanos();
 
   final Site site;
   final Holder holder;
   private final Candidacies candidacies;
   private final Map<String, Resident> residents = new HashMap<>();
+
+  /** Look-ups that may so far have asked only one replica, oldest first. */
+  private final ArrayDeque<Lookup> narrow = new ArrayDeque<>();
 
   public Directory(Site site, Holder holder) {
     this.site = site;
@@ -115,8 +120,17 @@ public final class Directory {
     } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
       then.accept(new Sighting.Found(site.self(), process));
     } else {
-      new Lookup(site, name, caching, then).start();
+      askReplicas(name, caching, then);
     }
+  }
+
+  void askReplicas(String name, boolean caching, Consumer<Sighting> then) {
+    var lookup = new Lookup(site, name, caching, then);
+    while (!narrow.isEmpty() && narrow.getFirst().isDone()) {
+      narrow.remove();
+    }
+    narrow.add(lookup);
+    lookup.start(holder::isResponsive);
   }
 
   /** Answers a {@link Question.Confirm}. */
@@ -146,6 +160,10 @@ public final class Directory {
 
   public void tick() {
     candidacies.tick();
+    long now = site.now();
+    while (!narrow.isEmpty() && now - narrow.getFirst().startedAt >= FOR_ONE_REPLICA) {
+      narrow.remove().widen();
+    }
   }
 
   private void fence(String name, Answer.Here holder, int failures, Consumer<OptionalLong> then) {

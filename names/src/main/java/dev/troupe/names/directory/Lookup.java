@@ -12,10 +12,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One search for a holder. It asks the replicas, and then each node that they name. One
- * confirmation is enough; to call a name vacant takes a majority that names no true holder.
+ * One search for a holder. It asks one replica, and then the node that this names. Only if that
+ * fails or is slow does it ask the rest: one confirmation is enough, but to call a name vacant
+ * takes a majority that names no true holder.
  */
 final class Lookup {
   private final Site site;
@@ -23,12 +26,14 @@ final class Lookup {
   private final Consumer<Sighting> then;
   private final View view;
   private final Group group;
-  private final long startedAt;
+  final long startedAt;
 
   /** One entry for each replica that named the node. */
   private final List<NodeId> named = new ArrayList<>(0);
 
   private final List<NodeId> denied = new ArrayList<>(0);
+  private @Nullable NodeId first;
+  private boolean wide;
   private int outstanding;
   private int vacancies;
   private boolean orphan;
@@ -43,18 +48,44 @@ final class Lookup {
     group = view.group(view.shardOf(name));
   }
 
-  void start() {
-    var find = new Question.Find(confirm.name());
+  /** Must be followed by {@link #widen}, in case the first replica or the holder is silent. */
+  void start(Predicate<NodeId> responsive) {
+    List<String> seats = group.seats();
+    int own = seats.indexOf(site.self().name());
+    int place = own >= 0 ? own : Math.floorMod(confirm.name().hashCode(), seats.size());
+    NodeId replica = site.reachable(seats.get(place));
+    if (replica != null && responsive.test(replica)) {
+      first = replica;
+      ask(replica);
+    } else {
+      widen();
+    }
+  }
+
+  /** Asks the other replicas, unless there is no need. */
+  void widen() {
+    if (wide || done) {
+      return;
+    }
+    wide = true;
     for (String seat : group.seats()) {
       NodeId replica = site.reachable(seat);
-      if (replica != null) {
-        outstanding++;
-        site.ask(replica, find, this::onReplica);
+      if (replica != null && (first == null || !first.name().equals(seat))) {
+        ask(replica);
       }
     }
     if (outstanding == 0) {
       site.soon(this::review);
     }
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  private void ask(NodeId replica) {
+    outstanding++;
+    site.askIfRoom(replica, new Question.Find(confirm.name()), this::onReplica);
   }
 
   private void onReplica(Answer answer) {
@@ -79,7 +110,7 @@ final class Lookup {
     }
     if (!named.contains(node)) {
       outstanding++;
-      site.ask(node, confirm, answer -> onHolder(node, answer));
+      site.askIfRoom(node, confirm, answer -> onHolder(node, answer));
     }
     named.add(node);
   }
@@ -102,6 +133,8 @@ final class Lookup {
   private void review() {
     if (vacancies >= group.majority()) {
       finish(new Sighting.Vacant(orphan, site.now() - startedAt < Holder.GRANTS_OUTLAST_HOLDS));
+    } else if (outstanding == 0 && !wide) {
+      widen();
     } else if (outstanding == 0) {
       finish(new Sighting.Unsure());
     }

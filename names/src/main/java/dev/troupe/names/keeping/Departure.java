@@ -90,9 +90,7 @@ final class Departure {
 
   private void letGo() {
     if (heir != null) {
-      ward.leave(Parting.ABANDON, new Answer.Elsewhere(heir));
-      keeper.site.tell(heir, new Question.Summon(ward.name(), Purpose.REVIVE));
-      then.accept(true);
+      handOver(heir);
       return;
     }
     switch (ending) {
@@ -100,6 +98,14 @@ final class Departure {
       case RETIREMENT -> ward.removeStarts(() -> forget(true));
       case RETRACTION -> forget(true);
     }
+  }
+
+  /** The summons goes after the release, or the heir would find the name taken. */
+  private void handOver(NodeId node) {
+    ward.leave(Parting.ABANDON, new Answer.Elsewhere(node));
+    var summon = new Question.Summon(ward.name(), Purpose.REVIVE);
+    keeper.site.soon(() -> keeper.site.tell(node, summon));
+    then.accept(true);
   }
 
   /** The ledger goes first, so that whoever wins the name next finds the process stopped. */

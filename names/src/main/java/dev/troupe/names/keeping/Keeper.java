@@ -188,8 +188,14 @@ public final class Keeper {
   }
 
   private void stopIdlers(Kind kind, Duration period) {
-    wards(kind).filter(Keeper::isIdle).toList().forEach(Ward::retire);
+    wards(kind).filter(Keeper::isIdle).forEach(ward -> site.soon(() -> retireIfRunning(ward)));
     site.after(period, () -> stopIdlers(kind, period));
+  }
+
+  private static void retireIfRunning(Ward ward) {
+    if (ward.isRunning()) {
+      ward.retire();
+    }
   }
 
   private static boolean isIdle(Ward ward) {

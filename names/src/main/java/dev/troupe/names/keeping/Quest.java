@@ -19,7 +19,6 @@ final class Quest<T> {
 
   private static final int FREE_REDIRECTS = 2;
   private static final long REST = Duration.ofSeconds(3).toNanos();
-  private static final long BEAT = Duration.ofMillis(100).toNanos();
 
   private final Site site;
   private final Consumer<Quest<T>> attempt;
@@ -74,9 +73,7 @@ final class Quest<T> {
   /** For when nothing will change until a cut heals, and half of all names may be in that state. */
   void retryAfterRest() {
     if (!done) {
-      // Those that wake on the same beat share their packets.
-      long wake = (site.now() + site.random().nextLong(REST / 2, REST)) / BEAT * BEAT;
-      site.after(Duration.ofNanos(wake - site.now()), this::attemptUnlessDone);
+      site.afterAbout(site.random().nextLong(REST / 2, REST), this::attemptUnlessDone);
     }
   }
 

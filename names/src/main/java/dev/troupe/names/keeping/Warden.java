@@ -67,7 +67,8 @@ public final class Warden {
     for (int shard = 0; shard < due.length; shard++) {
       if (due[shard] <= now) {
         due[shard] = NEVER;
-        inspect(shard);
+        int inspected = shard;
+        site.soon(() -> inspect(inspected));
       }
     }
     auditor.tick();
@@ -107,7 +108,7 @@ public final class Warden {
   private void revive(String name) {
     NodeId heir = keeper.market.heir(name);
     if (heir != null) {
-      site.tell(heir, new Question.Summon(name, Purpose.REVIVE));
+      site.tellIfRoom(heir, new Question.Summon(name, Purpose.REVIVE));
     }
   }
 

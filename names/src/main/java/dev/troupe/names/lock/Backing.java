@@ -1,7 +1,9 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.cluster.view.Group;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of seats that have granted a name, and until when they make a majority. Nearly all holds of
@@ -15,6 +17,8 @@ final class Backing {
 
   int holds;
   private volatile long until;
+  private @Nullable Group counted;
+  private Lease[] voters = {};
 
   Backing(List<Seat> seats) {
     this.seats = seats;
@@ -29,11 +33,16 @@ final class Backing {
    * Counts the leases again. The time never moves back: what an older group's majority promised
    * stays good, which gives the holder time to claim a new seat.
    */
+  @SuppressWarnings("ReferenceEquality") // Another object only costs a second look.
   void recount(Group group) {
+    if (group != counted) {
+      counted = group;
+      voters = votersIn(group);
+    }
     long best = until;
-    for (Seat seat : seats) {
-      long candidate = seat.lease.until();
-      if (candidate > best && votesLasting(candidate, group) >= group.majority()) {
+    for (Lease voter : voters) {
+      long candidate = voter.until();
+      if (candidate > best && votesLasting(candidate) >= group.majority()) {
         best = candidate;
       }
     }
@@ -42,12 +51,21 @@ final class Backing {
     }
   }
 
-  private int votesLasting(long time, Group group) {
-    int votes = 0;
+  private Lease[] votersIn(Group group) {
+    var leases = new Lease[seats.size()];
+    int count = 0;
     for (Seat seat : seats) {
-      if (seat.lease.until() >= time && group.seats().contains(seat.node())) {
-        votes++;
+      if (group.seats().contains(seat.node())) {
+        leases[count++] = seat.lease;
       }
+    }
+    return Arrays.copyOf(leases, count);
+  }
+
+  private int votesLasting(long time) {
+    int votes = 0;
+    for (Lease voter : voters) {
+      votes += voter.until() >= time ? 1 : 0;
     }
     return votes;
   }

@@ -1,5 +1,6 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.cluster.view.Group;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,16 +20,25 @@ final class Ballot {
 
   final List<Seat> refusals = new ArrayList<>(0);
 
-  /** A bit for each seat of the group that was sure of the kept process. */
-  int knowing;
+  /** A bit for each seat that was sure of the kept process, under the group of {@link #since}. */
+  private int knowing;
+
+  private long since;
 
   private long majoritySince = Long.MAX_VALUE;
 
-  void count(Seat seat, boolean granted) {
+  void count(Seat seat, boolean granted, boolean known, Group group) {
+    knowing = known ? knowing(group) | seat.bit() : knowing(group) & ~seat.bit();
+    since = group.since();
     refusals.remove(seat);
     if (!granted) {
       refusals.add(seat);
     }
+  }
+
+  /** The {@linkplain Seat#bit bits} of the seats that are sure of the kept process. */
+  int knowing(Group group) {
+    return since == group.since() ? knowing : 0;
   }
 
   /** Call this while the claim has a majority. */

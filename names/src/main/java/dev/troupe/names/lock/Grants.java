@@ -5,8 +5,8 @@ import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
-import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Spelling;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +57,8 @@ public final class Grants {
   }
 
   /** Notes that a kept process is in the ledger. */
-  public void remember(String name) {
+  public void remember(String text) {
+    Spelling name = Spelling.of(text);
     Grant grant = table.get(name);
     if (grant == null) {
       leaveAs(Standing.DOUBTFUL, name);
@@ -77,32 +78,34 @@ public final class Grants {
     return table.size();
   }
 
-  Answer claim(Tenant claimant, long group, String name, long now) {
+  Plain claim(Tenant claimant, long group, Spelling name, long now) {
     follow(group);
     Grant grant = table.get(name);
     if (grant != null && isRivals(grant, claimant.node, now)) {
       return Plain.NO;
     }
     Standing before = grant == null ? Standing.NONE : grant.standing();
-    boolean isNew = before == Standing.NONE && Keys.isKept(name);
+    boolean isNew = before == Standing.NONE && name.isKept();
     table.put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before));
     return before == Standing.SURE && group == since ? Plain.KNOWN : Plain.YES;
   }
 
-  void affirm(Tenant holder, long group, String name) {
+  Plain affirm(Tenant holder, long group, Spelling name) {
     follow(group);
-    if (group == since && isGrantedTo(holder, name)) {
-      table.put(name, holder.grant(Standing.SURE, Standing.SURE));
+    if (group != since || !isGrantedTo(holder, name)) {
+      return Plain.NO;
     }
+    table.put(name, holder.grant(Standing.SURE, Standing.SURE));
+    return Plain.YES;
   }
 
-  boolean isGrantedTo(Tenant tenant, String name) {
+  boolean isGrantedTo(Tenant tenant, Spelling name) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant() == tenant;
   }
 
   /** Returns whether this left an orphan. */
-  boolean release(NodeId holder, String name, Parting parting, long now) {
+  boolean release(NodeId holder, Spelling name, Parting parting, long now) {
     Grant grant = table.get(name);
     if (grant == null || isRivals(grant, holder, now)) {
       return false;
@@ -117,7 +120,7 @@ public final class Grants {
     return left != Standing.NONE;
   }
 
-  Answer find(String name, long now, long view) {
+  Answer find(Spelling name, long now, long view) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant().isLive(now)
         ? new Answer.GrantedTo(grant.tenant().node)
@@ -141,7 +144,7 @@ public final class Grants {
     return standing == Standing.SURE ? Standing.DOUBTFUL : standing;
   }
 
-  private void leaveAs(Standing standing, String name) {
+  private void leaveAs(Standing standing, Spelling name) {
     if (standing == Standing.NONE) {
       table.remove(name);
     } else {

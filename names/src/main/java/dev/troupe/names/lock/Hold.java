@@ -34,6 +34,9 @@ public final class Hold {
   /** Its place among the shard's holds, or -1 once it has been released. */
   int index;
 
+  /** It was found invalid, and its owner is about to be told. */
+  boolean lost;
+
   Hold(Owner owner, Shard shard) {
     this.owner = owner;
     this.shard = shard;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The side of a node that claims names and holds them. */
 public final class Holder {
-  /** How often {@link #tick} must run. */
+  /** How often {@link #tickLeases} and {@link #tick} must run. */
   public static final Duration TICK = Duration.ofMillis(50);
 
   /** For how many nanoseconds, by any clock, the grants of a valid hold are sure to stay. */
@@ -26,6 +26,7 @@ public final class Holder {
   private final Map<Integer, Shard> shards = new LinkedHashMap<>();
   private final Set<Hold> undecided = new LinkedHashSet<>();
   private boolean reseatDue;
+  private int unreportedLosses;
   private volatile long allValidUntil;
 
   public Holder(Site site) {
@@ -43,7 +44,7 @@ public final class Holder {
       return null;
     }
     Shard shard = shards.computeIfAbsent(site.view().shardOf(owner.name()), this::newShard);
-    if (!shard.hasMajorityWithout(List.of())) {
+    if (!shard.hasMajorityWithout(List.of(), site.now())) {
       return null;
     }
     var hold = new Hold(owner, shard);
@@ -103,15 +104,38 @@ public final class Holder {
     leases.onPeerDown(peer);
   }
 
-  public void tick() {
+  /** Renews the leases and counts them. It is brief, and nothing may delay it. */
+  public void tickLeases() {
     long now = site.now();
     leases.tick(now);
-    long validUntil = Long.MAX_VALUE;
-    for (Shard shard : List.copyOf(shards.values())) {
-      validUntil = Math.min(validUntil, shard.tick(now));
+    if (!leases.takeNews() && now < allValidUntil) {
+      return;
     }
-    allValidUntil = validUntil;
-    List.copyOf(undecided).forEach(this::review);
+    long validUntil = Long.MAX_VALUE;
+    for (Shard shard : shards.values()) {
+      validUntil = Math.min(validUntil, shard.recount(now));
+      List<Hold> lost = shard.takeLost(now);
+      if (!lost.isEmpty()) {
+        unreportedLosses++;
+        site.soon(() -> report(lost));
+      }
+    }
+    allValidUntil = unreportedLosses == 0 ? validUntil : 0;
+  }
+
+  public void tick() {
+    long now = site.now();
+    List.copyOf(undecided).forEach(hold -> review(hold, now));
+  }
+
+  /** To end half of a node's processes in one step would cost the other half their leases. */
+  private void report(List<Hold> lost) {
+    for (Hold hold : lost) {
+      if (!hold.isReleased()) {
+        hold.owner.onLost();
+      }
+    }
+    unreportedLosses--;
   }
 
   private Shard newShard(int number) {
@@ -120,25 +144,25 @@ public final class Holder {
     return shard;
   }
 
-  private void review(Hold hold) {
+  private void review(Hold hold, long now) {
     if (hold.isReleased()) {
       return;
     }
     Ballot ballot = hold.ballot;
-    long now = site.now();
     if (ballot == null) {
       boundValidityBy(hold);
-    } else if (!hold.shard.hasMajorityWithout(ballot.refusals)) {
+    } else if (!hold.shard.hasMajorityWithout(ballot.refusals, now)) {
       hold.owner.onRefused();
     } else if (hold.isValid(now)
-        && (hold.shard.isGrantedByAllThatAnswer(hold) || ballot.hasWaitedEnough(now))) {
+        && (hold.shard.isGrantedByAllThatAnswer(hold, now) || ballot.hasWaitedEnough(now))) {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
-      boolean known = Integer.bitCount(ballot.knowing) >= hold.shard.group().majority();
+      int knowing = ballot.knowing(hold.shard.group());
+      boolean known = Integer.bitCount(knowing) >= hold.shard.group().majority();
       hold.owner.onWon(known);
       if (known) {
-        hold.shard.affirm(hold, ballot.knowing);
+        hold.shard.affirm(hold, knowing);
       }
     }
   }

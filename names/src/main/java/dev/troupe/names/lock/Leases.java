@@ -3,6 +3,7 @@ package dev.troupe.names.lock;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.process.NodeId;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,8 @@ final class Leases {
   /** Replicas that have not answered since their last lease was given up. */
   private final Set<NodeId> silent = new LinkedHashSet<>();
 
+  private final Map<Lease, Docket> dockets = new HashMap<>();
+  private boolean renewed;
   private long count;
   private long nextRenewal;
 
@@ -47,6 +50,18 @@ final class Leases {
     return lease.isOpen() ? lease : null;
   }
 
+  /** Where to speak under a lease that is open. */
+  Docket docketOf(Lease lease) {
+    return dockets.computeIfAbsent(lease, _ -> new Docket(site, lease));
+  }
+
+  /** Whether any lease may have been extended since this was last asked. */
+  boolean takeNews() {
+    boolean news = renewed;
+    renewed = false;
+    return news;
+  }
+
   boolean isResponsive(NodeId node) {
     Lease lease = current.get(node);
     return site.isUp(node)
@@ -54,11 +69,12 @@ final class Leases {
         && (lease == null || lease.silence(site.now()) < Terms.UNRESPONSIVE);
   }
 
-  void onRenewed(NodeId from, NamesMessage.Renewed renewed) {
+  void onRenewed(NodeId from, NamesMessage.Renewed renewal) {
+    renewed = true;
     Lease lease = current.get(from);
-    if (lease != null && lease.number == renewed.lease()) {
+    if (lease != null && lease.number == renewal.lease()) {
       boolean wasOpen = lease.isOpen();
-      lease.onRenewed(renewed, site.view().number());
+      lease.onRenewed(renewal, site.view().number());
       silent.remove(from);
       if (lease.isOpen() != wasOpen) {
         onChange.run();
@@ -74,6 +90,7 @@ final class Leases {
   }
 
   void onView() {
+    renewed = true;
     current.values().forEach(lease -> lease.onView(site.view().number()));
   }
 
@@ -81,7 +98,7 @@ final class Leases {
     silent.remove(peer);
     Lease lease = current.remove(peer);
     if (lease != null) {
-      lease.close();
+      close(lease);
       onChange.run();
     }
   }
@@ -101,8 +118,13 @@ final class Leases {
     }
   }
 
-  private void replace(Lease lease) {
+  private void close(Lease lease) {
     lease.close();
+    dockets.remove(lease);
+  }
+
+  private void replace(Lease lease) {
+    close(lease);
     open(lease.replica);
     onChange.run();
   }

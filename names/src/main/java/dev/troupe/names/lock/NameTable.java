@@ -2,6 +2,7 @@ package dev.troupe.names.lock;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.names.wire.Spelling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -33,26 +34,25 @@ final class NameTable<V> {
     return size;
   }
 
-  @Nullable V get(String name) {
-    return valueAt(slotOf(name.getBytes(UTF_8)));
+  @Nullable V get(Spelling name) {
+    return valueAt(slotOf(name));
   }
 
-  void put(String name, V value) {
-    byte[] text = name.getBytes(UTF_8);
-    int slot = slotOf(text);
+  void put(Spelling name, V value) {
+    int slot = slotOf(name);
     if (offsets[slot] == 0) {
       if (occupied >= offsets.length * 3 / 4) {
         rebuild();
-        slot = slotOf(text);
+        slot = slotOf(name);
       }
-      append(slot, text, 0, text.length);
+      append(slot, name.bytes, name.from, name.length());
     }
     size += values[slot] == null ? 1 : 0;
     values[slot] = value;
   }
 
-  void remove(String name) {
-    int slot = slotOf(name.getBytes(UTF_8));
+  void remove(Spelling name) {
+    int slot = slotOf(name);
     if (values[slot] != null) {
       values[slot] = null;
       size--;
@@ -113,8 +113,8 @@ final class NameTable<V> {
     return new String(texts, offsets[slot], lengthAt(texts, offsets[slot]), UTF_8);
   }
 
-  private int slotOf(byte[] text) {
-    return slotOf(text, 0, text.length);
+  private int slotOf(Spelling name) {
+    return slotOf(name.bytes, name.from, name.to);
   }
 
   /** The slot that has this text, or else the unused one where it belongs. */

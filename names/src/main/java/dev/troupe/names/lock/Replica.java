@@ -5,8 +5,13 @@ import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Pleas;
 import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Spelling;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -111,18 +116,9 @@ public final class Replica {
       return Plain.UNSURE;
     }
     return switch (question) {
-      case Question.Claim(long lease, long since, String name) -> {
-        Tenant tenant = liveTenant(from, lease, now);
-        yield tenant == null ? Plain.UNSURE : grantsOf(name).claim(tenant, since, name, now);
-      }
-      case Question.Affirm(long lease, long since, String name) -> {
-        if (liveTenant(from, lease, now) instanceof Tenant tenant) {
-          grantsOf(name).affirm(tenant, since, name);
-        }
-        yield Plain.YES;
-      }
-      case Question.Release release -> release(from, release, now);
-      case Question.Find(String name) -> grantsOf(name).find(name, now, site.view().number());
+      case Question.Petition petition -> rule(from, petition, now);
+      case Question.Find(String name) ->
+          grantsOf(name).find(Spelling.of(name), now, site.view().number());
       case Question.Fence(long atLeast) -> fence(atLeast);
     };
   }
@@ -138,19 +134,37 @@ public final class Replica {
     List<Tenant> lapsed = running.stream().filter(tenant -> !tenant.isLive(now)).toList();
     if (!lapsed.isEmpty()) {
       running.removeAll(lapsed);
-      shards.forEach(grants -> grants.sweep(now));
+      shards.forEach(grants -> site.soon(() -> grants.sweep(now)));
       lapsed.forEach(tenant -> listener.onLapse(tenant.node));
     }
   }
 
-  private Answer release(NodeId from, Question.Release release, long now) {
-    Tenant tenant = liveTenant(from, release.lease(), now);
+  private Answer rule(NodeId from, Question.Petition petition, long now) {
+    Tenant tenant = liveTenant(from, petition.lease(), now);
     if (tenant == null) {
       return Plain.UNSURE;
     }
-    int shard = site.view().shardOf(release.name());
-    boolean had = grants(shard).isGrantedTo(tenant, release.name());
-    if (grants(shard).release(from, release.name(), release.parting(), now)) {
+    ByteBuffer rulings = ByteBuffer.allocate(petition.pleas().length() / Pleas.LEAST_BYTES);
+    Pleas.read(
+        petition.pleas(),
+        (verb, shard, since, name) -> {
+          Plain ruling =
+              switch (verb) {
+                case CLAIM -> grants(shard).claim(tenant, since, name, now);
+                case AFFIRM -> grants(shard).affirm(tenant, since, name);
+                case WITHDRAW -> release(tenant, shard, name, Parting.WITHDRAW, now);
+                case ABANDON -> release(tenant, shard, name, Parting.ABANDON, now);
+                case FORGET -> release(tenant, shard, name, Parting.FORGET, now);
+              };
+          rulings.put((byte) ruling.ordinal());
+        });
+    return new Answer.Rulings(Bytes.copyOf(rulings.array(), 0, rulings.position()));
+  }
+
+  /** Tells whether the tenant had the grant. */
+  private Plain release(Tenant tenant, int shard, Spelling name, Parting parting, long now) {
+    boolean had = grants(shard).isGrantedTo(tenant, name);
+    if (grants(shard).release(tenant.node, name, parting, now)) {
       listener.onAbandoned(shard);
     }
     return had ? Plain.YES : Plain.NO;

@@ -1,14 +1,21 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.cluster.view.Group;
+
 /** One lease's part in one shard. Grants are counted by seat, so they end when it is given up. */
 final class Seat {
   private static final long NEVER = Long.MAX_VALUE;
 
   final Lease lease;
+  final Docket docket;
   private long leavesAt = NEVER;
   private boolean vacated;
 
-  Seat(Lease lease) {
+  /** One bit, for its place in the group. */
+  private int bit;
+
+  Seat(Lease lease, Docket docket) {
+    this.docket = docket;
     this.lease = lease;
   }
 
@@ -27,8 +34,16 @@ final class Seat {
   }
 
   /** Holds may count on a former seat for one more term, so it keeps its grants for that long. */
-  void setVoting(boolean voting, long now) {
+  void follow(Group group, long now) {
+    int place = group.seats().indexOf(node());
+    boolean voting = place >= 0;
+    bit = voting ? 1 << place : 0;
     leavesAt = voting ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
+  }
+
+  /** 0 unless it votes. */
+  int bit() {
+    return bit;
   }
 
   boolean isDueToLeave(long now) {

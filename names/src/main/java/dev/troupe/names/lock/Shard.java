@@ -3,18 +3,22 @@ package dev.troupe.names.lock;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer.Plain;
-import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Pleas.Verb;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Spelling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** This node's holds in one shard, and their grants from the shard's seats. */
+/**
+ * This node's holds in one shard, and their grants from the shard's seats. What must be done for
+ * every hold is a task of its own, since the other shards usually need the same at once.
+ */
 final class Shard {
-  /** Hears that a seat has answered a claim. */
+  /** Hears that a hold's grants or refusals have changed. */
   interface Listener {
-    void onAnswer(Hold hold);
+    void onChange(Hold hold, long now);
   }
 
   private final Site site;
@@ -22,54 +26,57 @@ final class Shard {
   private final Listener listener;
   private final List<Hold> holds = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
-  private final List<Backing> backings = new ArrayList<>();
-
-  private long since;
+  private final Backings backings = new Backings();
+  private Group group;
+  private boolean hasFormerSeats;
 
   Shard(Site site, int number, Listener listener) {
     this.site = site;
     this.number = number;
     this.listener = listener;
+    group = site.view().group(number);
   }
 
   Group group() {
-    return site.view().group(number);
+    return group;
   }
 
   /** Follows the group and the leases. Every hold is claimed from each seat that is new. */
   void reseat(Leases leases) {
-    long now = site.now();
-    List<String> voters = group().seats();
+    long since = group.since();
+    group = site.view().group(number);
     seats.removeIf(seat -> !seat.isInUse());
-    seats.forEach(seat -> seat.setVoting(voters.contains(seat.node()), now));
-    if (since != group().since()) {
-      since = group().since();
-      holds.forEach(this::onGroupChanged);
-    }
-    for (String voter : voters) {
+    for (String voter : group.seats()) {
       Lease lease = leases.with(voter);
       if (lease != null && seats.stream().noneMatch(seat -> seat.lease == lease)) {
-        var seat = new Seat(lease);
+        var seat = new Seat(lease, leases.docketOf(lease));
         seats.add(seat);
-        holds.forEach(hold -> claim(hold, seat, 0));
+        if (!holds.isEmpty()) {
+          site.soon(() -> claimAllFrom(seat));
+        }
       }
+    }
+    long now = site.now();
+    seats.forEach(seat -> seat.follow(group, now));
+    hasFormerSeats = !seats.stream().allMatch(Seat::votes);
+    if (since != group.since()) {
+      // What the replicas were sure of under the last group no longer counts.
+      site.soon(() -> holds.forEach(hold -> affirm(hold, 0)));
     }
   }
 
   /** Whether enough seats are answering, not counting those that have refused. */
-  boolean hasMajorityWithout(List<Seat> refused) {
-    long now = site.now();
+  boolean hasMajorityWithout(List<Seat> refused, long now) {
     int hopes = 0;
     for (Seat seat : seats) {
       if (seat.isAnswering(now) && !refused.contains(seat)) {
         hopes++;
       }
     }
-    return hopes >= group().majority();
+    return hopes >= group.majority();
   }
 
-  boolean isGrantedByAllThatAnswer(Hold hold) {
-    long now = site.now();
+  boolean isGrantedByAllThatAnswer(Hold hold, long now) {
     for (Seat seat : seats) {
       if (seat.isAnswering(now) && !hold.backing.seats.contains(seat)) {
         return false;
@@ -81,20 +88,18 @@ final class Shard {
   void add(Hold hold) {
     hold.index = holds.size();
     holds.add(hold);
-
+    Spelling name = nameOf(hold);
     for (Seat seat : seats) {
       if (seat.votes()) {
-        claim(hold, seat, 0);
+        claim(hold, name, seat, 0);
       }
     }
   }
 
-  /**
-   * Affirms a hold at the seats that have granted it, but for those whose bit is in {@code sure}.
-   */
+  /** Affirms a hold where it is granted, but for the seats whose bit is in {@code sure}. */
   void affirm(Hold hold, int sure) {
     for (Seat seat : hold.backing.seats) {
-      if (seat.isInUse() && seat.votes() && (sure & bitOf(seat)) == 0) {
+      if (seat.isInUse() && (seat.bit() & ~sure) != 0) {
         affirm(hold, seat);
       }
     }
@@ -102,99 +107,84 @@ final class Shard {
 
   void release(Hold hold, Parting parting) {
     remove(hold);
-    seats.forEach(seat -> site.tell(seat.lease.replica, release(hold, seat, parting)));
+    Spelling name = nameOf(hold);
+    seats.forEach(seat -> plead(seat, Verb.releasing(parting), name, null));
   }
 
   /** Forgets a name, and tells whether it was held until a majority had done so. */
   void forget(Hold hold, Consumer<Boolean> then) {
     boolean valid = hold.isValid(site.now());
     remove(hold);
-    var poll = new Poll(seats.size(), group().majority(), done -> then.accept(valid && done));
+    Spelling name = nameOf(hold);
+    var poll = new Poll(seats.size(), group.majority(), done -> then.accept(valid && done));
     for (Seat seat : seats) {
-      site.ask(
-          seat.lease.replica,
-          release(hold, seat, Parting.FORGET),
-          answer -> poll.count(answer == Plain.YES && seat.votes()));
+      boolean votes = seat.votes();
+      plead(seat, Verb.FORGET, name, ruling -> poll.count(ruling == Plain.YES && votes));
     }
   }
 
-  /** Recounts the leases, reports the holds that are lost, and tells how long the rest are safe. */
-  long tick(long now) {
-    vacateFormerSeats(now);
-    boolean anyInvalid = false;
-    long safeUntil = Long.MAX_VALUE;
-    for (Backing backing : backings) {
-      backing.recount(group());
-      if (backing.until() > now) {
-        safeUntil = Math.min(safeUntil, backing.until());
-      } else {
-        anyInvalid = true;
+  /** Counts the leases again, and tells until when the holds that are valid now will stay so. */
+  long recount(long now) {
+    if (hasFormerSeats && seats.stream().anyMatch(seat -> seat.isDueToLeave(now))) {
+      hasFormerSeats = false;
+      site.soon(this::vacateFormerSeats);
+    }
+    return backings.recount(group, now);
+  }
+
+  /** The holds that have been won and are no longer valid. None of them will be valid again. */
+  List<Hold> takeLost(long now) {
+    if (backings.areValid(now)) {
+      return List.of();
+    }
+    List<Hold> lost = new ArrayList<>();
+    for (Hold hold : holds) {
+      if (hold.ballot == null && !hold.lost && !hold.isValid(now)) {
+        hold.lost = true;
+        backings.clear(hold);
+        lost.add(hold);
       }
     }
-    if (anyInvalid) {
-      holds.stream()
-          .filter(hold -> hold.ballot == null && !hold.isValid(now))
-          .toList()
-          .forEach(hold -> hold.owner.onLost());
-    }
-    return safeUntil;
+    return lost;
   }
 
-  /** The answer is bound to this hold and this seat, so it cannot count for a later claim. */
-  private void claim(Hold hold, Seat seat, int failures) {
-    long asked = since;
-    site.ask(
-        seat.lease.replica,
-        new Question.Claim(seat.lease.number, asked, hold.owner.name()),
-        answer -> {
-          boolean granted = answer == Plain.YES || answer == Plain.KNOWN;
-          if (!hold.isReleased() && seat.isInUse()) {
-            if (seat.votes()) {
-              count(hold, seat, granted, answer == Plain.KNOWN && asked == since);
-            }
+  private void claimAllFrom(Seat seat) {
+    if (seat.isInUse()) {
+      holds.forEach(hold -> claim(hold, nameOf(hold), seat, 0));
+    }
+  }
+
+  /** The ruling is bound to this hold and this seat, so it cannot count for a later claim. */
+  private void claim(Hold hold, Spelling name, Seat seat, int failures) {
+    long since = group.since();
+    plead(
+        seat,
+        Verb.CLAIM,
+        name,
+        ruling -> {
+          if (isLive(hold, seat)) {
+            boolean granted = ruling == Plain.YES || ruling == Plain.KNOWN;
             if (!granted || !seat.votes()) {
               insist(hold, seat, failures);
+            }
+            if (seat.votes()) {
+              count(hold, seat, granted, ruling == Plain.KNOWN && since == group.since());
             }
           }
         });
   }
 
   private void count(Hold hold, Seat seat, boolean granted, boolean known) {
+    long now = site.now();
     if (granted) {
-      long now = site.now();
-      List<Seat> backers =
-          seatsOf(hold, old -> old.node().equals(seat.node()) || isSpent(old, now));
-      backers.add(seat);
-      back(hold, backers);
+      backings.add(hold, seat, group, now);
     }
-    Ballot ballot = hold.ballot;
-    if (ballot != null) {
-      ballot.count(seat, granted);
-      ballot.knowing = known ? ballot.knowing | bitOf(seat) : ballot.knowing & ~bitOf(seat);
+    if (hold.ballot != null) {
+      hold.ballot.count(seat, granted, known, group);
     } else if (granted && !known) {
       affirm(hold, seat);
     }
-    listener.onAnswer(hold);
-  }
-
-  private void affirm(Hold hold, Seat seat) {
-    if (hold.owner.isProven() && hold.isValid(site.now())) {
-      var affirmation = new Question.Affirm(seat.lease.number, since, hold.owner.name());
-      site.tell(seat.lease.replica, affirmation);
-    }
-  }
-
-  /** What the replicas were sure of under the last group no longer counts. */
-  private void onGroupChanged(Hold hold) {
-    if (hold.ballot != null) {
-      hold.ballot.knowing = 0;
-    } else {
-      affirm(hold, 0);
-    }
-  }
-
-  private int bitOf(Seat seat) {
-    return 1 << group().seats().indexOf(seat.node());
+    listener.onChange(hold, now);
   }
 
   /** A winner goes on claiming every seat, so that it survives the loss of any two. */
@@ -202,48 +192,37 @@ final class Shard {
     site.retry(
         failures,
         () -> {
-          if (!hold.isReleased() && seat.isInUse()) {
-            claim(hold, seat, failures + 1);
+          if (isLive(hold, seat)) {
+            claim(hold, nameOf(hold), seat, failures + 1);
           }
         });
   }
 
-  private void vacateFormerSeats(long now) {
-    for (Seat seat : seats) {
-      if (seat.isDueToLeave(now)) {
-        seat.vacate();
-        for (Hold hold : holds) {
-          back(hold, seatsOf(hold, granted -> granted == seat));
-          site.tell(seat.lease.replica, release(hold, seat, Parting.FORGET));
+  private void affirm(Hold hold, Seat seat) {
+    if (hold.owner.isProven() && hold.isValid(site.now())) {
+      plead(seat, Verb.AFFIRM, nameOf(hold), null);
+    }
+  }
+
+  private void vacateFormerSeats() {
+    long now = site.now();
+    List<Seat> due = seats.stream().filter(seat -> seat.isDueToLeave(now)).toList();
+    seats.removeAll(due);
+    hasFormerSeats = !seats.stream().allMatch(Seat::votes);
+    for (Seat seat : due) {
+      seat.vacate();
+      for (Hold hold : holds) {
+        backings.remove(hold, seat, group);
+        plead(seat, Verb.FORGET, nameOf(hold), null);
+        if (hold.ballot == null) {
+          listener.onChange(hold, now);
         }
       }
     }
-    seats.removeIf(seat -> !seat.isInUse());
   }
 
-  private void back(Hold hold, List<Seat> granted) {
-    Backing backing = backingOf(granted);
-    backing.recount(group());
-    backing.holds++;
-    unback(hold, backing);
-  }
-
-  private void unback(Hold hold, Backing next) {
-    Backing last = hold.backing;
-    hold.backing = next;
-    if (last != Backing.NONE && --last.holds == 0) {
-      backings.remove(last);
-    }
-  }
-
-  private Backing backingOf(List<Seat> granted) {
-    for (Backing backing : backings) {
-      if (backing.seats.size() == granted.size() && backing.seats.containsAll(granted)) {
-        return backing;
-      }
-    }
-    backings.add(new Backing(granted));
-    return backings.getLast();
+  private void plead(Seat seat, Verb verb, Spelling name, @Nullable Consumer<Plain> then) {
+    seat.docket.add(verb, number, group.since(), name, then);
   }
 
   private void remove(Hold hold) {
@@ -253,24 +232,14 @@ final class Shard {
       holds.set(last.index, last);
     }
     hold.index = -1;
-    unback(hold, Backing.NONE);
+    backings.clear(hold);
   }
 
-  private static List<Seat> seatsOf(Hold hold, Predicate<Seat> except) {
-    List<Seat> granted = new ArrayList<>(hold.backing.seats.size() + 1);
-    for (Seat seat : hold.backing.seats) {
-      if (!except.test(seat)) {
-        granted.add(seat);
-      }
-    }
-    return granted;
+  private static boolean isLive(Hold hold, Seat seat) {
+    return !hold.isReleased() && !hold.lost && seat.isInUse();
   }
 
-  private static boolean isSpent(Seat seat, long now) {
-    return !seat.isInUse() && seat.lease.until() <= now;
-  }
-
-  private static Question release(Hold hold, Seat seat, Parting parting) {
-    return new Question.Release(seat.lease.number, hold.owner.name(), parting);
+  private static Spelling nameOf(Hold hold) {
+    return Spelling.of(hold.owner.name());
   }
 }

@@ -54,6 +54,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
 
   @Override
   public void onStart() {
+    tickLeases();
     tick();
   }
 
@@ -77,10 +78,10 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
 
   @Override
   public void onPeerDown(NodeId peer) {
+    site.onPeerDown(peer);
     holder.onPeerDown(peer);
     replica.onPeerDown(peer);
     keeper.onPeerDown(peer);
-    site.onPeerDown(peer);
   }
 
   @Override
@@ -103,6 +104,11 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
+  }
+
+  private void tickLeases() {
+    holder.tickLeases();
+    site.afterUrgently(Holder.TICK, this::tickLeases);
   }
 
   private void tick() {

@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * The way into the protocol from other threads, and back out. Work goes in a little at a time, so
- * that a burst cannot stand between a lease and its renewal; and application code never runs on the
- * protocol's thread.
+ * The way into the protocol from other threads, and back out. Work goes in a little at a time,
+ * since no task of the protocol may be long; and application code never runs on the protocol's
+ * thread.
  */
 final class Desk {
   private static final int TASKS_PER_STEP = 128;

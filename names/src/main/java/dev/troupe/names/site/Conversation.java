@@ -22,26 +22,32 @@ import java.util.function.Consumer;
  * Numbered questions and their answers on one stream, in order.
  *
  * <p>They leave in batches, of which only a few may be unhandled at the peer. A burst therefore
- * waits here, and not in front of the peer's lease renewals or this node's live traffic.
+ * waits here, and not at the peer or in front of this node's live traffic.
  */
 final class Conversation {
   private static final int NOTES_PER_BATCH = 256;
   private static final int BATCHES_IN_FLIGHT = 8;
   private static final int BATCHES_PER_RECEIPT = BATCHES_IN_FLIGHT / 2;
+  private static final int BYTES_PER_NOTE = 128;
+  private static final int MOST_BEHIND = 32_768;
   private static final long NO_ANSWER = 0;
 
   private final Host<NamesMessage> host;
+  private final Agenda agenda;
   private final NodeId peer;
   private final Site.Respondent respondent;
   private final ArrayDeque<Note> unsent = new ArrayDeque<>();
   private final Map<Long, Consumer<Answer>> unanswered = new HashMap<>();
+  private final ArrayDeque<Batch> unread = new ArrayDeque<>();
+  private int counted;
   private long questions;
   private long batchesSent;
   private long batchesHandled;
   private boolean flushDue;
   private boolean ended;
 
-  Conversation(Host<NamesMessage> host, NodeId peer, Site.Respondent respondent) {
+  Conversation(Host<NamesMessage> host, Agenda agenda, NodeId peer, Site.Respondent respondent) {
+    this.agenda = agenda;
     this.host = host;
     this.peer = peer;
     this.respondent = respondent;
@@ -52,11 +58,36 @@ final class Conversation {
     add(new Asked(questions, question));
   }
 
+  /** Asks a question that counts towards {@link #isBehind} until it is answered. */
+  void askCounted(Question question, Consumer<Answer> then) {
+    counted++;
+    ask(
+        question,
+        answer -> {
+          counted--;
+          then.accept(answer);
+        });
+  }
+
+  /** Whether so much waits that more would only make the peer slower. */
+  boolean isBehind() {
+    return Math.max(unsent.size(), counted) >= MOST_BEHIND;
+  }
+
   void tell(Question question) {
     add(new Asked(NO_ANSWER, question));
   }
 
   void onBatch(Batch batch) {
+    unread.add(batch);
+    agenda.add(this::readNext);
+  }
+
+  private void readNext() {
+    Batch batch = unread.poll();
+    if (batch == null) {
+      return;
+    }
     for (Note note : batch.notes()) {
       switch (note) {
         case Asked(long number, Question.StillWanted(long earlier)) ->
@@ -71,20 +102,26 @@ final class Conversation {
         }
       }
     }
-    if (batch.number() % BATCHES_PER_RECEIPT == 0) {
+    if (batch.number() % BATCHES_PER_RECEIPT == 0 && !ended) {
       host.send(peer, Lane.LIVE, new Receipt(batch.number()));
     }
   }
 
   void onReceipt(long number) {
     batchesHandled = number;
-    flush();
+    if (!unsent.isEmpty()) {
+      agenda.add(this::flush);
+    }
   }
 
+  /** What has arrived is still read: it may be the last words of a node that has drained. */
   void end() {
     ended = true;
     unsent.clear();
-    unanswered.values().forEach(asker -> asker.accept(Answer.Plain.UNSURE));
+    while (!unread.isEmpty()) {
+      readNext();
+    }
+    unanswered.values().forEach(asker -> agenda.add(() -> asker.accept(Answer.Plain.UNSURE)));
     unanswered.clear();
   }
 
@@ -99,19 +136,26 @@ final class Conversation {
     unsent.add(note);
     if (!flushDue) {
       flushDue = true;
-      host.execute(this::flush);
+      agenda.add(this::flush);
     }
   }
 
   private void flush() {
     while (!unsent.isEmpty() && batchesSent - batchesHandled < BATCHES_IN_FLIGHT) {
       List<Note> notes = new ArrayList<>();
-      while (!unsent.isEmpty() && notes.size() < NOTES_PER_BATCH) {
+      for (int weight = 0; weight < NOTES_PER_BATCH && !unsent.isEmpty(); ) {
         notes.add(unsent.remove());
+        weight += weightOf(notes.getLast());
       }
       host.send(peer, Lane.LIVE, new Batch(++batchesSent, List.copyOf(notes)));
     }
     flushDue = !unsent.isEmpty();
+  }
+
+  private static int weightOf(Note note) {
+    return note instanceof Asked(_, Question.Petition petition)
+        ? 1 + petition.pleas().length() / BYTES_PER_NOTE
+        : 1;
   }
 
   private final class Inquiry implements Asker {
@@ -136,7 +180,7 @@ final class Conversation {
     @Override
     public void isStillWaiting(Consumer<Boolean> then) {
       if (ended) {
-        host.execute(() -> then.accept(false));
+        agenda.add(() -> then.accept(false));
       } else {
         ask(new Question.StillWanted(number), answer -> then.accept(answer == Answer.Plain.YES));
       }

@@ -28,6 +28,7 @@ public final class Site {
   private static final long SLOWEST_RETRY = Duration.ofMillis(200).toNanos();
 
   private final Host<NamesMessage> host;
+  private final Agenda agenda;
   private final Respondent respondent;
   private final NodeId self;
   private final long origin;
@@ -37,6 +38,7 @@ public final class Site {
   public Site(Host<NamesMessage> host, Respondent respondent) {
     this.host = host;
     this.respondent = respondent;
+    agenda = new Agenda(host);
     self = host.self().id();
     origin = host.nanoTime();
     onPeerUp(self);
@@ -56,18 +58,28 @@ public final class Site {
   }
 
   public Host.Scheduled after(Duration delay, Runnable task) {
-    return host.schedule(delay, task);
+    return agenda.addAfter(delay, task);
   }
 
-  /** Runs a task after the steps that are waiting. Thread-safe. */
+  /** For the leases alone: no backlog delays it. */
+  public void afterUrgently(Duration delay, Runnable task) {
+    host.schedule(delay, task);
+  }
+
+  /** Cheaper than {@link #after}, but it may run a few milliseconds early. */
+  public void afterAbout(long nanos, Runnable task) {
+    agenda.addAfterAbout(nanos, task);
+  }
+
+  /** Runs a task after those that are waiting. Thread-safe. */
   public void soon(Runnable task) {
-    host.execute(task);
+    agenda.add(task);
   }
 
   /** Runs a task after a random pause that grows with the failures, so that rivals fall apart. */
   public void retry(int failures, Runnable task) {
     long longest = Math.min(SLOWEST_RETRY, FIRST_RETRY << Math.min(failures, 16));
-    after(Duration.ofNanos(random().nextLong(longest / 4, longest)), task);
+    afterAbout(random().nextLong(longest / 4, longest), task);
   }
 
   /** Whether this start has been admitted to the cluster. Until then it has no view. */
@@ -117,6 +129,24 @@ public final class Site {
     }
   }
 
+  /** As {@link #ask}, for what will be asked again: the answer is UNSURE if the node is behind. */
+  public void askIfRoom(NodeId to, Question question, Consumer<Answer> then) {
+    Conversation conversation = conversations.get(to);
+    if (conversation == null || conversation.isBehind()) {
+      soon(() -> then.accept(Answer.Plain.UNSURE));
+    } else {
+      conversation.askCounted(question, then);
+    }
+  }
+
+  /** As {@link #tell}, for what will be told again: it is dropped if the node is behind. */
+  public void tellIfRoom(NodeId to, Question question) {
+    Conversation conversation = conversations.get(to);
+    if (conversation != null && !conversation.isBehind()) {
+      conversation.tell(question);
+    }
+  }
+
   /** Asks a node, and wants no answer. */
   public void tell(NodeId to, Question question) {
     Conversation conversation = conversations.get(to);
@@ -134,7 +164,7 @@ public final class Site {
   }
 
   public void onPeerUp(NodeId peer) {
-    conversations.put(peer, new Conversation(host, peer, respondent));
+    conversations.put(peer, new Conversation(host, agenda, peer, respondent));
   }
 
   public void onPeerDown(NodeId peer) {

@@ -1,11 +1,13 @@
 package dev.troupe.names.wire;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import java.util.stream.IntStream;
 
 /** The answer to a {@link Question}. */
 public sealed interface Answer {
-  /** The answers that need no detail. */
+  /** The answers that need no detail. Their order is part of the protocol. */
   enum Plain implements Answer {
     /** Done. For a claim: granted, and the replica did not know the name. */
     YES,
@@ -17,6 +19,20 @@ public sealed interface Answer {
     BUSY,
     /** The peer cannot say, or its stream has ended. */
     UNSURE
+  }
+
+  /** A byte for each plea of a petition: the ordinal of a {@link Plain}. */
+  record Rulings(Bytes each) implements Answer {
+    private static final Plain[] PLAIN = Plain.values();
+
+    public Plain get(int index) {
+      return PLAIN[each.get(index)];
+    }
+
+    @Override
+    public String toString() {
+      return IntStream.range(0, each.length()).mapToObj(this::get).toList().toString();
+    }
   }
 
   /** A replica has granted the name to {@code node}. */

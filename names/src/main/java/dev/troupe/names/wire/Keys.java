@@ -5,7 +5,7 @@ package dev.troupe.names.wire;
  * registered name, so that the two never collide.
  */
 public final class Keys {
-  private static final char SEPARATOR = '/';
+  static final char SEPARATOR = '/';
 
   private Keys() {}
 

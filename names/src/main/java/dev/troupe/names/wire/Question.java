@@ -1,20 +1,23 @@
 package dev.troupe.names.wire;
 
+import dev.troupe.process.Bytes;
 import java.util.List;
+import java.util.StringJoiner;
 
 /** What one node wants of another. */
 public sealed interface Question {
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
-  /** Grant this name for as long as the lease lasts. {@code since} is that of the asker's group. */
-  record Claim(long lease, long since, String name) implements ToReplica {}
-
-  /** You have granted me this name, I hold it now, and its process has not been stopped. */
-  record Affirm(long lease, long since, String name) implements ToReplica {}
-
-  /** Take back this node's grant, and tell whether it had one. */
-  record Release(long lease, String name, Parting parting) implements ToReplica {}
+  /** Claims, affirmations and releases under one lease, packed as {@link Pleas}. */
+  record Petition(long lease, Bytes pleas) implements ToReplica {
+    @Override
+    public String toString() {
+      var text = new StringJoiner(", ", "Petition[lease=" + lease + ", ", "]");
+      Pleas.read(pleas, (verb, _, _, name) -> text.add(verb + " " + name));
+      return text.toString();
+    }
+  }
 
   /** To whom is the name granted? */
   record Find(String name) implements ToReplica {}

@@ -2,6 +2,7 @@ package dev.troupe.names.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.wire.Spelling;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -23,10 +24,10 @@ class NameTableTest {
       int value = random.nextInt(3);
       boolean growing = step / 10_000 % 2 == 0;
       if (random.nextInt(10) < (growing ? 8 : 1)) {
-        table.put(name, value);
+        table.put(Spelling.of(name), value);
         model.put(name, value);
       } else {
-        table.remove(name);
+        table.remove(Spelling.of(name));
         model.remove(name);
       }
       if (step % 4_999 == 0) {
@@ -38,7 +39,7 @@ class NameTableTest {
         samples.forEach((key, sample) -> assertThat(model).containsEntry(sample, key));
       }
       String other = "/" + "é😀".repeat((number + 1) % 90) + (number + 1);
-      assertThat(table.get(other)).isEqualTo(model.get(other));
+      assertThat(table.get(Spelling.of(other))).isEqualTo(model.get(other));
       assertThat(table.size()).isEqualTo(model.size());
     }
   }

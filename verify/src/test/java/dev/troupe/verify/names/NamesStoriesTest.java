@@ -2,6 +2,8 @@ package dev.troupe.verify.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.verify.simulation.Machine;
 import dev.troupe.verify.simulation.SimulatedNode;
@@ -86,6 +88,35 @@ class NamesStoriesTest {
 
       checkNobodyWasHurt(simulation, scenario);
     }
+  }
+
+  @Test
+  void aNodeThatIsTenSecondsBehindWithItsWorkKeepsItsNames() {
+    var simulation = new Simulation(1);
+    var scenario = new NamesScenario(simulation);
+    simulation.start(scenario, 5);
+    simulation.runFor(Duration.ofSeconds(6));
+    SimulatedNode starved = simulation.machine(0).node();
+    NamesProtocol protocol = NamesLoad.protocolOf(starved);
+    protocol.site.soon(() -> protocol.seeker.start("sheep/1", Placement.NEAR_CALLER, _ -> {}));
+    simulation.runUntil(
+        Duration.ofSeconds(5), () -> count(simulation, "kept processes spawned") > 0);
+
+    long start = simulation.now();
+    int[] left = {30_000};
+    for (int i = 0; i < left[0]; i++) {
+      protocol.site.soon(
+          () -> {
+            left[0]--;
+            starved.pause(Duration.ofMillis(100));
+          });
+    }
+    simulation.runUntil(Duration.ofSeconds(60), () -> left[0] == 0);
+
+    assertThat(Duration.ofNanos(simulation.now() - start)).isGreaterThan(Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(count(simulation, "names lost")).isZero();
+    assertThat(count(simulation, "kept processes spawned")).isOne();
   }
 
   @Test

@@ -1,0 +1,102 @@
+package dev.troupe.names.site;
+
+import dev.troupe.cluster.protocol.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * All of the protocol's work but for its leases, in order.
+ *
+ * <p>Invariant: at most one step of the host is the agenda's, and it is brief. So however much
+ * waits here, a renewal waits for one such step, and a node that falls behind keeps its names.
+ * Whoever adds tasks bounds their number, and the length of each.
+ */
+final class Agenda {
+  private static final long LONGEST_STEP = Duration.ofMillis(1).toNanos();
+  private static final int TASKS_PER_STEP = 256;
+  private static final long BEAT = Duration.ofMillis(20).toNanos();
+
+  private final Host<?> host;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger waiting = new AtomicInteger();
+  private final Map<Long, List<Runnable>> byBeat = new HashMap<>();
+
+  Agenda(Host<?> host) {
+    this.host = host;
+  }
+
+  /** Thread-safe. */
+  void add(Runnable task) {
+    tasks.add(task);
+    if (waiting.getAndIncrement() == 0) {
+      host.execute(this::step);
+    }
+  }
+
+  Host.Scheduled addAfter(Duration delay, Runnable task) {
+    return new Timer(delay, task);
+  }
+
+  /** Tasks that are due at about the same time share a timer, and then their packets. */
+  void addAfterAbout(long nanos, Runnable task) {
+    if (nanos < BEAT) {
+      host.schedule(Duration.ofNanos(nanos), () -> add(task));
+      return;
+    }
+    long now = host.nanoTime();
+    long beat = Math.floorDiv(now + nanos, BEAT) * BEAT;
+    List<Runnable> due = byBeat.computeIfAbsent(beat, _ -> new ArrayList<>());
+    due.add(task);
+    if (due.size() == 1) {
+      host.schedule(Duration.ofNanos(beat - now), () -> onBeat(beat, due));
+    }
+  }
+
+  private void onBeat(long beat, List<Runnable> due) {
+    byBeat.remove(beat);
+    due.forEach(this::add);
+  }
+
+  private void step() {
+    long start = host.nanoTime();
+    int most = Math.min(waiting.get(), TASKS_PER_STEP);
+    int done = 0;
+    do {
+      tasks.remove().run();
+    } while (++done < most && host.nanoTime() - start < LONGEST_STEP);
+    if (waiting.addAndGet(-done) > 0) {
+      host.execute(this::step);
+    }
+  }
+
+  /** It can still be cancelled when its time has come and it waits for its turn. */
+  private final class Timer implements Host.Scheduled, Runnable {
+    private final Runnable task;
+    private final Host.Scheduled alarm;
+    private boolean cancelled;
+
+    Timer(Duration delay, Runnable task) {
+      this.task = task;
+      alarm = host.schedule(delay, () -> add(this));
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+      alarm.cancel();
+    }
+  }
+}

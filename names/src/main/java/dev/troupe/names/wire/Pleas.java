@@ -1,0 +1,92 @@
+package dev.troupe.names.wire;
+
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+
+/**
+ * The pleas of a {@link Question.Petition}, packed end to end: after a heal a node makes hundreds
+ * of thousands. Each is a verb and a name, and the shard comes before it if that has changed.
+ */
+public final class Pleas {
+  /** What a replica is asked to do about a name. The order is part of the protocol. */
+  public enum Verb {
+    /** Grant it for as long as the lease lasts. */
+    CLAIM,
+    /** You have granted it to me, I hold it now, and its process has not been stopped. */
+    AFFIRM,
+    /** Like the next two: take back my grant as {@link Question.Parting} says, if I had one. */
+    WITHDRAW,
+    ABANDON,
+    FORGET;
+
+    public static Verb releasing(Question.Parting parting) {
+      return switch (parting) {
+        case WITHDRAW -> WITHDRAW;
+        case ABANDON -> ABANDON;
+        case FORGET -> FORGET;
+      };
+    }
+  }
+
+  /** Takes the pleas in order. */
+  public interface Reader {
+    /** {@code since} tells which group the holder takes the shard to have. */
+    void onPlea(Verb verb, int shard, long since, Spelling name);
+  }
+
+  /** A verb, a length and a name. */
+  public static final int LEAST_BYTES = 4;
+
+  private static final Verb[] VERBS = Verb.values();
+  private static final byte NEW_SHARD = -1;
+  private static final int MOST_BESIDE_A_NAME = 2 + Integer.BYTES + Long.BYTES + Short.BYTES;
+
+  private ByteBuffer packed = ByteBuffer.allocate(128);
+  private int shard = -1;
+  private long since;
+
+  public void add(Verb verb, int shard, long since, Spelling name) {
+    makeRoom(MOST_BESIDE_A_NAME + name.length());
+    if (shard != this.shard || since != this.since) {
+      this.shard = shard;
+      this.since = since;
+      packed.put(NEW_SHARD).putInt(shard).putLong(since);
+    }
+    packed.put((byte) verb.ordinal()).putShort((short) name.length());
+    packed.put(name.bytes, name.from, name.length());
+  }
+
+  public int length() {
+    return packed.position();
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
+  public Bytes toBytes() {
+    return Bytes.copyOf(packed.array(), 0, length());
+  }
+
+  public static void read(Bytes pleas, Reader reader) {
+    byte[] bytes = pleas.toArray();
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    int shard = 0;
+    long since = 0;
+    while (in.hasRemaining()) {
+      byte verb = in.get();
+      if (verb == NEW_SHARD) {
+        shard = in.getInt();
+        since = in.getLong();
+      } else {
+        int length = in.getShort();
+        var name = new Spelling(bytes, in.position(), in.position() + length);
+        in.position(name.to);
+        reader.onPlea(VERBS[verb], shard, since, name);
+      }
+    }
+  }
+
+  private void makeRoom(int bytes) {
+    if (packed.remaining() < bytes) {
+      packed = ByteBuffer.allocate(2 * packed.capacity() + bytes).put(packed.flip());
+    }
+  }
+}
