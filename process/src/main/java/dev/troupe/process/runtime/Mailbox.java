@@ -5,6 +5,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.schedule.Worker;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.Predicate;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: {@code inbox} is null exactly when the process is idle, so the one sender that
  * replaces null schedules it, and only the process itself puts null back. Senders push onto the
- * inbox; the process takes all of it at once and reverses it into {@code oldest}.
+ * inbox; the process takes all of it at once and reverses it into {@code oldest}. A letter for an
+ * idle process goes by {@link Handover} instead.
  */
 abstract class Mailbox<M> extends LocalPid<M> implements Task {
-  private static final Letter BUSY = Letter.notice("busy");
   private static final Letter CLOSED = Letter.notice("closed");
 
   private static final VarHandle INBOX =
@@ -33,8 +34,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   private final MailboxLimit limit;
 
-  /** Null, the newest letter, one of the two markers, or the {@link Wait} of a blocked receive. */
-  private volatile @Nullable Object inbox = BUSY;
+  /**
+   * Null, the newest letter, {@link #CLOSED}, the {@link Wait} of a blocked receive, or else this
+   * mailbox itself: busy, with nothing new. The collector ignores a reference to oneself.
+   */
+  private volatile @Nullable Object inbox = this;
 
   /** The count and the bytes of the waiting messages in one word; negative once closed. */
   private volatile long load;
@@ -50,12 +54,36 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   /** The class that stands for this process in logs. */
   abstract Class<?> kind();
 
+  /** Takes a turn, which begins with {@code first} if there is one. */
+  abstract void run(Worker worker, @Nullable Letter first);
+
+  @Override
+  public final void run(Worker worker) {
+    run(worker, null);
+  }
+
   @Override
   public final void deliver(M message, int bytes) {
     Letter letter = Letter.message(message, bytes);
-    if (charge(letter)) {
-      post(letter);
+    if (!handOver(letter) && charge(letter)) {
+      push(letter);
     }
+  }
+
+  /**
+   * Wakes the process with this letter, if it is idle and the letter too light to matter to any
+   * bound. The letter is neither charged nor changed, so many receivers can share it.
+   */
+  final boolean handOver(Letter letter) {
+    boolean taken =
+        inbox == null
+            && MailboxBudget.ignores(letter.bytes)
+            && letter.bytes <= limit.bytes() / 2
+            && INBOX.compareAndSet(this, null, this);
+    if (taken) {
+      engine.scheduler.submit(new Handover(this, letter));
+    }
+    return taken;
   }
 
   @Override
@@ -83,15 +111,21 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return bytesOf(Math.max(0, load));
   }
 
-  /** Queues a letter that is a notice or has been charged. */
-  final void post(Letter letter) {
+  /** Queues a notice. */
+  final void post(Letter notice) {
+    if (!handOver(notice)) {
+      push(notice);
+    }
+  }
+
+  private void push(Letter letter) {
     Object newest;
     do {
       newest = inbox;
       if (newest == CLOSED) {
         return;
       }
-      letter.next = newest != BUSY && newest instanceof Letter older ? older : null;
+      letter.next = newest instanceof Letter older ? older : null;
     } while (!INBOX.compareAndSet(this, newest, letter));
     if (newest == null) {
       engine.scheduler.submit(this);
@@ -163,7 +197,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
         return null;
       }
       lastLook = patience.isOver();
-      if (!lastLook && inbox == BUSY) {
+      if (!lastLook && inbox == this) {
         awaitLetter(patience);
       }
       letter = collect();
@@ -181,7 +215,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   final void rest() {
     if (inbox == CLOSED) {
       oldest = null;
-    } else if (oldest != null || !INBOX.compareAndSet(this, BUSY, null)) {
+    } else if (oldest != null || !INBOX.compareAndSet(this, this, null)) {
       engine.scheduler.submit(this);
     }
   }
@@ -198,9 +232,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   private void awaitLetter(Patience patience) {
     var wait = new Wait();
-    if (INBOX.compareAndSet(this, BUSY, wait)) {
+    if (INBOX.compareAndSet(this, this, wait)) {
       patience.await(wait);
-      INBOX.compareAndSet(this, wait, BUSY);
+      INBOX.compareAndSet(this, wait, this);
     }
   }
 
@@ -217,10 +251,10 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     Object newest;
     do {
       newest = inbox;
-      if (newest == BUSY || newest == CLOSED) {
+      if (newest == this || newest == CLOSED) {
         return null;
       }
-    } while (!INBOX.compareAndSet(this, newest, BUSY));
+    } while (!INBOX.compareAndSet(this, newest, this));
     Letter reversed = null;
     for (Letter letter = (Letter) newest; letter != null; ) {
       Letter older = letter.next;

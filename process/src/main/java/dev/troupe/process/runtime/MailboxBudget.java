@@ -28,6 +28,11 @@ final class MailboxBudget {
     this.reports = reports;
   }
 
+  /** Whether a mailbox that holds no more than this counts for nothing. */
+  static boolean ignores(int bytes) {
+    return bytes >> GRAIN_BITS == 0;
+  }
+
   long usedBytes() {
     return usedGrains.get() << GRAIN_BITS;
   }

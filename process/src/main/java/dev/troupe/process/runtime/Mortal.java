@@ -6,6 +6,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.Worker;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -21,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
+  private static final VarHandle RUNNER = Fields.handle(MethodHandles.lookup(), "runner", int.class);
 
   /** Why the process died; null while it lives. */
   private volatile @Nullable Reason fate;
 
-  /** Set while a worker runs this process. */
-  volatile @Nullable Turn turn;
+  /** The number of the worker that runs this process now, or 0. */
+  private volatile int runner;
 
   private volatile @Nullable Attachment attached;
   private Links links = Links.NONE;
@@ -42,6 +44,25 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   /** The process is gone and its names are free, but nobody has been told yet. */
   abstract void onBuried(Reason reason);
+
+  final void beginTurnOn(Worker worker) {
+    runner = worker.number();
+  }
+
+  final void endTurn() {
+    RUNNER.setRelease(this, 0);
+  }
+
+  final boolean isRunning() {
+    return runner != 0;
+  }
+
+  /** The turn that is running this process, or was a moment ago. */
+  final @Nullable Turn turn() {
+    int number = runner;
+    Worker worker = number == 0 ? null : engine.scheduler.worker(number);
+    return worker != null && worker.local() instanceof Turn turn ? turn : null;
+  }
 
   final boolean isAlive() {
     return fate == null;
@@ -219,8 +240,8 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   private void buryWhenStill(Reason reason) {
-    Turn last = turn;
-    while (last != null && last.isActing() && turn == last) {
+    Turn last = turn();
+    while (last != null && last.isActing() && turn() == last) {
       Thread.yield();
     }
     bury(reason);

@@ -52,12 +52,12 @@ final class Process<M> extends Mortal<M> {
   }
 
   @Override
-  public void run(Worker worker) {
+  void run(Worker worker, @Nullable Letter first) {
     Turn mine = Turn.of(worker);
     mine.process = this;
-    turn = mine;
-    Reason end = takeTurn(mine, new ProcessContext<>(this));
-    turn = null;
+    beginTurnOn(worker);
+    Reason end = takeTurn(mine, new ProcessContext<>(this), first);
+    endTurn();
     mine.process = null;
     mine.handling = null;
     if (end != null) {
@@ -120,7 +120,7 @@ final class Process<M> extends Mortal<M> {
   }
 
   ProcessInfo describe() {
-    return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, turn != null);
+    return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, isRunning());
   }
 
   List<String> labels() {
@@ -133,7 +133,7 @@ final class Process<M> extends Mortal<M> {
 
   @Override
   void onTerminated() {
-    Turn running = turn;
+    Turn running = turn();
     if (running != null) {
       running.interrupt(this);
     }
@@ -152,15 +152,16 @@ final class Process<M> extends Mortal<M> {
   }
 
   /** Returns the reason if the process is to end. */
-  private @Nullable Reason takeTurn(Turn mine, ProcessContext<M> self) {
+  private @Nullable Reason takeTurn(Turn mine, ProcessContext<M> self, @Nullable Letter first) {
     Reason end;
     try {
       if (!started && mayAct()) {
         start(self);
       }
-      for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); ) {
+      Letter handedOver = first;
+      for (mine.begin(); stopReason() == null && mine.goesOn(isBehind()); handedOver = null) {
         reorder();
-        Letter letter = take();
+        Letter letter = handedOver != null ? handedOver : take();
         if (letter == null || !mayAct()) {
           return null;
         }

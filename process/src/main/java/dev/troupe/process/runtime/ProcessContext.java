@@ -224,8 +224,8 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   /** The running turn, if this is its thread and the process lives. */
   private Turn turn() {
     process.requireAlive();
-    Turn turn = process.turn;
-    if (turn == null || turn.worker == null || !turn.worker.isCurrent()) {
+    Turn turn = Turn.ofCaller();
+    if (turn.process != process) {
       throw new IllegalStateException(
           "The context of %s was used outside its handlers; send a message to its pid instead"
               .formatted(process));

@@ -178,8 +178,10 @@ final class Turn {
       if (remote != null) {
         remote.getFirst().deliverAll(remote, message, bytes);
       }
+      Letter shared = Letter.message(message, bytes);
       for (Object receiver : all) {
-        if (receiver instanceof LocalPid<?> local) {
+        if (receiver instanceof LocalPid<?> local
+            && !(local instanceof Mailbox<?> mailbox && mailbox.handOver(shared))) {
           ((LocalPid<M>) local).deliver(message, bytes);
         }
       }

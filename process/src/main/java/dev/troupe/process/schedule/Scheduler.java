@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fixed number of seats, each with a worker.
@@ -18,6 +19,7 @@ public final class Scheduler implements AutoCloseable {
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
   final Arrivals arrivals = new Arrivals();
+  final Roster roster = new Roster();
 
   private final AtomicReferenceArray<Worker> seats;
   private final ThreadFactory threads;
@@ -57,6 +59,11 @@ public final class Scheduler implements AutoCloseable {
     } else {
       submitFromOutside(task);
     }
+  }
+
+  /** The worker that has this {@link Worker#number} at present. */
+  public @Nullable Worker worker(int number) {
+    return roster.get(number);
   }
 
   /** Whether nothing runs or is about to, apart from tasks parked in a {@link Wait}. */

@@ -6,6 +6,11 @@ public interface Task {
   /** Does the work on {@code worker}'s thread. */
   void run(Worker worker);
 
+  /** Whose work this is, for {@link Worker#interrupt}. */
+  default Object owner() {
+    return this;
+  }
+
   /** Whether the last run was slow, so that the next should get a thread of its own. */
   default boolean isSlow() {
     return false;

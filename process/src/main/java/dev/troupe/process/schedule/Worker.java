@@ -39,13 +39,14 @@ public final class Worker {
   private volatile boolean asleep;
   private @Nullable Task task;
   private @Nullable Object local;
+  private int number;
 
   /** The first worker of a seat. */
   Worker(Scheduler scheduler, int seat) {
     this.scheduler = scheduler;
     this.seat = seat;
     this.queue = new RunQueue();
-    this.thread = scheduler.newThread(() -> serve(null, 0));
+    this.thread = newThread(() -> serve(null, 0));
   }
 
   /** The successor of a detached worker. It first gives {@code suspects} tasks a thread each. */
@@ -56,7 +57,7 @@ public final class Worker {
     boolean willing = detached.isCurrent();
     this.queue = willing ? detached.queue : new RunQueue();
     RunQueue inherited = willing ? null : detached.queue;
-    this.thread = scheduler.newThread(() -> serve(inherited, suspects));
+    this.thread = newThread(() -> serve(inherited, suspects));
   }
 
   /** A worker that is detached from the start, for one task. */
@@ -66,7 +67,7 @@ public final class Worker {
     this.queue = parent.queue;
     this.task = only;
     this.step = DETACHED;
-    this.thread = scheduler.newThread(() -> runAlone(only));
+    this.thread = newThread(() -> runAlone(only));
   }
 
   /** The worker that the calling thread is, if any. */
@@ -77,6 +78,11 @@ public final class Worker {
   /** Whether the calling thread is this worker. */
   public boolean isCurrent() {
     return thread == Thread.currentThread();
+  }
+
+  /** Positive, and no other worker's for as long as this one runs. */
+  public int number() {
+    return number;
   }
 
   /** A number whose low bits tend to differ between the workers that run at the same time. */
@@ -99,13 +105,13 @@ public final class Worker {
     detachAt(step, 0);
   }
 
-  /** Interrupts this worker if, and only if, it is still running {@code victim}. */
-  public boolean interrupt(Task victim) {
+  /** Interrupts this worker if, and only if, it is still running a task of {@code victim}. */
+  public boolean interrupt(Object victim) {
     long seen = step;
-    if (task == victim) {
+    if (runs(victim)) {
       detachAt(seen, 0);
     }
-    if (step != DETACHED || task != victim) {
+    if (step != DETACHED || !runs(victim)) {
       return false;
     }
     thread.interrupt();
@@ -163,6 +169,24 @@ public final class Worker {
     }
   }
 
+  private boolean runs(Object owner) {
+    Task running = task;
+    return running != null && running.owner() == owner;
+  }
+
+  private Thread newThread(Runnable body) {
+    return scheduler.newThread(
+        () -> {
+          CURRENT.set(this);
+          number = scheduler.roster.add(this);
+          try {
+            body.run();
+          } finally {
+            scheduler.roster.remove(number);
+          }
+        });
+  }
+
   private boolean detachAt(long seen, int suspects) {
     if (seen == DETACHED || seen % 2 == 0) {
       return false;
@@ -177,7 +201,6 @@ public final class Worker {
   }
 
   private void serve(@Nullable RunQueue inherited, int suspects) {
-    CURRENT.set(this);
     while (inherited != null && queue.stealFrom(inherited)) {
       shareIfWorthIt();
     }
@@ -207,7 +230,6 @@ public final class Worker {
   }
 
   private void runAlone(Task only) {
-    CURRENT.set(this);
     scheduler.onProgress();
     long start = System.nanoTime();
     only.setSlow(true);
