@@ -19,12 +19,20 @@ import org.jspecify.annotations.Nullable;
  * the caller's death settles it; from then on it is a dead pid, so a late reply goes nowhere.
  */
 final class Call<R> extends Phantom<R> {
+  /**
+   * A call that times out this soon is not tied to its caller unless somebody watches it. Nobody
+   * else could tell, and the tie is a third of what a call costs the collector.
+   */
+  private static final Duration BRIEF = Duration.ofSeconds(5);
+
   private final Destination<?> target;
   private final Turn turn = Turn.ofCaller();
   private final @Nullable Process<?> caller = turn.process;
+  private final boolean endsWithCaller;
   private final Consumer<Outcome<R>> listener;
   private final AtomicReference<@Nullable Outcome<R>> outcome = new AtomicReference<>();
   private volatile @Nullable Alarm timeout;
+  private volatile boolean tied;
 
   private final Watch watch =
       new Watch() {
@@ -45,9 +53,10 @@ final class Call<R> extends Phantom<R> {
       };
 
   /** {@code listener} runs on the thread that settles the call, so it must be brief. */
-  private Call(Destination<?> target, Consumer<Outcome<R>> listener) {
+  private Call(Destination<?> target, boolean endsWithCaller, Consumer<Outcome<R>> listener) {
     super(target.engine());
     this.target = target;
+    this.endsWithCaller = endsWithCaller;
     this.listener = listener;
   }
 
@@ -55,7 +64,7 @@ final class Call<R> extends Phantom<R> {
       Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
     var wait = new Wait();
     Destination<M> bound = target.bindForCall();
-    var call = new Call<R>(bound, _ -> wait.open());
+    var call = new Call<R>(bound, true, _ -> wait.open());
     if (call.caller == call.target) {
       throw call.failure(Reason.CALLING_SELF);
     }
@@ -85,7 +94,7 @@ final class Call<R> extends Phantom<R> {
                       }
                     });
     Destination<M> bound = target.bindForCall();
-    new Call<>(bound, complete).send(bound, request, false).failAfter(timeout);
+    new Call<>(bound, false, complete).send(bound, request, false).failAfter(timeout);
     return future;
   }
 
@@ -98,7 +107,9 @@ final class Call<R> extends Phantom<R> {
       Duration timeout,
       Consumer<Outcome<R>> listener) {
     Destination<M> bound = target.bindForCall();
-    new Call<>(bound, listener).send(bound, request, true).failAfter(timeout);
+    new Call<>(bound, true, listener)
+        .send(bound, request, timeout.compareTo(BRIEF) > 0)
+        .failAfter(timeout);
   }
 
   @Override
@@ -111,13 +122,35 @@ final class Call<R> extends Phantom<R> {
     settle(new Outcome.Failed<>(reason));
   }
 
-  private <M> Call<R> send(
-      Destination<M> to, Function<Pid<R>, ? extends M> request, boolean endsWithCaller) {
+  @Override
+  public void watch(Watch watcher) {
+    super.watch(watcher);
+    tieToCaller();
+  }
+
+  private void tieToCaller() {
+    if (caller == null || !endsWithCaller) {
+      return;
+    }
+    synchronized (caller) {
+      if (tied) {
+        return;
+      }
+      tied = true; // Before the look at the outcome, since retiring does the two the other way.
+      if (!caller.isBuried() && outcome.get() == null) {
+        caller.tie(watch);
+        return;
+      }
+    }
+    watch.cut();
+  }
+
+  private <M> Call<R> send(Destination<M> to, Function<Pid<R>, ? extends M> request, boolean tie) {
     turn.act(
         () -> {
           engine.table.add(this);
-          if (caller != null && endsWithCaller) {
-            caller.tie(watch);
+          if (tie) {
+            tieToCaller();
           }
           to.watch(watch);
         });
@@ -165,7 +198,7 @@ final class Call<R> extends Phantom<R> {
       alarm.cancel();
     }
     target.unwatch(watch);
-    if (caller != null) {
+    if (caller != null && tied) {
       caller.untie(watch);
     }
     Watch watchers = markBuried();

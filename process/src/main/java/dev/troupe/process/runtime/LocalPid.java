@@ -37,7 +37,7 @@ abstract class LocalPid<M> extends AnyPid<M> {
   }
 
   @Override
-  public final void watch(Watch watch) {
+  public void watch(Watch watch) {
     synchronized (this) {
       if (!buried) {
         watchers = watch.addTo(watchers);

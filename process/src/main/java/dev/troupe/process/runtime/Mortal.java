@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
-  private static final VarHandle RUNNER = Fields.handle(MethodHandles.lookup(), "runner", int.class);
+  private static final VarHandle RUNNER =
+      Fields.handle(MethodHandles.lookup(), "runner", int.class);
 
   /** Why the process died; null while it lives. */
   private volatile @Nullable Reason fate;

@@ -4,6 +4,7 @@ package dev.troupe.process.time;
 public final class Alarm {
   static final int UNQUEUED = -1;
 
+  final AlarmHeap heap;
   final long deadline;
   final long sequence;
   final Runnable action;
@@ -11,8 +12,9 @@ public final class Alarm {
 
   private final Clock clock;
 
-  Alarm(Clock clock, long deadline, long sequence, Runnable action) {
+  Alarm(Clock clock, AlarmHeap heap, long deadline, long sequence, Runnable action) {
     this.clock = clock;
+    this.heap = heap;
     this.deadline = deadline;
     this.sequence = sequence;
     this.action = action;

@@ -2,6 +2,7 @@ package dev.troupe.process.time;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,7 +14,13 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   /** Some 70 years: longer delays are cut to this, so that deadlines cannot overflow. */
   private static final long FOREVER_NANOS = Long.MAX_VALUE / 4;
 
-  private final AlarmHeap alarms = new AlarmHeap();
+  /**
+   * Alarms whose delays are alike share a heap. A new one then belongs near its end, instead of
+   * climbing past every longer timer, and most are cancelled before they have moved far.
+   */
+  private final AlarmHeap[] heaps =
+      Stream.generate(AlarmHeap::new).limit(Long.SIZE / 2 + 1).toArray(AlarmHeap[]::new);
+
   private long sequence;
 
   /** A delay in nanoseconds, never negative and safe to add to the time. */
@@ -27,10 +34,11 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   /** Sets an alarm. Its action runs on the clock's thread, so it must be brief. */
   public final Alarm after(long nanos, Runnable action) {
     long deadline = now() + nanos;
+    AlarmHeap heap = heaps[Long.numberOfLeadingZeros(nanos) / 2];
     Alarm alarm;
-    synchronized (alarms) {
-      alarm = new Alarm(this, deadline, sequence++, action);
-      alarms.add(alarm);
+    synchronized (heaps) {
+      alarm = new Alarm(this, heap, deadline, sequence++, action);
+      heap.add(alarm);
     }
     onAlarmSet(deadline);
     return alarm;
@@ -42,14 +50,14 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   void onAlarmSet(long deadline) {}
 
   final void cancel(Alarm alarm) {
-    synchronized (alarms) {
-      alarms.remove(alarm);
+    synchronized (heaps) {
+      alarm.heap.remove(alarm);
     }
   }
 
   final long nextDeadline() {
-    synchronized (alarms) {
-      Alarm earliest = alarms.earliest();
+    synchronized (heaps) {
+      Alarm earliest = earliest();
       return earliest == null ? Long.MAX_VALUE : earliest.deadline;
     }
   }
@@ -66,13 +74,24 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   }
 
   private @Nullable Alarm takeDue(long now) {
-    synchronized (alarms) {
-      Alarm earliest = alarms.earliest();
+    synchronized (heaps) {
+      Alarm earliest = earliest();
       if (earliest == null || earliest.deadline > now) {
         return null;
       }
-      alarms.remove(earliest);
+      earliest.heap.remove(earliest);
       return earliest;
     }
+  }
+
+  private @Nullable Alarm earliest() {
+    Alarm earliest = null;
+    for (AlarmHeap heap : heaps) {
+      Alarm first = heap.earliest();
+      if (first != null && (earliest == null || first.isBefore(earliest))) {
+        earliest = first;
+      }
+    }
+    return earliest;
   }
 }

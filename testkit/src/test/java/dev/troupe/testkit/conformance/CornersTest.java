@@ -209,4 +209,21 @@ record CornersTest(Testbed testbed, Probe<String> probe) {
       spawner.expectNothing();
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplyPidDiesWithItsCallerWhetherItIsWatchedBeforeOrAfter(boolean before) {
+    Probe<Pid<String>> server = testbed.probe();
+    probe.run(self -> self.<Pid<String>, String>ask(server.pid(), reply -> reply, SECOND, _ -> {}));
+    Pid<String> reply = server.expectMessage();
+    if (before) {
+      server.monitor(reply);
+    }
+    testbed.processes().kill(probe.pid());
+    testbed.settle();
+    if (!before) {
+      server.monitor(reply);
+    }
+    server.expectDown(reply);
+  }
 }

@@ -2,7 +2,6 @@ package dev.troupe.tidewire.workload;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +13,9 @@ public final class Share {
   private final int[] rooms;
   private final int[] users;
   private final double[] cumulativeRate;
+
+  /** For each equal slice of the whole rate, the membership in which it begins. */
+  private final int[] guide;
 
   /**
    * The memberships that the users in {@code hosted} have in the rooms {@code from} to {@code to}.
@@ -37,6 +39,11 @@ public final class Share {
     rooms = foundRooms.toIntArray();
     users = foundUsers.toIntArray();
     cumulativeRate = rates.toDoubleArray();
+    guide = new int[rooms.length];
+    for (int slice = 0, membership = 0; slice < guide.length; slice++) {
+      membership = search(membership, rate * slice / guide.length);
+      guide[slice] = membership;
+    }
   }
 
   /** How many memberships there are. They are numbered from 0, in order of room. */
@@ -61,7 +68,15 @@ public final class Share {
 
   /** Draws the membership that makes the next post. */
   public int drawPoster(RandomGenerator random) {
-    int found = Arrays.binarySearch(cumulativeRate, random.nextDouble(postsPerSecond()));
-    return found < 0 ? -found - 1 : found;
+    double share = random.nextDouble();
+    return search(guide[(int) (share * guide.length)], share * postsPerSecond());
+  }
+
+  private int search(int from, double rate) {
+    int membership = from;
+    while (membership < size() - 1 && cumulativeRate[membership] <= rate) {
+      membership++;
+    }
+    return membership;
   }
 }
