@@ -51,8 +51,8 @@ public record Bench(
   private static final Duration POLL = Duration.ofMillis(50);
 
   /**
-   * A young collection mostly scans the cards of processes that have had a message. So it should be
-   * rare, the cards small, and most of them cleaned beforehand.
+   * A young collection mostly scans the cards of processes that have had a call. So it should be
+   * rare, the cards small, and all cleaned beforehand. What outlives two is there to stay.
    */
   private static final List<String> COLLECTOR =
       List.of(
@@ -60,7 +60,8 @@ public record Bench(
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1MaxNewSizePercent=80",
           "-XX:GCCardSizeInBytes=128",
-          "-XX:G1RSetUpdatingPauseTimePercent=1");
+          "-XX:G1RSetUpdatingPauseTimePercent=0",
+          "-XX:MaxTenuringThreshold=1");
 
   /** Seconds for the nodes to settle and finish, after which they are killed. */
   private static final double END_PATIENCE = 180;
