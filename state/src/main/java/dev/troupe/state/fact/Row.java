@@ -1,11 +1,12 @@
 package dev.troupe.state.fact;
 
 import dev.troupe.process.Bytes;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
  * One write to one place under a key. Its dot is {@code (writer, counter)}, unique in the key's
- * shard. A writer's later row at the same place removes its earlier one.
+ * shard. Where a writer has several at one place, readers heed the latest.
  *
  * @param place the key's type and the path within it; see {@link Places}
  */
@@ -15,6 +16,38 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
   /** Where the row sorts among those of its key. */
   public Bytes position() {
     return Places.withNumber(place, writer);
+  }
+
+  /** The same fact at a position of its own, just after the one that it gives up to a later row. */
+  public Row displaced() {
+    return new Row(key, Places.withNumber(position(), counter), writer, counter, value);
+  }
+
+  /** What readers heed: each writer's latest row at each place, as it was written. */
+  public static List<Row> latest(List<Row> rows) {
+    if (rows.stream().noneMatch(Row::isDisplaced)) {
+      return rows;
+    }
+    var latest = new LinkedHashMap<Bytes, Row>();
+    for (Row each : rows) {
+      Row row = each.isDisplaced() ? each.asWritten() : each;
+      latest.merge(row.position(), row, (one, other) -> one.counter > other.counter ? one : other);
+    }
+    return List.copyOf(latest.values());
+  }
+
+  /** No other place ends in the row's own dot, since a writer's id is random and private. */
+  private boolean isDisplaced() {
+    int at = place.length() - 2 * Long.BYTES;
+    return at > 0
+        && place.get(at + Long.BYTES - 1) == (byte) writer
+        && place.asBuffer().getLong(at) == writer
+        && place.asBuffer().getLong(at + Long.BYTES) == counter;
+  }
+
+  private Row asWritten() {
+    Bytes written = Bytes.copyOf(place.toArray(), 0, place.length() - 2 * Long.BYTES);
+    return new Row(key, written, writer, counter, value);
   }
 
   /** Its size, without framing. */

@@ -24,6 +24,6 @@ final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
 
   @Override
   Long value(List<Row> rows) {
-    return rows.stream().mapToLong(row -> row.value().asBuffer().getLong()).sum();
+    return Row.latest(rows).stream().mapToLong(row -> row.value().asBuffer().getLong()).sum();
   }
 }

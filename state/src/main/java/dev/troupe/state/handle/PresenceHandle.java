@@ -40,10 +40,11 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
   @Override
   Map<Pid<?>, T> value(List<Row> rows) {
     var entries = new HashMap<Pid<?>, T>();
-    rows.forEach(
-        row ->
-            entries.put(
-                location.owner(row), location.codec().decode(Attendee.metadata(row), type)));
+    Row.latest(rows)
+        .forEach(
+            row ->
+                entries.put(
+                    location.owner(row), location.codec().decode(Attendee.metadata(row), type)));
     return Map.copyOf(entries);
   }
 

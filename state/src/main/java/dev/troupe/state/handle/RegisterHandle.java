@@ -30,7 +30,7 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
 
   @Override
   Set<T> value(List<Row> rows) {
-    return rows.stream()
+    return Row.latest(rows).stream()
         .map(row -> location.codec().decode(row.value().toArray(), type))
         .collect(Collectors.toUnmodifiableSet());
   }

@@ -14,10 +14,10 @@ public sealed interface StateMessage {
   }
 
   /** All entries of a {@link Put} are on disk, except for the clashes. */
-  record Stored(long batch, List<Clash> clashes, List<Replacement> replacements)
+  record Stored(long batch, List<Clash> clashes, List<Displacement> displacements)
       implements StateMessage {
-    /** The rows of the entry at {@code index} have replaced these encoded dots of their writer. */
-    public record Replacement(int index, Bytes dots) {}
+    /** The rows of the entry at {@code index} have displaced these encoded dots of their writer. */
+    public record Displacement(int index, Bytes dots) {}
 
     /** The entry at {@code index} was declined, since its key holds a {@code type}. */
     public record Clash(int index, String type) {}

@@ -72,7 +72,7 @@ public final class Replica {
   private static Stored merge(Store store, Put put) {
     List<Put.Entry> entries = put.entries();
     var clashes = new ArrayList<Stored.Clash>();
-    var replacements = new ArrayList<Stored.Replacement>();
+    var displacements = new ArrayList<Stored.Displacement>();
     for (int index = 0; index < entries.size(); index++) {
       Delta delta = entries.get(index).delta();
       Optional<String> otherType =
@@ -80,14 +80,14 @@ public final class Replica {
       if (otherType.isPresent()) {
         clashes.add(new Stored.Clash(index, otherType.get()));
       } else {
-        var replaced = new Dots();
-        store.merge(delta, replaced);
-        if (!replaced.isEmpty()) {
-          replacements.add(new Stored.Replacement(index, replaced.encode()));
+        var displaced = new Dots();
+        store.merge(delta, displaced);
+        if (!displaced.isEmpty()) {
+          displacements.add(new Stored.Displacement(index, displaced.encode()));
         }
       }
     }
-    return new Stored(put.batch(), List.copyOf(clashes), List.copyOf(replacements));
+    return new Stored(put.batch(), List.copyOf(clashes), List.copyOf(displacements));
   }
 
   /** Answers one query. */

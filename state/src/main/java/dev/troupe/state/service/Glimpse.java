@@ -28,7 +28,7 @@ public record Glimpse(List<Entry> entries, boolean more) {
 
   static Glimpse of(Slice slice, int limit, Codec codec) {
     Map<Bytes, List<Row>> byPlace = new LinkedHashMap<>();
-    for (Row row : slice.rows()) {
+    for (Row row : Row.latest(slice.rows())) {
       // Part of a counter's rows would add up to a wrong number.
       Bytes place = placeOf(row);
       if (!slice.hasMore() || !Places.isWithin(slice.next(), place)) {

@@ -8,6 +8,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
 import dev.troupe.state.memory.RowTree;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,16 +50,25 @@ final class Shard {
     log.replay(
         pageNumber,
         page,
-        (entry, value) -> {
-          if (ledger.see(Layout.writer(entry), Layout.counter(value))) {
-            recent.add(entry, value);
-          }
-        },
+        this::replayRow,
         dots -> {
           for (var live = ledger.remove(Dots.decode(dots)).cursor(); live.advance(); ) {
             recent.remove(live.writer(), live.counter());
           }
         });
+  }
+
+  /** A row that was displaced is in the log again, unless it was settled on that occasion. */
+  private void replayRow(byte[] entry, byte[] value) {
+    long writer = Layout.writer(entry);
+    int counter = Layout.counter(value);
+    if (ledger.see(writer, counter) || recent.remove(writer, counter) != null) {
+      byte[] displaced = recent.get(entry);
+      if (displaced != null) {
+        recent.remove(writer, Layout.counter(displaced));
+      }
+      recent.add(entry, value);
+    }
   }
 
   /** Recovers the older removals, after the log: what was seen and has no row is removed. */
@@ -95,9 +105,11 @@ final class Shard {
   /**
    * Takes in a row, and returns whether it was news.
    *
-   * @param replaced is told of a dot that gives way to its writer's later row
+   * @param displaced is told of its writer's earlier row at the same place. That stays live: if
+   *     this node removed it on its own, no remove would observe it, and one lost disk would bring
+   *     it back
    */
-  boolean add(Row row, Dots replaced) {
+  boolean add(Row row, Dots displaced) {
     if (!ledger.see(row.writer(), row.counter())) {
       return false;
     }
@@ -105,21 +117,27 @@ final class Shard {
     byte[] existing = recent.get(entry);
     existing = existing != null ? existing : settled.get(entry);
     if (existing != null) {
-      int older = Math.min(row.counter(), Layout.counter(existing));
-      ledger.remove(row.writer(), older);
-      replaced.add(row.writer(), older);
-      log.addRemoval(Dots.of(row.writer(), older).encode());
-      if (older == row.counter()) {
+      Row other = Layout.decodeRow(entry, existing);
+      if (other.counter() > row.counter()) {
+        putDisplaced(row);
         return true;
       }
-      delete(row.writer(), older);
+      displaced.add(other.writer(), other.counter());
+      delete(other.writer(), other.counter());
+      putDisplaced(other);
     }
-    put(entry, Layout.rowValue(row));
-    watched.onAdded(row);
+    put(entry, row);
     return true;
   }
 
-  private void put(byte[] entry, byte[] value) {
+  private void putDisplaced(Row row) {
+    Row displaced = row.displaced();
+    put(Layout.entry(displaced), displaced);
+  }
+
+  private void put(byte[] entry, Row row) {
+    byte[] value = Layout.rowValue(row);
+    watched.onAdded(row);
     if (recent.hasRoom(entry, value)) {
       recent.add(entry, value);
       log.addRow(entry, value);
@@ -171,7 +189,8 @@ final class Shard {
     log.dropOldest(
         bytes,
         (entry, value) -> {
-          if (recent.has(Layout.writer(entry), Layout.counter(value))) {
+          byte[] now = recent.read(Layout.writer(entry), Layout.counter(value), (at, _) -> at);
+          if (Arrays.equals(entry, now)) {
             keep.accept(entry, value);
           }
         });

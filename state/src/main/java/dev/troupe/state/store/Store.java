@@ -106,10 +106,8 @@ public final class Store {
     return merge(delta, new Dots());
   }
 
-  /**
-   * The same, and notes in {@code replaced} the dots that gave way to their writer's later rows.
-   */
-  public int merge(Delta delta, Dots replaced) {
+  /** The same, and notes in {@code displaced} the earlier rows that its rows have displaced. */
+  public int merge(Delta delta, Dots displaced) {
     Shard shard = shard(delta.shard());
     changed.add(shard);
     if (delta.removed().length() > 0) {
@@ -117,7 +115,7 @@ public final class Store {
     }
     int news = 0;
     for (Row row : delta.rows()) {
-      news += shard.add(row, replaced) ? row.bytes() : 0;
+      news += shard.add(row, displaced) ? row.bytes() : 0;
     }
     return news;
   }

@@ -125,7 +125,7 @@ public final class Attendance {
     writer.write(
         new Delta(shard, List.of(), dots.encode()),
         false,
-        outcome -> {
+        (outcome, _) -> {
           if (outcome instanceof WriteOutcome.Acknowledged) {
             sendRemovals(shard);
           } else {

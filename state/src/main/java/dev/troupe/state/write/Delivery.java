@@ -9,7 +9,7 @@ import dev.troupe.state.fact.Dots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One delta on its way to three disks, and the nodes that it was sent to. */
@@ -29,8 +29,8 @@ final class Delivery {
     Status status = Status.AWAITED;
     long sentAt;
 
-    /** The encoded dots that the delta's rows replaced on that node. */
-    Bytes replaced = Bytes.EMPTY;
+    /** The encoded dots that the delta's rows displaced on that node. */
+    Bytes displaced = Bytes.EMPTY;
 
     /** False for the copy that the writer keeps only so that it can observe its own write. */
     boolean counts = true;
@@ -47,7 +47,7 @@ final class Delivery {
 
   final Delta delta;
   final long started;
-  final Consumer<WriteOutcome> done;
+  final BiConsumer<WriteOutcome, Delta> done;
   final List<Copy> copies = new ArrayList<>(Group.HOMES);
   boolean checked;
   boolean ended;
@@ -55,7 +55,7 @@ final class Delivery {
   /** Why it is refused, if every node declines it. */
   String clash = "";
 
-  Delivery(Delta delta, boolean checked, long started, Consumer<WriteOutcome> done) {
+  Delivery(Delta delta, boolean checked, long started, BiConsumer<WriteOutcome, Delta> done) {
     this.delta = delta;
     this.checked = checked;
     this.started = started;
@@ -80,20 +80,17 @@ final class Delivery {
     return count;
   }
 
-  /** What the rows replaced, if that was not the same on every node that has stored them. */
-  Optional<Delta> unevenRemovals() {
-    Copy first = null;
+  /** The delta, with the removal of the earlier rows that it has displaced, if there are any. */
+  Optional<Delta> withDisplacedRemoved() {
+    Dots removed = null;
     for (Copy copy : copies) {
-      if (copy.status == Status.STORED) {
-        first = first == null ? copy : first;
-        if (!copy.replaced.equals(first.replaced)) {
-          var dots = new Dots();
-          copies.forEach(each -> dots.addAll(Dots.decode(each.replaced)));
-          return Optional.of(new Delta(delta.shard(), List.of(), dots.encode()));
-        }
+      if (copy.displaced.length() > 0) {
+        removed = removed == null ? Dots.decode(delta.removed()) : removed;
+        removed.addAll(Dots.decode(copy.displaced));
       }
     }
-    return Optional.empty();
+    return Optional.ofNullable(removed)
+        .map(dots -> new Delta(delta.shard(), delta.rows(), dots.encode()));
   }
 
   int hopeful() {

@@ -13,6 +13,7 @@ import dev.troupe.state.read.Scan;
 import dev.troupe.state.write.Mutation.*;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -190,13 +191,13 @@ public final class Mutator {
     deliver(
         delta,
         checked,
-        outcome ->
+        (outcome, sent) ->
             done.accept(
                 switch (outcome) {
                   case WriteOutcome.Acknowledged _ -> Ending.ACKNOWLEDGED;
                   case WriteOutcome.Refused _ -> new Ending(outcome, mutation);
                   case WriteOutcome.Unknown _ ->
-                      new Ending(outcome, new Resend(mutation.key(), delta, Optional.empty()));
+                      new Ending(outcome, new Resend(mutation.key(), sent, Optional.empty()));
                 }));
   }
 
@@ -204,9 +205,9 @@ public final class Mutator {
     deliver(
         resend.delta(),
         false,
-        outcome -> {
+        (outcome, sent) -> {
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
-            done.accept(new Ending(outcome, resend));
+            done.accept(new Ending(outcome, new Resend(resend.key(), sent, resend.rest())));
           } else if (resend.rest().isPresent()) {
             apply(resend.rest().get(), done);
           } else {
@@ -215,15 +216,15 @@ public final class Mutator {
         });
   }
 
-  private void deliver(Delta delta, boolean checked, Consumer<WriteOutcome> done) {
+  private void deliver(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
     writer.write(
         delta,
         checked,
-        outcome -> {
+        (outcome, sent) -> {
           if (outcome instanceof WriteOutcome.Acknowledged) {
             ownWrites.onAcknowledged(delta);
           }
-          done.accept(outcome);
+          done.accept(outcome, sent);
         });
   }
 

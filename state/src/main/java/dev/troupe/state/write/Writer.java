@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Brings deltas to disks.
@@ -74,8 +74,12 @@ public final class Writer {
     check = new Alarm(host, BETWEEN_CHECKS, this::check);
   }
 
-  /** Starts a delivery, which ends in a later step. Callers bound their number. */
-  void write(Delta delta, boolean checked, Consumer<WriteOutcome> done) {
+  /**
+   * Starts a delivery, which ends in a later step. Callers bound their number.
+   *
+   * @param done is also told the delta that a retry must send, which may remove more than this one
+   */
+  void write(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
     var delivery = new Delivery(delta, checked, host.nanoTime(), done);
     deliveries.add(delivery);
     spread(delivery);
@@ -93,7 +97,7 @@ public final class Writer {
         copy.status = Status.CLASHED;
         copy.delivery.clash = clash.type();
       }
-      stored.replacements().forEach(some -> batch.get(some.index()).replaced = some.dots());
+      stored.displacements().forEach(some -> batch.get(some.index()).displaced = some.dots());
       batch.forEach(copy -> advance(copy.delivery));
     }
   }
@@ -151,11 +155,11 @@ public final class Writer {
   }
 
   /**
-   * A node that stands in for a home cannot know which earlier row a repeated add replaces. No
-   * later remove will observe that row, so its removal must get to three disks now.
+   * The rows that a repeated add has displaced may go only now that it is on three disks. Once one
+   * node has removed them no remove will observe them there, so that must get to three disks too.
    */
   private void acknowledge(Delivery delivery) {
-    Optional<Delta> removals = delivery.unevenRemovals();
+    Optional<Delta> removals = delivery.withDisplacedRemoved();
     if (removals.isEmpty()) {
       end(delivery, Ending.ACKNOWLEDGED.outcome());
     } else {
@@ -274,6 +278,6 @@ public final class Writer {
   private void end(Delivery delivery, WriteOutcome outcome) {
     delivery.ended = true;
     deliveries.remove(delivery);
-    delivery.done.accept(outcome);
+    delivery.done.accept(outcome, delivery.delta);
   }
 }

@@ -118,6 +118,31 @@ class StoreTest {
     assertThat(open(storage).hashes()).isEqualTo(store.hashes());
   }
 
+  @Property(tries = 150)
+  void displacedRowsOutliveARestart(@ForAll long seed, @ForAll @IntRange(max = 5_000) int memory) {
+    var random = new Random(seed);
+    var storage = new MemoryStorage();
+    var store = new Store(storage.open(), new Cells(memory));
+    var live = new ArrayList<Row>();
+    for (int i = 0; i < 300; i++) {
+      boolean removes = random.nextInt(5) < 2 && !live.isEmpty();
+      List<Row> gone = removes ? List.of(live.remove(random.nextInt(live.size()))) : List.of();
+      List<Row> come = removes ? List.of() : List.of(row(2, i ^ 5, random.nextInt(4)));
+      live.addAll(come);
+      store.merge(new Delta(SHARD, come, Dots.of(gone).encode()));
+      if (random.nextInt(8) == 0) {
+        store.settle();
+      }
+      store.commit();
+      if (random.nextInt(20) == 0) {
+        List<Row> before = rows(store);
+        store = new Store(storage.open(), new Cells(memory));
+        assertThat(rows(store)).isEqualTo(before).hasSameSizeAs(live);
+        assertThat(Dots.of(before).encode()).isEqualTo(Dots.of(live).encode());
+      }
+    }
+  }
+
   @Property(tries = 50)
   void keysAreListedInOrderWhereverTheirRowsAre(@ForAll @IntRange(max = 20_000) int memory) {
     var store = new Store(new MemoryStorage().open(), new Cells(memory));
@@ -242,14 +267,18 @@ class StoreTest {
   }
 
   @Test
-  void aWritersLaterRowReplacesItsEarlierOneInEitherOrder() {
+  void aWritersLaterRowDisplacesItsEarlierOneInEitherOrderButRemovesNothing() {
     var first = new Delta(SHARD, List.of(row(2, 0, 7)), Bytes.EMPTY);
     var second = new Delta(SHARD, List.of(row(2, 1, 7)), Bytes.EMPTY);
 
     Store inOrder = storeOf(new MemoryStorage(), List.of(first, second));
     Store reversed = storeOf(disk, List.of(second, first));
 
-    assertThat(rows(inOrder)).isEqualTo(second.rows()).isEqualTo(rows(reversed));
+    assertThat(rows(inOrder))
+        .isEqualTo(rows(reversed))
+        .extracting(Row::counter)
+        .containsExactly(1, 0);
+    assertThat(Row.latest(rows(inOrder))).isEqualTo(second.rows());
     assertThat(open(disk).hashes()).isEqualTo(inOrder.hashes());
   }
 

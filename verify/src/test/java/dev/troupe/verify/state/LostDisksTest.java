@@ -38,6 +38,29 @@ class LostDisksTest {
   }
 
   @Test
+  void aRemoveUndoesAnEarlierAddThatOnlyOneHomeKnowsToBeRepeated() {
+    var story = new Story(1, 6);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    SharedSet<String> set = story.on(others.getFirst()).set(KEY, String.class);
+    story.await(set.add("e"));
+    var first = story.isolate(others);
+    story.pass(4_000);
+    story.await(set.add("e"));
+    var second = story.isolate(homes.subList(1, 3));
+    first.heal();
+    story.pass(4_000);
+    story.await(set.remove("e"));
+
+    homes.getFirst().crash();
+    startEmpty(homes.getFirst());
+    second.heal();
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
   void aGroupKeepsItsAbsentHomeWhileTheOtherTwoHaveLostTheirDisks() {
     var story = new Story(4, 5);
     List<Machine> homes = story.homes(KEY);
