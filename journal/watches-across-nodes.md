@@ -5,7 +5,7 @@ silent death, while other traffic goes on. Figures are from a shared machine wit
 
 ## A mass death is paced
 The tables of watches belong to the stream and are detached with it. Making their signals was tried both ways, with 250,000 links and
-250,000 monitors, and bystanders sending every 5 ms (`RemoteFaultsTest`; for the burst, set `SignalPacer.FIRST_SLICE` to a million):
+250,000 monitors, and bystanders sending every 5 ms (`RemoteFaultsTest`; for the burst, set `SignalPacer.SLICE` to a million):
 
 | | last signal after the death | bystanders' longest silence |
 | --- | --- | --- |

@@ -10,15 +10,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the signals of a mass death a slice at a time, so that live traffic gets its turn between.
- * They stay in order. Each slice queues behind the work of the last, and slices double with time,
- * so a busy node makes larger ones, not later ones.
+ * They stay in order. The rate goes by the clock, so a busy node makes larger slices, not later
+ * ones.
  */
 final class SignalPacer {
   private static final Logger LOG = LoggerFactory.getLogger(SignalPacer.class);
 
-  private static final int FIRST_SLICE = 64;
-  private static final long DOUBLES_EVERY_NANOS = 50_000_000;
-  private static final long BETWEEN_SLICES_NANOS = 1_000_000;
+  private static final int SLICE = 1500;
+  private static final long SLICE_NANOS = 1_000_000;
 
   /**
    * What is left after this long is made at once: a node is missed after 3 s, and 5 s are promised.
@@ -28,6 +27,7 @@ final class SignalPacer {
   private final Engine engine;
   private final Deque<Iterator<Runnable>> waiting = new ArrayDeque<>();
   private long began;
+  private long made;
 
   /** Tells the steps of an earlier run, which {@link #finish} cut short, from those of this one. */
   private long run;
@@ -42,6 +42,7 @@ final class SignalPacer {
     waiting.addAll(signals);
     if (idle) {
       began = engine.nanoTime();
+      made = 0;
       step(++run);
     }
   }
@@ -55,18 +56,15 @@ final class SignalPacer {
     if (ofRun != run) {
       return;
     }
-    long elapsed = engine.nanoTime() - began;
-    makeUpTo(
-        elapsed >= LONGEST_NANOS
-            ? Integer.MAX_VALUE
-            : FIRST_SLICE << (elapsed / DOUBLES_EVERY_NANOS));
+    long elapsed = made == 0 ? 0 : engine.nanoTime() - began;
+    makeUpTo(elapsed >= LONGEST_NANOS ? Long.MAX_VALUE : SLICE * (1 + elapsed / SLICE_NANOS));
     if (!waiting.isEmpty()) {
-      engine.clock().after(BETWEEN_SLICES_NANOS, () -> engine.execute(() -> step(ofRun)));
+      engine.clock().after(SLICE_NANOS, () -> engine.execute(() -> step(ofRun)));
     }
   }
 
-  private void makeUpTo(long most) {
-    for (long made = 0; made < most && !waiting.isEmpty(); ) {
+  private void makeUpTo(long due) {
+    while (made < due && !waiting.isEmpty()) {
       if (waiting.getFirst().hasNext()) {
         made++;
         make(waiting.getFirst().next());
