@@ -20,6 +20,12 @@ import java.util.concurrent.ConcurrentHashMap;
 final class DataFolder implements AutoCloseable {
   private static final String OWNER = "owner";
   private static final String FOUNDERS = "founders";
+  private static final String FORMAT = "format";
+
+  /** Raise this with any change after which what was stored before would be misread. */
+  private static final String CURRENT_FORMAT = "2";
+
+  private static final String UNMARKED_FORMAT = "1";
 
   /** Asking the system would not do: closing a second channel drops this process's lock. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
@@ -62,15 +68,22 @@ final class DataFolder implements AutoCloseable {
     return Files.exists(folder.resolve(OWNER));
   }
 
-  /** Refuses a folder that another owner has claimed. */
+  /** Refuses a folder that another owner has claimed, or that this version would misread. */
   void claim(String owner) throws IOException {
-    Optional<String> earlier = disk.read(OWNER).map(bytes -> new String(bytes, UTF_8));
+    Optional<String> earlier = read(OWNER);
     if (earlier.isEmpty()) {
-      disk.write(OWNER, owner.getBytes(UTF_8));
+      write(FORMAT, CURRENT_FORMAT);
+      write(OWNER, owner);
     } else if (!earlier.get().equals(owner)) {
       throw new IOException(
           "the data folder %s belongs to %s, not to %s; correct the settings, or use an empty folder"
               .formatted(path, earlier.get(), owner));
+    }
+    String format = read(FORMAT).orElse(UNMARKED_FORMAT);
+    if (!format.equals(CURRENT_FORMAT)) {
+      throw new IOException(
+          "the data folder %s is in format %s, and this Troupe reads only %s; run the version that wrote it"
+              .formatted(path, format, CURRENT_FORMAT));
     }
   }
 
@@ -79,11 +92,11 @@ final class DataFolder implements AutoCloseable {
    * loses its disk also loses the right to found a second cluster.
    */
   void markFounders(int count) throws IOException {
-    disk.write(FOUNDERS, Integer.toString(count).getBytes(UTF_8));
+    write(FOUNDERS, Integer.toString(count));
   }
 
   Optional<Integer> founders() throws IOException {
-    return disk.read(FOUNDERS).map(bytes -> Integer.parseInt(new String(bytes, UTF_8)));
+    return read(FOUNDERS).map(Integer::parseInt);
   }
 
   void forgetFounders() throws IOException {
@@ -105,6 +118,14 @@ final class DataFolder implements AutoCloseable {
         }
       }
     }
+  }
+
+  private Optional<String> read(String name) throws IOException {
+    return disk.read(name).map(bytes -> new String(bytes, UTF_8));
+  }
+
+  private void write(String name, String text) throws IOException {
+    disk.write(name, text.getBytes(UTF_8));
   }
 
   private FileChannel lock() throws IOException {

@@ -1,9 +1,11 @@
 package dev.troupe.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.cluster.host.FileDisk;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.process.Behavior;
@@ -136,6 +138,24 @@ class NodeTest {
     assertThatThrownBy(() -> start(Node.builder().name("b").dataFolder(folder)))
         .hasMessageContaining("belongs to node 'a'");
     start(Node.builder().name("a").dataFolder(folder)).awaitReady(PATIENCE);
+  }
+
+  @Test
+  void aDataFolderInAnotherFormatIsRefusedAndLeftAsItIs() throws IOException {
+    NodeBuilder builder = Node.builder().dataFolder(folder).unsafeSingleCopy();
+    try (Node node = start(builder).awaitReady(PATIENCE)) {
+      node.state().flag("kept").enable().join();
+    }
+    var disk = new FileDisk(folder);
+    byte[] format = disk.read("format").orElseThrow();
+
+    disk.write("format", "99".getBytes(UTF_8));
+    assertThatThrownBy(() -> start(builder)).hasMessageContaining("is in format 99");
+    Files.delete(folder.resolve("format"));
+    assertThatThrownBy(() -> start(builder)).hasMessageContaining("is in format 1");
+
+    disk.write("format", format);
+    assertThat(start(builder).awaitReady(PATIENCE).state().flag("kept").read().join()).isTrue();
   }
 
   @Test
