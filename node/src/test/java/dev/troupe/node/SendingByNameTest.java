@@ -99,6 +99,25 @@ class SendingByNameTest {
   }
 
   @Test
+  void aPlainThreadKeepsItsOrderToo() throws Exception {
+    Node here = nodes.getFirst();
+    for (int i = 0; i < TRIES; i++) {
+      Node home = nodes.get(i % 2);
+      Pid<Object> holder = home.spawn(new Listener());
+      List<String> texts = List.of("thread-a-" + i, "thread-b-" + i);
+      texts.forEach(text -> home.name(text, Object.class).register(holder).join());
+      Pid<Object> pid = here.name(texts.get(0), Object.class).whereIs().join().orElseThrow();
+
+      here.name(texts.get(0), Object.class).send(1);
+      pid.send(2);
+      here.name(texts.get(1), Object.class).send(3);
+      here.name(texts.get(0), Object.class).send(4);
+
+      assertThat(List.of(next(), next(), next(), next())).containsExactly(1, 2, 3, 4);
+    }
+  }
+
+  @Test
   void aSendToAKeptProcessByPidDoesNotOvertakeOneByItsId() throws Exception {
     KeepAlive<Object> here = nodes.get(0).keepAlive("raced", _ -> new Listener());
     KeepAlive<Object> there = nodes.get(1).keepAlive("raced", _ -> new Listener());

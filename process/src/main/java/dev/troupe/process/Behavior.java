@@ -30,6 +30,12 @@ public interface Behavior<M> {
     }
   }
 
+  /**
+   * A message that this process sent by name has been dropped. It may be sent again, but later ones
+   * may have gone ahead. What is lost after it has left is told only by a monitor.
+   */
+  default void onUndelivered(Context<M> self, Undelivered undelivered) throws Exception {}
+
   /** Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. */
   default void onIdle(Context<M> self) throws Exception {}
 

@@ -1,7 +1,9 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something for a name's holder. It is handed over or fails; it also fails if handing it over
@@ -18,4 +20,9 @@ interface Parcel {
 
   /** It will never reach a holder. */
   void fail(Reason reason);
+
+  /** What its sender must be told of a failure, if {@link #fail} tells it nothing. */
+  default @Nullable Undelivered notice(Reason reason) {
+    return null;
+  }
 }

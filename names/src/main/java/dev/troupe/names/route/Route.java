@@ -3,6 +3,7 @@ package dev.troupe.names.route;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
@@ -203,6 +204,11 @@ public abstract class Route<M> extends Destination<M> {
             .execute(
                 () -> told.completeExceptionally(new NameUnavailableException(problem, reason)));
       }
+    }
+
+    @Override
+    public @Nullable Undelivered notice(Reason reason) {
+      return receipt == null ? new Undelivered(Route.this, content, reason) : null;
     }
   }
 

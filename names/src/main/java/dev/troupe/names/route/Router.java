@@ -2,8 +2,8 @@ package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.time.Duration;
@@ -25,7 +25,7 @@ public final class Router {
   final Engine engine;
   final Resolver resolver;
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
-  private final Map<Pid<?>, Sender> senders = new ConcurrentHashMap<>();
+  private final Map<Author, Sender> senders = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong undelivered = new AtomicLong();
   private volatile long lastWarning = System.nanoTime() - BETWEEN_WARNINGS;
@@ -63,19 +63,18 @@ public final class Router {
     return waitingBytes.get() > MOST_WAITING_BYTES;
   }
 
-  /** Charges a parcel, which is about to wait, to this node and to the calling process. */
+  /** Charges a parcel, which is about to wait, to this node and to its author. */
   Parcel admit(String name, Parcel parcel) {
     if (!parcel.isMessage()) {
       return parcel;
     }
     waitingBytes.addAndGet(parcel.bytes() + BYTES_PER_PARCEL);
-    Pid<?> caller = Engine.currentProcess();
-    boolean ours = caller != null && caller.node().equals(engine.id());
-    return new Waiting(name, parcel, caller != null && ours ? senderFor(caller, name) : null);
+    Author author = Author.current(engine);
+    return new Waiting(name, parcel, author == null ? null : senderFor(author, name));
   }
 
-  void retire(Pid<?> pid, Sender sender) {
-    senders.remove(pid, sender);
+  void retire(Author author, Sender sender) {
+    senders.remove(author, sender);
   }
 
   void onUndelivered(String what, List<Parcel> parcels, Reason reason) {
@@ -94,14 +93,14 @@ public final class Router {
     }
   }
 
-  private Sender senderFor(Pid<?> pid, String name) {
-    Sender sender = senders.get(pid);
+  private Sender senderFor(Author author, String name) {
+    Sender sender = senders.get(author);
     if (sender == null || !sender.onParked(name)) {
-      sender = new Sender(this, pid);
+      sender = new Sender(this, author);
       sender.onParked(name);
-      senders.put(pid, sender);
-      if (!engine.attach(pid, sender)) {
-        sender.release(pid, Reason.KILLED);
+      senders.put(author, sender);
+      if (!author.attach(engine, sender)) {
+        sender.release(engine.nobody(), Reason.KILLED);
       }
     }
     return sender;
@@ -141,6 +140,9 @@ public final class Router {
     @Override
     public void fail(Reason reason) {
       parcel.fail(reason);
+      if (sender != null && parcel.notice(reason) instanceof Undelivered notice) {
+        sender.onUndelivered(notice);
+      }
       settle();
     }
 

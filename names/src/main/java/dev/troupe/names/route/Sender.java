@@ -6,6 +6,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
@@ -24,11 +25,11 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /**
- * A process that has messages in lobbies, and the rule that nothing else it does may overtake them.
- * It waits only if it goes on to send to the node of their holder or by another name, or ends, and
- * only for a holder that is running: one that is yet to start has nothing to overtake, and may be
- * waiting for this very process to end. If it is killed, its waiting messages are dropped, since
- * nothing may follow the news of its death.
+ * A process or thread that has messages in lobbies, and the rule that nothing else it does may
+ * overtake them. It waits only if it goes on to send to the node of their holder or by another
+ * name, or ends, and only for a holder that is running: one that is yet to start has nothing to
+ * overtake, and may be waiting for this very process to end. If it is killed, its waiting messages
+ * are dropped, since nothing may follow the news of its death.
  */
 final class Sender implements Attachment {
   /** Longer than a message can wait in a lobby, or a question go unanswered. */
@@ -37,10 +38,10 @@ final class Sender implements Attachment {
   private static final long BETWEEN_QUESTIONS = Duration.ofMillis(20).toNanos();
 
   private final Router router;
-  private final Pid<?> pid;
+  private final Author author;
   private final Map<String, Integer> waiting = new HashMap<>(2);
 
-  /** Remote pids that hold none of the waiting names. Only the process's own thread uses it. */
+  /** Remote pids that hold none of the waiting names. Only the author's own thread uses it. */
   private final Set<Pid<?>> cleared = new HashSet<>(2);
 
   /** How many of the waiting names are registered ones. Two kept ones never have one holder. */
@@ -50,9 +51,9 @@ final class Sender implements Attachment {
   private boolean ending;
   private boolean dead;
 
-  Sender(Router router, Pid<?> pid) {
+  Sender(Router router, Author author) {
     this.router = router;
-    this.pid = pid;
+    this.author = author;
   }
 
   /** Returns false if this has been retired, and the process needs a new one. */
@@ -82,9 +83,15 @@ final class Sender implements Attachment {
         return;
       }
       retired = true;
-      router.retire(pid, this);
+      router.retire(author, this);
     }
-    router.engine.detach(pid, this);
+    author.detach(router.engine, this);
+  }
+
+  void onUndelivered(Undelivered undelivered) {
+    if (author instanceof Author.AProcess(Pid<?> pid)) {
+      router.engine.tell(pid, undelivered);
+    }
   }
 
   @Override
@@ -116,19 +123,26 @@ final class Sender implements Attachment {
     for (Pid<?> target : targets) {
       NodeId node = target.node();
       boolean mayHold =
-          node.equals(pid.node())
+          node.equals(router.engine.id())
               ? router.resolver.mayHold(target, this::isWaiting)
               : mayHoldAny(target) && cleared.add(target);
       if (mayHold && asked.add(node)) {
-        awaitDelivery(name -> router.resolver.isHeldOn(node, name));
+        awaitDelivery(
+            name ->
+                targets.stream().anyMatch(other -> mayHold(other, name))
+                    ? router.resolver.isHeldOn(node, name)
+                    : completedFuture(false));
       }
     }
   }
 
-  /** A kept process is born with its name, so most pids can be ruled out without asking. */
   private synchronized boolean mayHoldAny(Pid<?> remote) {
-    return registered > 0
-        || waiting.keySet().stream().anyMatch(name -> Engine.mayBeBornAs(remote, name));
+    return registered > 0 || waiting.keySet().stream().anyMatch(name -> mayHold(remote, name));
+  }
+
+  /** A kept process is born with its name, so most pids can be ruled out without asking. */
+  private static boolean mayHold(Pid<?> pid, String name) {
+    return !Keys.isKept(name) || Engine.mayBeBornAs(pid, name);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.Worker;
 import dev.troupe.process.time.Clock;
@@ -44,6 +45,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
+  private final Outsiders outsiders = new Outsiders();
   private volatile boolean closed;
 
   private Engine(EngineSettings settings, Clock clock) {
@@ -238,6 +240,19 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   public List<Attachment> attachmentsOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.attachments() : List.of();
+  }
+
+  /** The attachments of threads that are not processes. */
+  public Outsiders outsiders() {
+    return outsiders;
+  }
+
+  /** Tells a local process of a message that it sent in vain. */
+  public void tell(Pid<?> local, Undelivered undelivered) {
+    Process<?> process = process(local);
+    if (process != null) {
+      process.tell(undelivered);
+    }
   }
 
   /** Has a local process stop itself once it has handled what is in its mailbox now. */

@@ -6,6 +6,7 @@ import dev.troupe.process.Exit;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
+import dev.troupe.process.Undelivered;
 import dev.troupe.process.schedule.Worker;
 import java.util.List;
 import java.util.stream.Stream;
@@ -117,6 +118,14 @@ final class Process<M> extends Mortal<M> {
 
   void idle() throws Exception {
     behavior.onIdle(new ProcessContext<>(this));
+  }
+
+  /** From any thread. A script has no callbacks, and would never take the notice. */
+  void tell(Undelivered undelivered) {
+    if (!(behavior instanceof Script)) {
+      Errand errand = () -> behavior.onUndelivered(new ProcessContext<>(this), undelivered);
+      post(Letter.notice(errand));
+    }
   }
 
   ProcessInfo describe() {

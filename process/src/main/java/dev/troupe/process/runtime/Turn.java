@@ -235,6 +235,8 @@ final class Turn {
   private void beforeSend(Destination<?> target) {
     if (process != null) {
       process.beforeSend(target);
+    } else {
+      target.engine().outsiders().beforeSend(target);
     }
   }
 }

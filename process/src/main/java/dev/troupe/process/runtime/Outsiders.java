@@ -1,0 +1,38 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.schedule.Worker;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The application's own threads, which can for a while have an attachment as a process does. */
+public final class Outsiders {
+  private final Map<Thread, Attachment> attached = new ConcurrentHashMap<>();
+
+  Outsiders() {}
+
+  /**
+   * The calling thread, unless it is one of Troupe's. Those run the callbacks of many unrelated
+   * futures, and must never be held up.
+   */
+  public static @Nullable Thread current() {
+    Thread thread = Thread.currentThread();
+    return Worker.current() != null || thread.getName().startsWith("troupe-") ? null : thread;
+  }
+
+  /** It is asked before each of the thread's sends, and about nothing else. */
+  public void attach(Thread thread, Attachment attachment) {
+    attached.put(thread, attachment);
+  }
+
+  /** Takes back an attachment, unless another has replaced it. */
+  public void detach(Thread thread, Attachment attachment) {
+    attached.remove(thread, attachment);
+  }
+
+  void beforeSend(Destination<?> target) {
+    if (!attached.isEmpty() && attached.get(Thread.currentThread()) instanceof Attachment own) {
+      own.beforeSend(target);
+    }
+  }
+}
