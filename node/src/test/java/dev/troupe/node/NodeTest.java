@@ -62,6 +62,26 @@ class NodeTest {
   }
 
   @Test
+  void aClusterFormsWithoutCertificatesIfToldToGiveUpTls() {
+    List<Plan> plans = List.of(plan(0), plan(1), plan(2));
+    String[] seeds = plans.stream().map(plan -> plan.address().toString()).toArray(String[]::new);
+    for (Plan plan : plans) {
+      start(
+          Node.builder()
+              .cluster("plain")
+              .name(plan.name())
+              .address(plan.address().toString())
+              .seeds(seeds)
+              .founders(plans.size())
+              .dataFolder(folder.resolve(plan.name()))
+              .insecurePlaintext());
+    }
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+
+    nodes.getFirst().state().counter("hits").add(1).join();
+  }
+
+  @Test
   void aNodeOnItsOwnAcknowledgesWritesOnlyIfToldToSettleForOneDisk() {
     try (Node careful = start(Node.builder()).awaitReady(PATIENCE)) {
       assertThatThrownBy(() -> careful.state().counter("hits").add(1).join())
