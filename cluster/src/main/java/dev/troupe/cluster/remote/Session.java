@@ -14,6 +14,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.MailboxRoom;
 import java.util.HashSet;
 import java.util.List;
@@ -111,8 +112,13 @@ final class Session implements Receiver {
       }
       return;
     }
-    while (addresses.remaining() > 0) {
-      peers.local(addresses.readVarint()).deliver(message, weight);
+    var fanOut = new FanOut<>(peers.engine, message, weight);
+    try {
+      while (addresses.remaining() > 0) {
+        fanOut.to(peers.local(addresses.readVarint()));
+      }
+    } finally {
+      fanOut.finish();
     }
   }
 

@@ -26,6 +26,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final VarHandle INBOX =
       Fields.handle(MethodHandles.lookup(), "inbox", Object.class);
   private static final VarHandle LOAD = Fields.handle(MethodHandles.lookup(), "load", long.class);
+  private static final VarHandle DOZING =
+      Fields.handle(MethodHandles.lookup(), "dozing", boolean.class);
 
   private static final int BYTES_BITS = 36;
   private static final long ONE_MESSAGE = 1L << BYTES_BITS;
@@ -42,6 +44,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   /** The count and the bytes of the waiting messages in one word; negative once closed. */
   private volatile long load;
+
+  /** It has mail and is in no run queue yet. Whoever clears this schedules it. */
+  private volatile boolean dozing;
 
   private @Nullable Letter oldest;
 
@@ -66,7 +71,24 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   public final void deliver(M message, int bytes) {
     Letter letter = Letter.message(message, bytes);
     if (!handOver(letter) && charge(letter)) {
-      push(letter);
+      pushAndWake(letter);
+    }
+  }
+
+  /** Delivers without waking. Returns true if the caller must see to a later {@link #rouse}. */
+  final boolean deliverQuietly(M message, int bytes) {
+    Letter letter = Letter.message(message, bytes);
+    boolean wasIdle = charge(letter) && push(letter);
+    if (wasIdle) {
+      dozing = true;
+    }
+    return wasIdle;
+  }
+
+  /** Schedules the process if it dozes. */
+  final void rouse() {
+    if (dozing && DOZING.compareAndSet(this, true, false)) {
+      engine.scheduler.submit(this);
     }
   }
 
@@ -114,24 +136,32 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   /** Queues a notice. */
   final void post(Letter notice) {
     if (!handOver(notice)) {
-      push(notice);
+      pushAndWake(notice);
     }
   }
 
-  private void push(Letter letter) {
+  private void pushAndWake(Letter letter) {
+    if (push(letter)) {
+      engine.scheduler.submit(this);
+    } else {
+      rouse();
+    }
+  }
+
+  /** Returns whether the process was idle. */
+  private boolean push(Letter letter) {
     Object newest;
     do {
       newest = inbox;
       if (newest == CLOSED) {
-        return;
+        return false;
       }
       letter.next = newest instanceof Letter older ? older : null;
     } while (!INBOX.compareAndSet(this, newest, letter));
-    if (newest == null) {
-      engine.scheduler.submit(this);
-    } else if (newest instanceof Wait receiver) {
+    if (newest instanceof Wait receiver) {
       receiver.open();
     }
+    return newest == null;
   }
 
   /** Counts a message against the bounds. Returns false if the process is dead, or now dies. */

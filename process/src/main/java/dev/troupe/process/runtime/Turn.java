@@ -178,18 +178,26 @@ final class Turn {
       if (remote != null) {
         remote.getFirst().deliverAll(remote, message, bytes);
       }
-      Letter shared = Letter.message(message, bytes);
-      for (Object receiver : all) {
-        if (receiver instanceof LocalPid<?> local
-            && !(local instanceof Mailbox<?> mailbox && mailbox.handOver(shared))) {
-          ((LocalPid<M>) local).deliver(message, bytes);
-        }
-      }
+      deliverLocally(all, message, bytes);
     } finally {
       leave();
     }
     if (remote != null) {
       remote.getFirst().paceAll(remote);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // As above.
+  private static <M> void deliverLocally(Object[] receivers, M message, int bytes) {
+    FanOut<M> fanOut = null;
+    for (Object receiver : receivers) {
+      if (receiver instanceof LocalPid<?> local) {
+        fanOut = fanOut != null ? fanOut : new FanOut<>(local.engine, message, bytes);
+        fanOut.to((LocalPid<M>) local);
+      }
+    }
+    if (fanOut != null) {
+      fanOut.finish();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.troupe.process.schedule;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,6 +21,13 @@ public final class Scheduler implements AutoCloseable {
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
   final Arrivals arrivals = new Arrivals();
+
+  /** Tasks that give way to all others. There are fewer than processes, as in a run queue. */
+  final Queue<Task> behind = new ConcurrentLinkedQueue<>();
+
+  /** Whether some worker has been in one task for a whole tick, with others waiting behind it. */
+  volatile boolean heldUp;
+
   final Roster roster = new Roster();
 
   private final AtomicReferenceArray<Worker> seats;
@@ -61,6 +70,12 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
+  /** Queues a task for a worker that has nothing else to do. If there is none, it is slow to run. */
+  public void submitBehind(Task task) {
+    behind.add(task);
+    wakeOne();
+  }
+
   /** The worker that has this {@link Worker#number} at present. */
   public @Nullable Worker worker(int number) {
     return roster.get(number);
@@ -69,12 +84,12 @@ public final class Scheduler implements AutoCloseable {
   /** Whether nothing runs or is about to, apart from tasks parked in a {@link Wait}. */
   public boolean isQuiet() {
     long before = busy.get();
-    return (int) before == 0 && arrivals.isEmpty() && busy.get() == before;
+    return (int) before == 0 && !hasUnclaimedTasks() && busy.get() == before;
   }
 
   /** Whether no task is queued. Detached workers may still be running theirs. */
   public boolean isDrained() {
-    return arrivals.isEmpty() && awake.get() == 0;
+    return !hasUnclaimedTasks() && awake.get() == 0;
   }
 
   /** Whether {@link #close} has been called. */
@@ -90,6 +105,10 @@ public final class Scheduler implements AutoCloseable {
       seats.get(seat).wake();
     }
     watchdog.wake();
+  }
+
+  boolean hasUnclaimedTasks() {
+    return !arrivals.isEmpty() || !behind.isEmpty();
   }
 
   void submitFromOutside(Task task) {

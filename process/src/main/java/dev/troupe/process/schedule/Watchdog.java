@@ -56,17 +56,22 @@ final class Watchdog {
       while (!scheduler.isClosed()) {
         LockSupport.parkNanos(this, TICK_NANOS);
         boolean worked = scheduler.awake() > 0;
+        boolean heldUp = false;
         for (int seat = 0; seat < steps.length; seat++) {
           Worker worker = scheduler.workerAt(seat);
           long step = worker.step();
           worked |= step != steps[seat];
           stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
           steps[seat] = step;
+          heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
           if (inspect(worker, step, stuckTicks[seat])) {
             steps[seat] = 0;
           }
         }
-        if (!scheduler.arrivals.isEmpty()) {
+        if (heldUp != scheduler.heldUp) {
+          scheduler.heldUp = heldUp;
+        }
+        if (scheduler.hasUnclaimedTasks()) {
           scheduler.wakeOne();
         }
         boolean starved = carriers.adjust(scheduler.progress());

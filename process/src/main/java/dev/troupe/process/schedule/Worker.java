@@ -252,13 +252,26 @@ public final class Worker {
     }
     if (tasksRun % TASKS_BETWEEN_COMPARISONS == TASKS_BETWEEN_COMPARISONS - 1) {
       scheduler.evenOut(this, tasksRun / TASKS_BETWEEN_COMPARISONS);
+      takeFromBehind(); // Under full load these must still get their turn.
     }
     Task next = queue.poll();
-    while (next == null && (scheduler.arrivals.drainTo(queue) || scheduler.stealFor(this))) {
+    while (next == null && findTasks()) {
       shareIfWorthIt();
       next = queue.poll();
     }
     return next;
+  }
+
+  private boolean findTasks() {
+    return scheduler.arrivals.drainTo(queue) || (scheduler.heldUp && scheduler.stealFor(this)) || takeFromBehind() || scheduler.stealFor(this);
+  }
+
+  private boolean takeFromBehind() {
+    Task waiting = scheduler.behind.poll();
+    if (waiting != null) {
+      queue.add(waiting);
+    }
+    return waiting != null;
   }
 
   private void shareIfWorthIt() {
@@ -283,7 +296,7 @@ public final class Worker {
     scheduler.onAsleep();
     asleep = true;
     // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-    if (!scheduler.arrivals.isEmpty()) {
+    if (scheduler.hasUnclaimedTasks()) {
       endSleep();
     }
     while (asleep && !scheduler.isClosed()) {

@@ -1,0 +1,63 @@
+package dev.troupe.process.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers one message to many local pids. Use it from one thread, and {@link #finish} it.
+ *
+ * <p>Every receiver has the message when {@link #to} returns, so order is kept. But only the first
+ * are woken at once. The rest wake in batches as workers come free, or when they get other mail, so
+ * that a huge fan-out holds up nobody else.
+ */
+public final class FanOut<M> {
+  /** About a millisecond of work. */
+  private static final int WOKEN_AT_ONCE = Integer.getInteger("once", 512);
+
+  private static final int BATCH = 32;
+
+  private final Engine engine;
+  private final M message;
+  private final int bytes;
+  private final Letter shared;
+  private int count;
+  private @Nullable List<Mailbox<?>> dozing;
+
+  /** For a message that has been checked, and whose estimated size is {@code bytes}. */
+  public FanOut(Engine engine, M message, int bytes) {
+    this.engine = engine;
+    this.message = message;
+    this.bytes = bytes;
+    this.shared = Letter.message(message, bytes);
+  }
+
+  /** Delivers to one more receiver. */
+  public void to(AnyPid<M> receiver) {
+    if (!(receiver instanceof Mailbox<M> mailbox) || mailbox.engine != engine) {
+      receiver.deliver(message, bytes);
+    } else if (++count > WOKEN_AT_ONCE) {
+      letDoze(mailbox);
+    } else if (!mailbox.handOver(shared)) {
+      mailbox.deliver(message, bytes);
+    }
+  }
+
+  /** Queues the waking of those who still doze. */
+  public void finish() {
+    List<Mailbox<?>> batch = dozing;
+    if (batch != null) {
+      dozing = null;
+      engine.scheduler.submitBehind(_ -> batch.forEach(Mailbox::rouse));
+    }
+  }
+
+  private void letDoze(Mailbox<M> mailbox) {
+    if (dozing == null) {
+      dozing = new ArrayList<>(BATCH);
+    }
+    if (mailbox.deliverQuietly(message, bytes) && dozing.add(mailbox) && dozing.size() == BATCH) {
+      finish();
+    }
+  }
+}
