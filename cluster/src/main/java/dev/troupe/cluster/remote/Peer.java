@@ -6,6 +6,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class Peer {
   final int index;
 
   final SignalPacer pacer;
+
+  /** Watches that found no session and are firing now. The next session must not overtake them. */
+  final AtomicInteger refusals = new AtomicInteger();
 
   private final SequencedSet<Long> incarnations = new LinkedHashSet<>();
   private volatile @Nullable Session session;
@@ -66,11 +70,14 @@ final class Peer {
       }
       session = opened;
     }
+    while (refusals.get() > 0) {
+      Thread.yield(); // A watch's firing is brief, like holding the lock.
+    }
     peers.events.publish(new NodeEvent.Up(stream.peer()));
     return opened;
   }
 
-  /** From now on nobody but the caller touches the session's tables. */
+  /** From now on nothing is added to the session's tables. */
   synchronized void detach() {
     session = null;
   }

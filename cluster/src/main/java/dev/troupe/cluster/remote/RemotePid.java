@@ -69,6 +69,10 @@ final class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void watch(Watch watch) {
+    Session likely = session();
+    if (likely != null && likely.watched.join(this, watch)) {
+      return;
+    }
     Reason unreachable;
     synchronized (peer) {
       Session session = session();
@@ -77,17 +81,20 @@ final class RemotePid<M> extends AnyPid<M> {
         return;
       }
       unreachable = peer.whyUnreachable(node);
+      peer.refusals.incrementAndGet();
     }
-    watch.fire(this, unreachable);
+    try {
+      watch.fire(this, unreachable);
+    } finally {
+      peer.refusals.decrementAndGet();
+    }
   }
 
   @Override
   public void unwatch(Watch watch) {
-    synchronized (peer) {
-      Session session = session();
-      if (session != null) {
-        session.watched.remove(number, watch);
-      }
+    Session session = session();
+    if (session != null && session.watched.leave(this, watch)) {
+      session.whileOpen(() -> session.watched.lingerIfUnused(this));
     }
   }
 

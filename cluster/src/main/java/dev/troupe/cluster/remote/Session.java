@@ -147,7 +147,7 @@ final class Session implements Receiver {
   private void onDown(long number, Reason reason) {
     List<Runnable> signals;
     synchronized (peer) {
-      signals = watched.onDown(number, reason);
+      signals = watched.onDown(remote(number), reason);
     }
     peer.pacer.run(List.of(signals.iterator()));
   }
@@ -161,7 +161,7 @@ final class Session implements Receiver {
     List<Runnable> signals;
     synchronized (peer) {
       links.sever(local, remote);
-      signals = watched.onLoss(local, remote);
+      signals = watched.onLoss(local, remote(remote));
     }
     signals.forEach(Runnable::run);
   }
@@ -189,7 +189,7 @@ final class Session implements Receiver {
   }
 
   /** Runs a step under the peer's lock, unless the session has ended. */
-  private void whileOpen(Runnable step) {
+  void whileOpen(Runnable step) {
     synchronized (peer) {
       if (peer.session() == this) {
         step.run();

@@ -5,19 +5,22 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Watch;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The other node's processes that are watched from here. Guarded by the peer's lock.
+ * The other node's processes that are watched from here.
  *
  * <p>Invariant: for each entry the other node has, or is about to get, one watch, or its {@link
  * Control.Down} is under way. An entry lingers for a while after its last watch, since every call
  * watches its target, and would otherwise cost two more frames and one more packet.
+ *
+ * <p>Entries come and go under the peer's lock. Each has a lock of its own for its watches, which
+ * is all that {@link #join} and {@link #leave} need, so calls to different processes do not meet.
  */
 final class WatchedTable {
   private static final long LINGER_NANOS = 1_000_000_000;
@@ -26,20 +29,57 @@ final class WatchedTable {
     final Pid<?> pid;
     @Nullable Watch first;
     boolean lingering;
+    boolean closed;
 
     Entry(Pid<?> pid) {
       this.pid = pid;
+    }
+
+    synchronized boolean add(Watch watch) {
+      if (!closed) {
+        first = watch.addTo(first);
+      }
+      return !closed;
+    }
+
+    /** Returns whether it must begin to linger. */
+    synchronized boolean remove(Watch watch) {
+      if (!closed) {
+        first = watch.removeFrom(first);
+      }
+      return !closed && first == null && !lingering;
+    }
+
+    /** The signal for the next watch. When none is left, it is closed. */
+    synchronized @Nullable Runnable takeSignal(Reason reason) {
+      Watch watch = first;
+      closed = watch == null;
+      return watch == null ? null : takeSignal(watch, reason);
     }
 
     Runnable takeSignal(Watch watch, Reason reason) {
       first = watch.removeFrom(first);
       return () -> watch.fire(pid, reason);
     }
+
+    synchronized boolean beginLingering() {
+      boolean begins = first == null && !lingering;
+      lingering |= begins;
+      return begins;
+    }
+
+    /** Returns whether it has now closed, for want of watches. */
+    synchronized boolean endLingering() {
+      boolean closes = first == null && !closed;
+      lingering = false;
+      closed |= closes;
+      return closes;
+    }
   }
 
   private final Consumer<Control> out;
   private final Later later;
-  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
   private List<Entry> lingering = new ArrayList<>();
 
   WatchedTable(Consumer<Control> out, Later later) {
@@ -47,45 +87,61 @@ final class WatchedTable {
     this.later = later;
   }
 
-  void add(Pid<?> target, Watch watch) {
-    Entry entry = entries.get(target.number());
-    if (entry == null) {
-      entry = new Entry(target);
-      entries.put(target.number(), entry);
-      out.accept(new Control.Watch(target.number()));
-    }
-    entry.first = watch.addTo(entry.first);
+  /** Adds a watch if the target is watched already. Otherwise use {@link #add}. */
+  boolean join(Pid<?> target, Watch watch) {
+    Entry entry = entries.get(target);
+    return entry != null && entry.add(watch);
   }
 
-  void remove(long target, Watch watch) {
+  /** Removes a watch. If this returns true, call {@link #lingerIfUnused}. */
+  boolean leave(Pid<?> target, Watch watch) {
     Entry entry = entries.get(target);
-    if (entry != null) {
-      entry.first = watch.removeFrom(entry.first);
-      lingerIfUnused(entry);
+    return entry != null && entry.remove(watch);
+  }
+
+  void add(Pid<?> target, Watch watch) {
+    if (!join(target, watch)) {
+      var entry = new Entry(target);
+      entry.add(watch);
+      // First the frame: whoever joins will send next, and the target must be watched by then.
+      out.accept(new Control.Watch(target.number()));
+      entries.put(target, entry);
+    }
+  }
+
+  void lingerIfUnused(Pid<?> target) {
+    Entry entry = entries.get(target);
+    if (entry != null && entry.beginLingering()) {
+      if (lingering.isEmpty()) {
+        later.run(LINGER_NANOS, this::dropUnused);
+      }
+      lingering.add(entry);
     }
   }
 
   /** Returns the signals, to be run outside the lock. */
-  List<Runnable> onDown(long target, Reason reason) {
+  List<Runnable> onDown(Pid<?> target, Reason reason) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.remove(target);
-    while (entry != null && entry.first != null) {
-      signals.add(entry.takeSignal(entry.first, reason));
+    for (Runnable signal; entry != null && (signal = entry.takeSignal(reason)) != null; ) {
+      signals.add(signal);
     }
     return signals;
   }
 
   /** The signals for a message lost between two processes. An unknown sender, 0, may be anyone. */
-  List<Runnable> onLoss(long local, long target) {
+  List<Runnable> onLoss(long local, Pid<?> target) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.get(target);
     if (entry != null) {
-      for (Watch watch : Watch.listOf(entry.first)) {
-        if (local == 0 || watch.mayBeFor(local)) {
-          signals.add(entry.takeSignal(watch, Reason.NO_CONNECTION));
+      synchronized (entry) {
+        for (Watch watch : Watch.listOf(entry.first)) {
+          if (local == 0 || watch.mayBeFor(local)) {
+            signals.add(entry.takeSignal(watch, Reason.NO_CONNECTION));
+          }
         }
       }
-      lingerIfUnused(entry);
+      lingerIfUnused(target);
     }
     return signals;
   }
@@ -94,40 +150,36 @@ final class WatchedTable {
   Iterator<Runnable> fireAll() {
     Iterator<Entry> rest = entries.values().iterator();
     return new Iterator<>() {
-      private @Nullable Entry entry;
+      private @Nullable Entry entry = rest.hasNext() ? rest.next() : null;
+      private @Nullable Runnable signal;
 
       @Override
       public boolean hasNext() {
-        while ((entry == null || entry.first == null) && rest.hasNext()) {
-          entry = rest.next();
+        while (signal == null && entry != null) {
+          signal = entry.takeSignal(Reason.NO_CONNECTION);
+          if (signal == null) {
+            entry = rest.hasNext() ? rest.next() : null;
+          }
         }
-        return entry != null && entry.first != null;
+        return signal != null;
       }
 
       @Override
       public Runnable next() {
-        if (!hasNext() || entry == null || entry.first == null) {
+        Runnable taken = hasNext() ? signal : null;
+        if (taken == null) {
           throw new NoSuchElementException();
         }
-        return entry.takeSignal(entry.first, Reason.NO_CONNECTION);
+        signal = null;
+        return taken;
       }
     };
   }
 
-  private void lingerIfUnused(Entry entry) {
-    if (entry.first == null && !entry.lingering) {
-      if (lingering.isEmpty()) {
-        later.run(LINGER_NANOS, this::dropUnused);
-      }
-      entry.lingering = true;
-      lingering.add(entry);
-    }
-  }
-
   private void dropUnused() {
     for (Entry entry : lingering) {
-      entry.lingering = false;
-      if (entry.first == null && entries.remove(entry.pid.number(), entry)) {
+      if (entry.endLingering()) {
+        entries.remove(entry.pid, entry);
         out.accept(new Control.Unwatch(entry.pid.number()));
       }
     }

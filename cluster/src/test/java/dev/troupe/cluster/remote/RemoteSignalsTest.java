@@ -9,6 +9,8 @@ import dev.troupe.cluster.NodeEvent;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,28 @@ class RemoteSignalsTest extends TwoNodes {
     network.settle();
     watch(ann, bob);
     assertThat(arrivals(ann)).containsExactly(bob.exit(NO_PROCESS), bob.down(NO_PROCESS));
+  }
+
+  @Test
+  void aStreamDoesNotOpenWhileAWatchIsBeingToldThatThereIsNone() throws Exception {
+    wire.cut();
+    var firing = new CompletableFuture<Void>();
+    var goOn = new CompletableFuture<Void>();
+    var stalled =
+        new Watch() {
+          @Override
+          public void fire(Pid<?> pid, Reason reason) {
+            firing.complete(null);
+            goOn.join();
+          }
+        };
+    Thread.ofPlatform().start(() -> AnyPid.of(ann.see(bob)).watch(stalled));
+    network.await(firing);
+    Thread opening = Thread.ofPlatform().start(() -> network.connect(a, b));
+    boolean openedEarly = opening.join(Duration.ofMillis(200));
+    goOn.complete(null);
+    assertThat(opening.join(FakeNetwork.PATIENCE)).isTrue();
+    assertThat(openedEarly).isFalse();
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FanOut<M> {
   /** About a millisecond of work. */
-  private static final int WOKEN_AT_ONCE = Integer.getInteger("once", 512);
+  private static final int WOKEN_AT_ONCE = 512;
 
   private static final int BATCH = 32;
 

@@ -70,7 +70,9 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  /** Queues a task for a worker that has nothing else to do. If there is none, it is slow to run. */
+  /**
+   * Queues a task for a worker that has nothing else to do. If there is none, it is slow to run.
+   */
   public void submitBehind(Task task) {
     behind.add(task);
     wakeOne();

@@ -263,7 +263,10 @@ public final class Worker {
   }
 
   private boolean findTasks() {
-    return scheduler.arrivals.drainTo(queue) || (scheduler.heldUp && scheduler.stealFor(this)) || takeFromBehind() || scheduler.stealFor(this);
+    return scheduler.arrivals.drainTo(queue)
+        || (scheduler.heldUp && scheduler.stealFor(this))
+        || takeFromBehind()
+        || scheduler.stealFor(this);
   }
 
   private boolean takeFromBehind() {

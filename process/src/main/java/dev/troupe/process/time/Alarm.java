@@ -1,31 +1,40 @@
 package dev.troupe.process.time;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /** An action that is due at a deadline. */
 public final class Alarm {
-  static final int UNQUEUED = -1;
+  static final Comparator<Alarm> EARLIEST_FIRST =
+      (one, other) ->
+          one.deadline != other.deadline
+              ? Long.compare(one.deadline, other.deadline)
+              : Long.compare(one.sequence, other.sequence);
 
-  final AlarmHeap heap;
   final long deadline;
-  final long sequence;
-  final Runnable action;
-  int position = UNQUEUED;
 
-  private final Clock clock;
+  private final long sequence;
+  private volatile @Nullable Runnable action;
 
-  Alarm(Clock clock, AlarmHeap heap, long deadline, long sequence, Runnable action) {
-    this.clock = clock;
-    this.heap = heap;
+  Alarm(long deadline, long sequence, Runnable action) {
     this.deadline = deadline;
     this.sequence = sequence;
     this.action = action;
   }
 
-  /** Frees the alarm. Its action may still run if it is already due. */
+  /** Lets go of the action, which may still run if it is already due. It takes no lock. */
   public void cancel() {
-    clock.cancel(this);
+    action = null;
   }
 
-  boolean isBefore(Alarm other) {
-    return deadline != other.deadline ? deadline < other.deadline : sequence < other.sequence;
+  boolean isCancelled() {
+    return action == null;
+  }
+
+  void ring() {
+    Runnable wanted = action;
+    if (wanted != null) {
+      wanted.run();
+    }
   }
 }

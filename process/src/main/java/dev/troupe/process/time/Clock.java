@@ -1,9 +1,10 @@
 package dev.troupe.process.time;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,14 +15,12 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   /** Some 70 years: longer delays are cut to this, so that deadlines cannot overflow. */
   private static final long FOREVER_NANOS = Long.MAX_VALUE / 4;
 
-  /**
-   * Alarms whose delays are alike share a heap. A new one then belongs near its end, instead of
-   * climbing past every longer timer, and most are cancelled before they have moved far.
-   */
-  private final AlarmHeap[] heaps =
-      Stream.generate(AlarmHeap::new).limit(Long.SIZE / 2 + 1).toArray(AlarmHeap[]::new);
+  private final Alarms[] stripes;
 
-  private long sequence;
+  /** Threads share a lock only if they share one of so many {@code stripes}. */
+  Clock(int stripes) {
+    this.stripes = Stream.generate(Alarms::new).limit(stripes).toArray(Alarms[]::new);
+  }
 
   /** A delay in nanoseconds, never negative and safe to add to the time. */
   public static long nanos(Duration delay) {
@@ -33,14 +32,9 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
 
   /** Sets an alarm. Its action runs on the clock's thread, so it must be brief. */
   public final Alarm after(long nanos, Runnable action) {
-    long deadline = now() + nanos;
-    AlarmHeap heap = heaps[Long.numberOfLeadingZeros(nanos) / 2];
-    Alarm alarm;
-    synchronized (heaps) {
-      alarm = new Alarm(this, heap, deadline, sequence++, action);
-      heap.add(alarm);
-    }
-    onAlarmSet(deadline);
+    Alarms stripe = stripes[(int) (Thread.currentThread().threadId() % stripes.length)];
+    Alarm alarm = stripe.add(now(), nanos, action);
+    onAlarmSet(alarm.deadline);
     return alarm;
   }
 
@@ -49,49 +43,27 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
 
   void onAlarmSet(long deadline) {}
 
-  final void cancel(Alarm alarm) {
-    synchronized (heaps) {
-      alarm.heap.remove(alarm);
-    }
-  }
-
   final long nextDeadline() {
-    synchronized (heaps) {
-      Alarm earliest = earliest();
-      return earliest == null ? Long.MAX_VALUE : earliest.deadline;
+    long next = Long.MAX_VALUE;
+    for (Alarms stripe : stripes) {
+      next = Math.min(next, stripe.nextDeadline());
     }
+    return next;
   }
 
   final void ringDue() {
     long now = now();
-    for (Alarm due = takeDue(now); due != null; due = takeDue(now)) {
+    List<Alarm> due = new ArrayList<>();
+    for (Alarms stripe : stripes) {
+      stripe.takeDue(now, due);
+    }
+    due.sort(Alarm.EARLIEST_FIRST);
+    for (Alarm alarm : due) {
       try {
-        due.action.run();
+        alarm.ring();
       } catch (Throwable bug) {
         LOG.error("An alarm failed; please report this", bug);
       }
     }
-  }
-
-  private @Nullable Alarm takeDue(long now) {
-    synchronized (heaps) {
-      Alarm earliest = earliest();
-      if (earliest == null || earliest.deadline > now) {
-        return null;
-      }
-      earliest.heap.remove(earliest);
-      return earliest;
-    }
-  }
-
-  private @Nullable Alarm earliest() {
-    Alarm earliest = null;
-    for (AlarmHeap heap : heaps) {
-      Alarm first = heap.earliest();
-      if (first != null && (earliest == null || first.isBefore(earliest))) {
-        earliest = first;
-      }
-    }
-    return earliest;
   }
 }

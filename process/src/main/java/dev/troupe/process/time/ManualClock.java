@@ -6,6 +6,11 @@ import java.time.Duration;
 public final class ManualClock extends Clock {
   private volatile long now;
 
+  /** Starts at 0. Many alarms share a deadline here, so one stripe numbers them all. */
+  public ManualClock() {
+    super(1);
+  }
+
   @Override
   public long now() {
     return now;

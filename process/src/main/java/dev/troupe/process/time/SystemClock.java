@@ -4,12 +4,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Real time, with one thread that sleeps until the next deadline. */
 public final class SystemClock extends Clock {
+  private static final int STRIPES = 16;
+
   private final Thread thread;
   private volatile long wakeAt = Long.MAX_VALUE;
   private volatile boolean closed;
 
   /** Starts a thread called {@code name}. */
   public SystemClock(String name) {
+    super(STRIPES);
     thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     thread.start();
   }

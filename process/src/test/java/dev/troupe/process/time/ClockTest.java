@@ -2,11 +2,13 @@ package dev.troupe.process.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -45,5 +47,19 @@ class ClockTest {
         assertThat(rung.await(30, TimeUnit.SECONDS)).isTrue();
       }
     }
+  }
+
+  @Test
+  void cancelledAlarmsAreForgottenLongBeforeTheirDeadlines() {
+    var clock = new ManualClock();
+    clock.after(1000, () -> {});
+    var first = new WeakReference<>(clock.after(1000, () -> {}));
+    Objects.requireNonNull(first.get()).cancel();
+    for (int i = 0; i < 1000; i++) {
+      clock.after(1000, () -> {}).cancel();
+    }
+    System.gc();
+    assertThat(first.get()).isNull();
+    assertThat(clock.nextDeadline()).isEqualTo(1000);
   }
 }
