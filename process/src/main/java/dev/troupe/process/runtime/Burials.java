@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Burials {
   private static final int FIRST_SLICE = 16;
-  private static final long DOUBLES_EVERY_NANOS = 120_000_000;
+  private static final long DOUBLES_EVERY_NANOS = 60_000_000;
   private static final int MOST_DOUBLINGS = 24;
 
   private final Engine engine;
