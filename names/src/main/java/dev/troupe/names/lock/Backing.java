@@ -1,6 +1,5 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.cluster.view.Group;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ final class Backing {
 
   int holds;
   private volatile long until;
-  private @Nullable Group counted;
+  private @Nullable Bench counted;
   private Lease[] voters = {};
 
   Backing(List<Seat> seats) {
@@ -34,15 +33,15 @@ final class Backing {
    * stays good, which gives the holder time to claim a new seat.
    */
   @SuppressWarnings("ReferenceEquality") // Another object only costs a second look.
-  void recount(Group group) {
-    if (group != counted) {
-      counted = group;
-      voters = votersIn(group);
+  void recount(Bench bench) {
+    if (bench != counted) {
+      counted = bench;
+      voters = votersOn(bench);
     }
     long best = until;
     for (Lease voter : voters) {
       long candidate = voter.until();
-      if (candidate > best && votesLasting(candidate) >= group.majority()) {
+      if (candidate > best && votesLasting(candidate) >= bench.majority()) {
         best = candidate;
       }
     }
@@ -51,11 +50,11 @@ final class Backing {
     }
   }
 
-  private Lease[] votersIn(Group group) {
+  private Lease[] votersOn(Bench bench) {
     var leases = new Lease[seats.size()];
     int count = 0;
     for (Seat seat : seats) {
-      if (group.seats().contains(seat.node())) {
+      if (bench.bitOf(seat.lease.replica) != 0) {
         leases[count++] = seat.lease;
       }
     }

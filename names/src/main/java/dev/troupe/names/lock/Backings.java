@@ -1,6 +1,5 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.cluster.view.Group;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +9,7 @@ final class Backings {
   private final List<Seat> wanted = new ArrayList<>();
 
   /** Counts a seat's grant, in place of an older one from the same node. */
-  void add(Hold hold, Seat seat, Group group, long now) {
+  void add(Hold hold, Seat seat, Bench bench, long now) {
     wanted.clear();
     for (Seat old : hold.backing.seats) {
       boolean spent = !old.isInUse() && old.lease.until() <= now;
@@ -19,14 +18,14 @@ final class Backings {
       }
     }
     wanted.add(seat);
-    moveToWanted(hold, group);
+    moveToWanted(hold, bench);
   }
 
-  void remove(Hold hold, Seat seat, Group group) {
+  void remove(Hold hold, Seat seat, Bench bench) {
     wanted.clear();
     wanted.addAll(hold.backing.seats);
     wanted.remove(seat);
-    moveToWanted(hold, group);
+    moveToWanted(hold, bench);
   }
 
   void clear(Hold hold) {
@@ -34,10 +33,10 @@ final class Backings {
   }
 
   /** Counts the leases again, and tells until when those that are valid now will stay so. */
-  long recount(Group group, long now) {
+  long recount(Bench bench, long now) {
     long safeUntil = Long.MAX_VALUE;
     for (Backing backing : all) {
-      backing.recount(group);
+      backing.recount(bench);
       if (backing.until() > now) {
         safeUntil = Math.min(safeUntil, backing.until());
       }
@@ -54,9 +53,9 @@ final class Backings {
     return true;
   }
 
-  private void moveToWanted(Hold hold, Group group) {
+  private void moveToWanted(Hold hold, Bench bench) {
     Backing backing = ofWanted();
-    backing.recount(group);
+    backing.recount(bench);
     backing.holds++;
     move(hold, backing);
   }

@@ -1,6 +1,5 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.cluster.view.Group;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +26,9 @@ final class Ballot {
 
   private long majoritySince = Long.MAX_VALUE;
 
-  void count(Seat seat, boolean granted, boolean known, Group group) {
-    knowing = known ? knowing(group) | seat.bit() : knowing(group) & ~seat.bit();
-    since = group.since();
+  void count(Seat seat, boolean granted, boolean known, Bench bench) {
+    knowing = known ? knowing(bench) | seat.bit() : knowing(bench) & ~seat.bit();
+    since = bench.since();
     refusals.remove(seat);
     if (!granted) {
       refusals.add(seat);
@@ -37,8 +36,8 @@ final class Ballot {
   }
 
   /** The {@linkplain Seat#bit bits} of the seats that are sure of the kept process. */
-  int knowing(Group group) {
-    return since == group.since() ? knowing : 0;
+  int knowing(Bench bench) {
+    return since == bench.since() ? knowing : 0;
   }
 
   /** Call this while the claim has a majority. */

@@ -158,7 +158,7 @@ public final class Holder {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
-      int knowing = ballot.knowing(hold.shard.group());
+      int knowing = ballot.knowing(hold.shard.bench());
       boolean known = Integer.bitCount(knowing) >= hold.shard.group().majority();
       hold.owner.onWon(known);
       if (known) {

@@ -82,9 +82,8 @@ public final class Replica {
   public void onView(View view) {
     if (shards.isEmpty()) {
       view.groups().forEach(_ -> shards.add(new Grants(site)));
-      // An earlier start would have been in an earlier view. Others count from their admission,
-      // since the start that they replace may have run until then.
-      servesFrom = view.number() == FOUNDING_VIEW ? 0 : site.now() + Terms.AT_REPLICA;
+      // The start that this one replaces may have run until now.
+      servesFrom = mayReplaceAGranter(view) ? site.now() + Terms.AT_REPLICA : 0;
       settlement.onRenewalsUntil(servesFrom);
     }
     settlement.onView(view.number(), site.now());
@@ -137,6 +136,16 @@ public final class Replica {
       shards.forEach(grants -> site.soon(() -> grants.sweep(now)));
       lapsed.forEach(tenant -> listener.onLapse(tenant.node));
     }
+  }
+
+  /**
+   * A founder has no earlier start. A start without a seat is like a node that is new: it will get
+   * each by a step of its own, and holders count a seat's grants only for the start that has it.
+   */
+  private boolean mayReplaceAGranter(View first) {
+    String name = site.self().name();
+    return first.number() != FOUNDING_VIEW
+        && first.groups().stream().anyMatch(group -> group.seats().contains(name));
   }
 
   private Answer rule(NodeId from, Question.Petition petition, long now) {

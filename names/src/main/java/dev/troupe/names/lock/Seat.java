@@ -1,7 +1,5 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.cluster.view.Group;
-
 /** One lease's part in one shard. Grants are counted by seat, so they end when it is given up. */
 final class Seat {
   private static final long NEVER = Long.MAX_VALUE;
@@ -34,11 +32,9 @@ final class Seat {
   }
 
   /** Holds may count on a former seat for one more term, so it keeps its grants for that long. */
-  void follow(Group group, long now) {
-    int place = group.seats().indexOf(node());
-    boolean voting = place >= 0;
-    bit = voting ? 1 << place : 0;
-    leavesAt = voting ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
+  void follow(Bench bench, long now) {
+    bit = bench.bitOf(lease.replica);
+    leavesAt = bit != 0 ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
   }
 
   /** 0 unless it votes. */

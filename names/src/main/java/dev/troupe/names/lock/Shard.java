@@ -27,26 +27,30 @@ final class Shard {
   private final List<Hold> holds = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
   private final Backings backings = new Backings();
-  private Group group;
+  private Bench bench;
   private boolean hasFormerSeats;
 
   Shard(Site site, int number, Listener listener) {
     this.site = site;
     this.number = number;
     this.listener = listener;
-    group = site.view().group(number);
+    bench = new Bench(site.view(), site.view().group(number));
+  }
+
+  Bench bench() {
+    return bench;
   }
 
   Group group() {
-    return group;
+    return bench.group();
   }
 
   /** Follows the group and the leases. Every hold is claimed from each seat that is new. */
   void reseat(Leases leases) {
-    long since = group.since();
-    group = site.view().group(number);
+    long since = bench.since();
+    bench = new Bench(site.view(), site.view().group(number));
     seats.removeIf(seat -> !seat.isInUse());
-    for (String voter : group.seats()) {
+    for (String voter : bench.group().seats()) {
       Lease lease = leases.with(voter);
       if (lease != null && seats.stream().noneMatch(seat -> seat.lease == lease)) {
         var seat = new Seat(lease, leases.docketOf(lease));
@@ -57,9 +61,9 @@ final class Shard {
       }
     }
     long now = site.now();
-    seats.forEach(seat -> seat.follow(group, now));
+    seats.forEach(seat -> seat.follow(bench, now));
     hasFormerSeats = !seats.stream().allMatch(Seat::votes);
-    if (since != group.since()) {
+    if (since != bench.since()) {
       // What the replicas were sure of under the last group no longer counts.
       site.soon(() -> holds.forEach(hold -> affirm(hold, 0)));
     }
@@ -73,7 +77,7 @@ final class Shard {
         hopes++;
       }
     }
-    return hopes >= group.majority();
+    return hopes >= bench.majority();
   }
 
   boolean isGrantedByAllThatAnswer(Hold hold, long now) {
@@ -116,7 +120,7 @@ final class Shard {
     boolean valid = hold.isValid(site.now());
     remove(hold);
     Spelling name = nameOf(hold);
-    var poll = new Poll(seats.size(), group.majority(), done -> then.accept(valid && done));
+    var poll = new Poll(seats.size(), bench.majority(), done -> then.accept(valid && done));
     for (Seat seat : seats) {
       boolean votes = seat.votes();
       plead(seat, Verb.FORGET, name, ruling -> poll.count(ruling == Plain.YES && votes));
@@ -129,7 +133,7 @@ final class Shard {
       hasFormerSeats = false;
       site.soon(this::vacateFormerSeats);
     }
-    return backings.recount(group, now);
+    return backings.recount(bench, now);
   }
 
   /** The holds that have been won and are no longer valid. None of them will be valid again. */
@@ -156,7 +160,7 @@ final class Shard {
 
   /** The ruling is bound to this hold and this seat, so it cannot count for a later claim. */
   private void claim(Hold hold, Spelling name, Seat seat, int failures) {
-    long since = group.since();
+    long since = bench.since();
     plead(
         seat,
         Verb.CLAIM,
@@ -168,7 +172,7 @@ final class Shard {
               insist(hold, seat, failures);
             }
             if (seat.votes()) {
-              count(hold, seat, granted, ruling == Plain.KNOWN && since == group.since());
+              count(hold, seat, granted, ruling == Plain.KNOWN && since == bench.since());
             }
           }
         });
@@ -177,10 +181,10 @@ final class Shard {
   private void count(Hold hold, Seat seat, boolean granted, boolean known) {
     long now = site.now();
     if (granted) {
-      backings.add(hold, seat, group, now);
+      backings.add(hold, seat, bench, now);
     }
     if (hold.ballot != null) {
-      hold.ballot.count(seat, granted, known, group);
+      hold.ballot.count(seat, granted, known, bench);
     } else if (granted && !known) {
       affirm(hold, seat);
     }
@@ -212,7 +216,7 @@ final class Shard {
     for (Seat seat : due) {
       seat.vacate();
       for (Hold hold : holds) {
-        backings.remove(hold, seat, group);
+        backings.remove(hold, seat, bench);
         plead(seat, Verb.FORGET, nameOf(hold), null);
         if (hold.ballot == null) {
           listener.onChange(hold, now);
@@ -222,7 +226,7 @@ final class Shard {
   }
 
   private void plead(Seat seat, Verb verb, Spelling name, @Nullable Consumer<Plain> then) {
-    seat.docket.add(verb, number, group.since(), name, then);
+    seat.docket.add(verb, number, bench.since(), name, then);
   }
 
   private void remove(Hold hold) {

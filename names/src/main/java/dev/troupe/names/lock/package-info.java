@@ -11,7 +11,8 @@
  * <ol>
  *   <li>A lease that has expired never revives ({@code Tenant}).
  *   <li>An answer counts only for the claim that it answers ({@code Shard}).
- *   <li>A replica that has just started waits out the leases of its last start ({@code Replica}).
+ *   <li>A replica that takes over the seats of its last start waits out its leases ({@code
+ *       Replica}). Any other start counts as a new node ({@code Bench}).
  *   <li>A renewal counts only once the holder has the view that the replica had ({@code Lease}).
  *   <li>A group gains or loses one seat, and changes again only when a majority has not renewed a
  *       lease under an older view for a whole term ({@code Settlement}).

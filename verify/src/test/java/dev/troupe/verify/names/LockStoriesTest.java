@@ -93,6 +93,36 @@ class LockStoriesTest implements Scenario {
   }
 
   @Test
+  void aNodeThatGetsItsSeatBackAfterARestartIsNotCountedForItsLastStartToo() {
+    publish(nextView("n0", "n1", "n2", "n3"), 0, 1, 2, 3, 4, 5);
+    simulation.network().cut(List.of(machines(HOLDER, 1, 2), machines(RIVAL)));
+    simulation.runFor(Duration.ofSeconds(4));
+    publish(nextView("n0", "n1", "n2", "n3", "n5"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofSeconds(4));
+    Puppet holder = win(HOLDER);
+
+    // The holder is late to see that node 0 has been dropped, and so still has its grant.
+    View without = nextView("n1", "n2", "n3", "n5");
+    publish(without, 0, 1, 2, 3, RIVAL);
+    simulation.runFor(Duration.ofMillis(1000));
+    publish(without, HOLDER);
+    simulation.runFor(Duration.ofMillis(200));
+    simulation.network().cut(List.of(machines(HOLDER), machines(3)));
+    simulation.runUntil(
+        Duration.ofSeconds(3), () -> IntStream.of(1, 2, 3).allMatch(it -> hasSettled(it, without)));
+    simulation.network().cut(List.of(machines(HOLDER), machines(0)));
+    simulation.machine(0).kill();
+    simulation.machine(0).start();
+    publish(nextView("n1", "n2", "n3", "n5"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(NamesLoad.protocolOf(simulation.machine(0).node()).replica.isServing()).isTrue();
+    publish(nextView("n0", "n1", "n2", "n3", "n5"), 0, 1, 2, 3, 4, 5);
+
+    win(RIVAL);
+    assertThat(holder.isAlive()).isFalse();
+  }
+
+  @Test
   void aSlowLookUpDoesNotMissAHolderThatTradesOneSeatForAnother() {
     var fromFirst = simulation.network().cut(List.of(machines(HOLDER), machines(0)));
     simulation.runFor(Duration.ofSeconds(4));
