@@ -94,11 +94,13 @@ final class NameTable<V> {
   /** One name for each value that meets the condition; {@code chance} decides which. */
   Map<V, String> samplesWhere(Predicate<V> condition, int chance) {
     Map<V, String> samples = new LinkedHashMap<>();
+    V last = null;
     for (int i = 0; i < values.length; i++) {
       int slot = (chance + i) & (values.length - 1);
       V value = valueAt(slot);
-      if (value != null && condition.test(value) && !samples.containsKey(value)) {
-        samples.put(value, nameAt(slot));
+      if (value != null && value != last && condition.test(value)) {
+        last = value;
+        samples.computeIfAbsent(value, _ -> nameAt(slot));
       }
     }
     return samples;
