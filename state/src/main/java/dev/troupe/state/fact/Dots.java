@@ -80,7 +80,7 @@ public final class Dots {
     byWriter.forEach(
         (writer, counters) -> {
           Varints.writeFixed(out, writer);
-          Runs.write(out, counters);
+          new Runs(counters).write(out);
         });
     return Bytes.copyOf(out.toByteArray());
   }

@@ -85,8 +85,8 @@ public final class Ledger {
 
   private RoaringBitmap remove(long writer, Account account, RoaringBitmap news) {
     RoaringBitmap wereLive = RoaringBitmap.and(news, account.seen);
-    hash += Runs.hash(Runs.mix(writer), RoaringBitmap.andNot(news, wereLive), 0, Runs.END);
-    hash += Runs.hash(Runs.mix(writer ^ REMOVED_SALT), news, 0, Runs.END);
+    hash += new Runs(RoaringBitmap.andNot(news, wereLive)).hash(Runs.mix(writer));
+    hash += new Runs(news).hash(Runs.mix(writer ^ REMOVED_SALT));
     liveCount -= wereLive.getLongCardinality();
     account.seen.or(news);
     account.removed.or(news);
@@ -174,7 +174,7 @@ public final class Ledger {
           RoaringBitmap seen = ledger.account(writer).seen;
           seen.or(counters);
           seen.runOptimize();
-          ledger.hash += Runs.hash(Runs.mix(writer), seen, 0, Runs.END);
+          ledger.hash += new Runs(seen).hash(Runs.mix(writer));
           ledger.liveCount += seen.getLongCardinality();
         });
     return ledger;

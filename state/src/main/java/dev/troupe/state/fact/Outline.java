@@ -46,10 +46,14 @@ public final class Outline {
   static void write(
       ByteArrayOutputStream out, long writer, RoaringBitmap seen, RoaringBitmap removed) {
     Varints.writeFixed(out, writer);
-    Runs.write(out, seen);
-    var spans = new SpanWriter(out, writer);
-    Runs.forEach(removed, 0, Runs.END, spans);
-    spans.endSpan();
+    new Runs(seen).write(out);
+    var runs = new Runs(removed);
+    for (int first = 0, from = 0; first < runs.size(); first += RUNS_PER_SPAN) {
+      int to = runs.end(Math.min(first + RUNS_PER_SPAN, runs.size()) - 1);
+      Varints.write(out, to - from);
+      Varints.writeFixed(out, runs.hash(writer, first, from, to));
+      from = to;
+    }
     out.write(0);
   }
 
@@ -59,49 +63,19 @@ public final class Outline {
 
   /** The part of {@code removed} that lies in spans with another hash, or beyond all spans. */
   RoaringBitmap whereDifferent(long writer, RoaringBitmap removed) {
-    var different = new RoaringBitmap();
-    Runs.Visitor copy = (start, end) -> different.add((long) start, end);
+    var runs = new Runs(removed);
+    var same = new RoaringBitmap();
     int from = 0;
+    int run = 0;
     for (Span span : parts.getOrDefault(writer, UNKNOWN).removed) {
-      if (Runs.hash(writer, removed, from, span.end) != span.hash) {
-        Runs.forEach(removed, from, span.end, copy);
+      while (run < runs.size() && runs.end(run) <= from) {
+        run++;
+      }
+      if (runs.hash(writer, run, from, span.end) == span.hash) {
+        same.add((long) from, span.end);
       }
       from = span.end;
     }
-    Runs.forEach(removed, from, Runs.END, copy);
-    return different;
-  }
-
-  private static final class SpanWriter implements Runs.Visitor {
-    private final ByteArrayOutputStream out;
-    private final long writer;
-    private int spanStart;
-    private int spanEnd;
-    private int runs;
-    private long hash;
-
-    SpanWriter(ByteArrayOutputStream out, long writer) {
-      this.out = out;
-      this.writer = writer;
-    }
-
-    @Override
-    public void visit(int start, int end) {
-      hash += Runs.hash(writer, start, end);
-      spanEnd = end;
-      if (++runs == RUNS_PER_SPAN) {
-        endSpan();
-      }
-    }
-
-    void endSpan() {
-      if (runs > 0) {
-        Varints.write(out, spanEnd - spanStart);
-        Varints.writeFixed(out, hash);
-        spanStart = spanEnd;
-        runs = 0;
-        hash = 0;
-      }
-    }
+    return RoaringBitmap.andNot(removed, same);
   }
 }

@@ -2,28 +2,76 @@ package dev.troupe.state.fact;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.roaringbitmap.CharIterator;
+import org.roaringbitmap.ContainerPointer;
 import org.roaringbitmap.RoaringBitmap;
+import org.roaringbitmap.RunContainer;
 
 /** One writer's counters as runs of consecutive numbers, which is how they are sent and hashed. */
 final class Runs {
   /** No counter is as high. */
   static final int END = Integer.MAX_VALUE;
 
-  /** Takes the run from {@code start} up to but not including {@code end}. */
-  interface Visitor {
-    void visit(int start, int end);
+  /** For each run its start, and the first counter after it. */
+  private int[] bounds = new int[4];
+
+  private int length;
+
+  /** Goes through the bitmap's containers, as searching it for each run costs ten times as much. */
+  Runs(RoaringBitmap counters) {
+    for (ContainerPointer at = counters.getContainerPointer();
+        at.getContainer() != null;
+        at.advance()) {
+      int base = at.key() << Character.SIZE;
+      if (at.getContainer() instanceof RunContainer runs) {
+        for (int run = 0; run < runs.numberOfRuns(); run++) {
+          add(base + runs.getValue(run), runs.getLength(run) + 1);
+        }
+      } else {
+        for (CharIterator each = at.getContainer().getCharIterator(); each.hasNext(); ) {
+          add(base + each.next(), 1);
+        }
+      }
+    }
   }
 
-  private Runs() {}
-
-  /** Visits the runs in order, cut to the span from {@code from} up to {@code to}. */
-  static void forEach(RoaringBitmap counters, int from, int to, Visitor visitor) {
-    long start = counters.nextValue(from);
-    while (start >= 0 && start < to) {
-      int end = (int) Math.min(to, counters.nextAbsentValue((int) start));
-      visitor.visit((int) start, end);
-      start = counters.nextValue(end);
+  private void add(int start, int count) {
+    if (length == 0 || bounds[length - 1] != start) {
+      bounds = length < bounds.length ? bounds : Arrays.copyOf(bounds, length * 2);
+      bounds[length] = start;
+      length += 2;
     }
+    bounds[length - 1] = start + count;
+  }
+
+  int size() {
+    return length / 2;
+  }
+
+  int start(int run) {
+    return bounds[2 * run];
+  }
+
+  /** The first counter after a run. */
+  int end(int run) {
+    return bounds[2 * run + 1];
+  }
+
+  /** Of all the counters. */
+  long hash(long salt) {
+    return hash(salt, 0, 0, END);
+  }
+
+  /**
+   * Of the counters from {@code from} up to {@code to}, none of which is before {@code firstRun}.
+   */
+  long hash(long salt, int firstRun, int from, int to) {
+    long sum = 0;
+    for (int run = firstRun; run < size() && start(run) < to; run++) {
+      sum += hash(salt, Math.max(from, start(run)), Math.min(to, end(run)));
+    }
+    return sum;
   }
 
   /**
@@ -34,12 +82,6 @@ final class Runs {
     return mix(salt + end * 0x9e3779b97f4a7c15L) - mix(salt + start * 0x9e3779b97f4a7c15L);
   }
 
-  static long hash(long salt, RoaringBitmap counters, int from, int to) {
-    long[] sum = {0};
-    forEach(counters, from, to, (start, end) -> sum[0] += hash(salt, start, end));
-    return sum[0];
-  }
-
   /** The finalizer of SplitMix64. */
   static long mix(long number) {
     long mixed = (number ^ (number >>> 30)) * 0xbf58476d1ce4e5b9L;
@@ -48,17 +90,11 @@ final class Runs {
   }
 
   /** Writes each run as its length and the gap before it, and then a zero. */
-  static void write(ByteArrayOutputStream out, RoaringBitmap counters) {
-    int[] previousEnd = {0};
-    forEach(
-        counters,
-        0,
-        END,
-        (start, end) -> {
-          Varints.write(out, end - start);
-          Varints.write(out, start - previousEnd[0]);
-          previousEnd[0] = end;
-        });
+  void write(ByteArrayOutputStream out) {
+    for (int run = 0; run < size(); run++) {
+      Varints.write(out, end(run) - start(run));
+      Varints.write(out, start(run) - (run == 0 ? 0 : end(run - 1)));
+    }
     out.write(0);
   }
 

@@ -21,6 +21,7 @@ import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ public final class Gateway {
   private static final int MAX_WRITE_WEIGHT = 250_000;
   private static final int MAX_READS = 250_000;
   private static final int MAX_FOLLOWERS = 1_000_000;
+  private static final Duration BETWEEN_RETRIES = Duration.ofNanos(25_000);
   private static final String STOPPED = "this node has stopped";
 
   private final Host<StateMessage> host;
@@ -51,6 +53,7 @@ public final class Gateway {
   private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
   private final AtomicLong writeWeight = new AtomicLong();
   private final AtomicInteger writes = new AtomicInteger();
+  private final AtomicInteger pausing = new AtomicInteger();
   private final AtomicInteger reads = new AtomicInteger();
   private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
   private final LongAdder acknowledged = new LongAdder();
@@ -217,6 +220,21 @@ public final class Gateway {
   public void after(Duration delay, Runnable task) {
     Runnable unique = task::run;
     enter(unique, () -> host.schedule(delay, () -> finish(unique, task)));
+  }
+
+  /**
+   * Runs a retry after a pause. When very many are pausing it is longer, up to {@code patience}, so
+   * that they come back no faster than writes can be made. A million that tried twice a second
+   * would leave no time for the writes themselves.
+   */
+  void beforeRetry(Duration pause, Duration patience, Runnable retry) {
+    Duration turn = BETWEEN_RETRIES.multipliedBy(pausing.incrementAndGet());
+    after(
+        Collections.max(List.of(pause, Collections.min(List.of(turn, patience)))),
+        () -> {
+          pausing.decrementAndGet();
+          retry.run();
+        });
   }
 
   /** The protocol's clock. */

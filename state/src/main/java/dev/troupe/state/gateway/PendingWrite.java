@@ -69,11 +69,13 @@ final class PendingWrite extends Write {
   }
 
   private void persist(Attempt attempt, long start, Duration patience, Duration pause) {
-    boolean inTime = Duration.ofNanos(gateway.nanoTime() - start).compareTo(patience) < 0;
-    if (inTime && isWorthRetrying(attempt.ending)) {
+    Duration left = patience.minusNanos(gateway.nanoTime() - start);
+    if (left.isPositive() && isWorthRetrying(attempt.ending)) {
       Duration longer = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
-      gateway.after(
-          pause, () -> next(attempt).thenAccept(next -> persist(next, start, patience, longer)));
+      gateway.beforeRetry(
+          pause,
+          left,
+          () -> next(attempt).thenAccept(next -> persist(next, start, patience, longer)));
     } else {
       end(attempt);
     }

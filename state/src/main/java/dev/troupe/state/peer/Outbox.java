@@ -2,6 +2,7 @@ package dev.troupe.state.peer;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.function.BiConsumer;
  * that are already waiting have run. So batching adds no delay on an idle node.
  */
 public final class Outbox<T> {
+  /** How long unhurried work waits for company: once at its writer, and once at each store. */
+  public static final Duration LINGER = Duration.ofMillis(10);
+
   private static final int FULL = 256;
 
   private static final class Parcel<T> {
@@ -23,26 +27,41 @@ public final class Outbox<T> {
   private final Host<?> host;
   private final BiConsumer<NodeId, List<T>> send;
   private final Map<NodeId, Parcel<T>> parcels = new LinkedHashMap<>();
+  private final Alarm lateFlush;
   private boolean flushDue;
 
   /** {@code send} must not call back into the outbox. */
   public Outbox(Host<?> host, BiConsumer<NodeId, List<T>> send) {
     this.host = host;
     this.send = send;
+    lateFlush = new Alarm(host, LINGER, this::flush);
   }
 
   /** Adds an item, whose weight is 1 for about every 500 bytes. */
   public void add(NodeId to, T item, int weight) {
-    Parcel<T> parcel = parcels.computeIfAbsent(to, _ -> new Parcel<>());
-    parcel.items.add(item);
-    parcel.weight += weight;
-    if (parcel.weight >= FULL) {
-      parcels.remove(to);
-      send.accept(to, List.copyOf(parcel.items));
-    } else if (!flushDue) {
+    if (isLeftWaiting(to, item, weight) && !flushDue) {
       flushDue = true;
       host.execute(this::flush);
     }
+  }
+
+  /** Adds an item that may {@linkplain #LINGER linger}. It keeps its place in the order. */
+  public void addUnhurried(NodeId to, T item, int weight) {
+    if (isLeftWaiting(to, item, weight)) {
+      lateFlush.set();
+    }
+  }
+
+  private boolean isLeftWaiting(NodeId to, T item, int weight) {
+    Parcel<T> parcel = parcels.computeIfAbsent(to, _ -> new Parcel<>());
+    parcel.items.add(item);
+    parcel.weight += weight;
+    if (parcel.weight < FULL) {
+      return true;
+    }
+    parcels.remove(to);
+    send.accept(to, List.copyOf(parcel.items));
+    return false;
   }
 
   /** Sends everything now. */

@@ -69,6 +69,10 @@ final class Mirror {
     }
   }
 
+  boolean mayHideRows() {
+    return hasHeldEphemeralRows;
+  }
+
   boolean hasSnapshot() {
     return visible != null;
   }

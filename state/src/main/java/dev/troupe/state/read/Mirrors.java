@@ -7,6 +7,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.index.Index;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Updates;
@@ -15,7 +16,8 @@ import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +39,8 @@ public final class Mirrors {
   /** A cut takes or returns a hundred peers at once, and one pass over the mirrors serves many. */
   private static final Duration BEFORE_REFILTERING = Duration.ofMillis(50);
 
+  private static final int REFILTERED_PER_STEP = 64;
+
   private static final class Source {
     int feeds;
     long lastHeard;
@@ -48,8 +52,10 @@ public final class Mirrors {
   private final Alarm check;
   private final Alarm nextTry;
   private final Alarm refilter;
-  private final Map<Subject, Mirror> mirrors = new HashMap<>();
-  private final Map<Long, Mirror> byFeed = new HashMap<>();
+  private final Index<Subject, Mirror> mirrors = new Index<>(mirror -> mirror.subject);
+  private final Index<Long, Mirror> byFeed = new Index<>(mirror -> mirror.feed);
+  private final Index<Subject, Mirror> ofProcesses = new Index<>(mirror -> mirror.subject);
+  private final Deque<Mirror> unfiltered = new ArrayDeque<>();
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
 
   // A mirror is in at most one of these.
@@ -79,7 +85,7 @@ public final class Mirrors {
     Mirror mirror = mirrors.get(follower.subject());
     if (mirror == null) {
       mirror = new Mirror(follower.subject());
-      mirrors.put(mirror.subject, mirror);
+      mirrors.put(mirror);
       due.add(mirror);
       attachDue();
     }
@@ -114,7 +120,11 @@ public final class Mirrors {
     if (update.phase() != Update.Phase.ENDED) {
       unanswered.remove(mirror);
       mirror.attempts = 0;
+      boolean wasKnown = mirror.mayHideRows();
       mirror.apply(update, peers::shows);
+      if (!wasKnown && mirror.mayHideRows()) {
+        ofProcesses.put(mirror);
+      }
     } else if (!update.otherType().isEmpty()) {
       close(mirror);
       mirror.tell(follower -> follower.onWrongType(update.otherType()));
@@ -148,7 +158,22 @@ public final class Mirrors {
   }
 
   private void refilter() {
-    mirrors.values().forEach(mirror -> mirror.refilter(peers::shows));
+    boolean isUnderWay = !unfiltered.isEmpty();
+    unfiltered.clear();
+    ofProcesses.values().forEach(unfiltered::add);
+    if (!isUnderWay) {
+      refilterSome();
+    }
+  }
+
+  /** A few at a time, since repair and writes need this thread most just now. */
+  private void refilterSome() {
+    for (int i = 0; i < REFILTERED_PER_STEP && !unfiltered.isEmpty(); i++) {
+      unfiltered.remove().refilter(peers::shows);
+    }
+    if (!unfiltered.isEmpty()) {
+      host.execute(this::refilterSome);
+    }
   }
 
   /** A node that is behind first handles what has arrived, or it would find every source silent. */
@@ -219,7 +244,7 @@ public final class Mirrors {
     mirror.source = node;
     mirror.feed = ++lastFeed;
     mirror.startLoading();
-    byFeed.put(mirror.feed, mirror);
+    byFeed.put(mirror);
     if (!peers.isLate(node)) {
       unanswered.add(mirror);
     }
@@ -245,10 +270,11 @@ public final class Mirrors {
     detach(mirror);
     Stream.of(due, declined, withoutHome).forEach(waiting -> waiting.remove(mirror));
     mirrors.remove(mirror.subject);
+    ofProcesses.remove(mirror.subject);
   }
 
   private List<Mirror> fedBy(NodeId node) {
-    return byFeed.values().stream().filter(mirror -> node.equals(mirror.source)).toList();
+    return byFeed.values().filter(mirror -> node.equals(mirror.source)).toList();
   }
 
   private List<NodeId> candidates(Mirror mirror) {

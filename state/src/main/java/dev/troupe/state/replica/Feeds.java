@@ -9,6 +9,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.index.Index;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;
@@ -21,12 +22,10 @@ import dev.troupe.state.peer.Peers;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +50,8 @@ public final class Feeds {
     /** Null until the first slice is read: earlier changes are part of that. */
     @Nullable Phase phase;
 
+    @Nullable Feed nextOfKey;
+
     Feed(NodeId follower, long id, String key, Bytes scope) {
       this.follower = follower;
       this.id = id;
@@ -65,8 +66,11 @@ public final class Feeds {
   private final IntPredicate caughtUp;
   private final Outbox<Update> updates;
   private final Alarm signOfLife;
-  private final Map<NodeId, Map<Long, Feed>> byFollower = new LinkedHashMap<>();
-  private final Map<String, List<Feed>> byKey = new HashMap<>();
+  private final Map<NodeId, Index<Long, Feed>> byFollower = new LinkedHashMap<>();
+
+  /** The first feed of each key. */
+  private final Index<String, Feed> byKey = new Index<>(feed -> feed.key);
+
   private Bytes lastScope = Bytes.EMPTY;
 
   /** {@code caughtUp} tells the shards for which reads may be answered. */
@@ -82,16 +86,20 @@ public final class Feeds {
   /** Starts or stops a feed. */
   public void onRequest(NodeId from, Follow.Request request) {
     if (!request.start()) {
-      Feed feed = byFollower.getOrDefault(from, Map.of()).get(request.feed());
+      Index<Long, Feed> ofFollower = byFollower.get(from);
+      Feed feed = ofFollower == null ? null : ofFollower.get(request.feed());
       if (feed != null) {
         drop(feed);
       }
     } else if (canServe(request.key())) {
       // Feeds come in runs of one type, which can share the bytes of their scope.
       lastScope = request.scope().equals(lastScope) ? lastScope : request.scope();
-      var feed = new Feed(from, request.feed(), request.key(), lastScope);
-      byFollower.computeIfAbsent(from, _ -> new HashMap<>()).put(request.feed(), feed);
-      byKey.merge(feed.key, List.of(feed), Feeds::concatenate);
+      Feed other = byKey.get(request.key());
+      var feed =
+          new Feed(from, request.feed(), other == null ? request.key() : other.key, lastScope);
+      feed.nextOfKey = other;
+      byKey.put(feed);
+      byFollower.computeIfAbsent(from, _ -> new Index<>(each -> each.id)).put(feed);
       signOfLife.set();
       load(feed, Bytes.EMPTY, FIRST_SLICE);
     } else {
@@ -102,7 +110,7 @@ public final class Feeds {
   /** Passes on what a turn has changed, ahead of the acknowledgements of those writes. */
   public void onCommitted(List<KeyChange> changes) {
     for (KeyChange change : changes) {
-      for (Feed feed : byKey.getOrDefault(change.key(), List.of())) {
+      for (Feed feed = byKey.get(change.key()); feed != null; feed = feed.nextOfKey) {
         List<Row> added = within(change.added(), feed.scope);
         List<Row> removed = within(change.removed(), feed.scope);
         if (feed.phase != null && !(added.isEmpty() && removed.isEmpty())) {
@@ -118,7 +126,7 @@ public final class Feeds {
   /** Ends the feeds of shards that this node no longer answers for. */
   public void endUnserved() {
     byFollower.values().stream()
-        .flatMap(feeds -> feeds.values().stream())
+        .flatMap(Index::values)
         .filter(feed -> !canServe(feed.key))
         .toList()
         .forEach(feed -> end(feed, ""));
@@ -126,7 +134,10 @@ public final class Feeds {
 
   /** A follower's feeds end with its stream. */
   public void onPeerDown(NodeId peer) {
-    List.copyOf(byFollower.getOrDefault(peer, Map.of()).values()).forEach(this::drop);
+    Index<Long, Feed> ofFollower = byFollower.get(peer);
+    if (ofFollower != null) {
+      ofFollower.values().toList().forEach(this::drop);
+    }
     updates.discard(peer);
   }
 
@@ -187,16 +198,21 @@ public final class Feeds {
 
   private void drop(Feed feed) {
     feed.phase = Phase.ENDED;
-    Map<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
+    Index<Long, Feed> ofFollower = requireNonNull(byFollower.get(feed.follower));
     ofFollower.remove(feed.id);
-    if (ofFollower.isEmpty()) {
+    if (ofFollower.size() == 0) {
       byFollower.remove(feed.follower);
     }
     String key = feed.key;
-    List<Feed> ofKey =
-        requireNonNull(byKey.get(key)).stream().filter(other -> other != feed).toList();
-    byKey.put(key, ofKey);
-    if (ofKey.isEmpty()) {
+    Feed before = requireNonNull(byKey.get(key));
+    if (before != feed) {
+      while (before.nextOfKey != feed) {
+        before = requireNonNull(before.nextOfKey);
+      }
+      before.nextOfKey = feed.nextOfKey;
+    } else if (feed.nextOfKey != null) {
+      byKey.put(feed.nextOfKey);
+    } else {
       byKey.remove(key);
       queue.clients().run(0, store -> store.watch(key, false), _ -> {}, () -> {});
     }
@@ -225,9 +241,5 @@ public final class Feeds {
 
   private static List<Row> within(List<Row> rows, Bytes scope) {
     return rows.stream().filter(row -> Places.isWithin(row.place(), scope)).toList();
-  }
-
-  private static List<Feed> concatenate(List<Feed> some, List<Feed> more) {
-    return Stream.concat(some.stream(), more.stream()).toList();
   }
 }

@@ -31,12 +31,18 @@ public final class Line {
 
   /** Queues work that merges facts. */
   public <T> void change(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    queue.add(this, new Job<>(true, weight, work, done, failed));
+    change(false, weight, work, done, failed);
+  }
+
+  /** The same. If it is unhurried, it lingers unless other work starts a turn. */
+  <T> void change(
+      boolean unhurried, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    queue.add(this, new Job<>(true, weight, work, done, failed), unhurried);
   }
 
   /** Queues work that leaves nothing uncommitted. */
   public <T> void run(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    queue.add(this, new Job<>(false, weight, work, done, failed));
+    queue.add(this, new Job<>(false, weight, work, done, failed), false);
   }
 
   boolean isEmpty() {

@@ -63,6 +63,7 @@ public final class Replica {
     queue
         .clients()
         .change(
+            put.unhurried(),
             put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
             store -> merge(store, put),
             stored -> host.send(from, Lane.LIVE, stored),

@@ -5,6 +5,7 @@ import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.memory.Cells;
 import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.replica.Line.Job;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Store;
@@ -55,7 +56,9 @@ public final class StoreQueue {
   private final Listener listener;
   private final Line clients = new Line(this, CLIENTS_PER_TURN);
   private final Line repair = new Line(this, REPAIR_PER_TURN);
+  private final Alarm lingering;
   private final Alarm hangCheck;
+  private boolean isTurnDue;
   private List<Job<?>> running = List.of();
   private int secondsRunning;
   private @Nullable Store idle;
@@ -70,6 +73,7 @@ public final class StoreQueue {
     cells = new Cells(storage.memoryBytes());
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
+    lingering = new Alarm(host, Outbox.LINGER, this::hurry);
     hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
@@ -109,12 +113,19 @@ public final class StoreQueue {
     return repair;
   }
 
-  void add(Line line, Job<?> job) {
+  void add(Line line, Job<?> job, boolean unhurried) {
     if (failing || !line.offer(job)) {
       host.execute(job.failed());
-      return;
+    } else if (unhurried) {
+      lingering.set();
+    } else {
+      hurry();
     }
-    if (idle != null) {
+  }
+
+  private void hurry() {
+    isTurnDue = !clients.isEmpty() || !repair.isEmpty();
+    if (isTurnDue && idle != null) {
       // What has already arrived may as well share the sync.
       Store store = idle;
       idle = null;
@@ -132,13 +143,14 @@ public final class StoreQueue {
   }
 
   private void startTurn(Store store) {
-    if (clients.isEmpty() && repair.isEmpty()) {
+    if (!isTurnDue) {
       idle = store;
       return;
     }
     var jobs = new ArrayList<Job<?>>();
     repair.takeTurn(jobs);
     clients.takeTurn(jobs);
+    isTurnDue = !clients.isEmpty() || !repair.isEmpty();
     running = jobs;
     secondsRunning = 0;
     hangCheck.set();
@@ -205,6 +217,7 @@ public final class StoreQueue {
     var jobs = new ArrayList<>(running);
     repair.takeAll(jobs);
     clients.takeAll(jobs);
+    isTurnDue = false;
     running = List.of();
     jobs.forEach(job -> job.failed().run());
   }

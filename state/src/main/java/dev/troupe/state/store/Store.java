@@ -158,9 +158,10 @@ public final class Store {
     return cells.isCrowded();
   }
 
-  /** Starts or stops reporting the changes under a key. Returns whether that is a change. */
-  public boolean watch(String key, boolean watching) {
-    return watched.set(key, watching);
+  /** Starts or stops reporting the changes under a key, and returns the key. */
+  public String watch(String key, boolean watching) {
+    watched.set(key, watching);
+    return key;
   }
 
   /**

@@ -2,32 +2,34 @@ package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.index.Index;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The keys that somebody follows, and what has changed under them since the last commit. */
 final class Watched {
-  private final Set<String> keys = new HashSet<>();
+  private final Index<String, String> keys = new Index<>(key -> key);
   private Map<String, KeyChange> changes = new LinkedHashMap<>();
 
-  /** Returns whether that is a change. */
-  boolean set(String key, boolean watching) {
-    return watching ? keys.add(key) : keys.remove(key);
+  void set(String key, boolean watching) {
+    if (watching) {
+      keys.put(key);
+    } else {
+      keys.remove(key);
+    }
   }
 
   void onAdded(Row row) {
-    if (keys.contains(row.key())) {
+    if (keys.get(row.key()) != null) {
       changeOf(row.key()).added().add(row);
     }
   }
 
   void onRemoved(byte[] entry, int counter) {
     String key = Layout.keyOf(entry);
-    if (keys.contains(key)) {
+    if (keys.get(key) != null) {
       changeOf(key).removed().add(Layout.decodeRow(entry, counter, Bytes.EMPTY));
     }
   }

@@ -1,7 +1,5 @@
 package dev.troupe.state.write;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
@@ -9,16 +7,16 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.index.Index;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The presence entries of this node's processes.
@@ -29,7 +27,20 @@ import java.util.function.Consumer;
 public final class Attendance {
   private static final Duration BEFORE_SENDING_AGAIN = Duration.ofMillis(250);
   private static final int SERIAL_BITS = 48;
-  private static final long[] NO_ENTRIES = {};
+  private static final long VACANT = -1;
+
+  /** There is one for most processes, so it is as small as can be. */
+  private static final class Entry {
+    final Pid<?> process;
+    @Nullable Entry next;
+    long topic;
+    long shardAndSerial = VACANT;
+
+    Entry(Pid<?> process, @Nullable Entry next) {
+      this.process = process;
+      this.next = next;
+    }
+  }
 
   private final Host<?> host;
   private final Peers peers;
@@ -37,8 +48,8 @@ public final class Attendance {
   private final Mint mint;
   private final Consumer<Pid<?>> watch;
 
-  /** Two numbers an entry, as there is one for most processes: its topic, and its shard and dot. */
-  private final Map<Pid<?>, long[]> entries = new HashMap<>();
+  /** The first entry of each process that is watched. */
+  private final Index<Pid<?>, Entry> entries = new Index<>(entry -> entry.process);
 
   private final Map<Integer, Dots> toRemove = new HashMap<>();
   private final Set<Integer> removing = new HashSet<>();
@@ -54,25 +65,27 @@ public final class Attendance {
 
   /** Removes the entries of a process. */
   public void onDeath(Pid<?> process) {
-    long[] own = Objects.requireNonNullElse(entries.remove(process), NO_ENTRIES);
-    for (int i = 1; i < own.length; i += 2) {
-      ensureRemoved((int) (own[i] >>> SERIAL_BITS), dot(own[i]));
+    for (Entry entry = entries.remove(process); entry != null; entry = entry.next) {
+      if (entry.shardAndSerial != VACANT) {
+        ensureRemoved((int) (entry.shardAndSerial >>> SERIAL_BITS), dot(entry.shardAndSerial));
+      }
     }
   }
 
   Delta track(int shard, Mutation.Track track) {
     Pid<?> process = track.process();
-    if (entries.putIfAbsent(process, NO_ENTRIES) == null) {
-      watch.accept(process);
-    }
     long topic = topic(track.key(), track.root());
     Bytes replaced = take(process, topic);
     long serial = mint.next(shard);
-    long[] own = requireNonNull(entries.get(process));
-    own = Arrays.copyOf(own, own.length + 2);
-    own[own.length - 2] = topic;
-    own[own.length - 1] = (long) shard << SERIAL_BITS | serial;
-    entries.put(process, own);
+    Entry first = entries.get(process);
+    Entry entry =
+        first != null && first.shardAndSerial == VACANT ? first : new Entry(process, first);
+    entry.topic = topic;
+    entry.shardAndSerial = (long) shard << SERIAL_BITS | serial;
+    entries.put(entry);
+    if (first == null) {
+      watch.accept(process);
+    }
     Bytes place = new Attendee(process.node(), process.number()).place(track.root());
     Bytes value = Attendee.value(track.metadata(), peers.view().number());
     return new Delta(shard, List.of(mint.row(track.key(), place, serial, value)), replaced);
@@ -92,13 +105,16 @@ public final class Attendance {
 
   /** Takes an entry out of the table, and returns its encoded dot, or nothing. */
   private Bytes take(Pid<?> process, long topic) {
-    long[] own = entries.getOrDefault(process, NO_ENTRIES);
-    for (int i = 0; i < own.length; i += 2) {
-      if (own[i] == topic) {
-        long[] rest = Arrays.copyOf(own, own.length - 2);
-        System.arraycopy(own, i + 2, rest, i, rest.length - i);
-        entries.put(process, rest);
-        return dot(own[i + 1]).encode();
+    Entry before = null;
+    for (Entry entry = entries.get(process); entry != null; before = entry, entry = entry.next) {
+      if (entry.topic == topic && entry.shardAndSerial != VACANT) {
+        Bytes taken = dot(entry.shardAndSerial).encode();
+        // The first stays even if it is vacant, to show that the process is watched.
+        entry.shardAndSerial = VACANT;
+        if (before != null) {
+          before.next = entry.next;
+        }
+        return taken;
       }
     }
     return Bytes.EMPTY;
@@ -122,7 +138,7 @@ public final class Attendance {
       removing.remove(shard);
       return;
     }
-    writer.write(
+    writer.writeUnhurried(
         new Delta(shard, List.of(), dots.encode()),
         false,
         (outcome, _) -> {

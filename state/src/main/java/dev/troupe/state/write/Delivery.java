@@ -28,6 +28,7 @@ final class Delivery {
     final Member node;
     Status status = Status.AWAITED;
     long sentAt;
+    boolean unhurried;
 
     /** The encoded dots that the delta's rows displaced on that node. */
     Bytes displaced = Bytes.EMPTY;
@@ -51,6 +52,9 @@ final class Delivery {
   final List<Copy> copies = new ArrayList<>(Group.HOMES);
   boolean checked;
   boolean ended;
+
+  /** Whether the copies that are sent now may linger. */
+  boolean unhurried;
 
   /** Why it is refused, if every node declines it. */
   String clash = "";

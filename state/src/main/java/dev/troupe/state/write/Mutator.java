@@ -217,15 +217,18 @@ public final class Mutator {
   }
 
   private void deliver(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
-    writer.write(
-        delta,
-        checked,
+    BiConsumer<WriteOutcome, Delta> ended =
         (outcome, sent) -> {
           if (outcome instanceof WriteOutcome.Acknowledged) {
             ownWrites.onAcknowledged(delta);
           }
           done.accept(outcome, sent);
-        });
+        };
+    if (!delta.rows().isEmpty() && Row.isEphemeral(delta.rows().getFirst().writer())) {
+      writer.writeUnhurried(delta, checked, ended);
+    } else {
+      writer.write(delta, checked, ended);
+    }
   }
 
   private static Bytes dotsOf(Answer seen) {

@@ -44,6 +44,8 @@ public final class Writer {
   /** A slow home with more than this on its way is left to repair. */
   private static final int MAX_BACKLOG = 1 << 20;
 
+  private static final int MANY = 128;
+
   private static final class Link {
     final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
     long quietSince;
@@ -80,7 +82,22 @@ public final class Writer {
    * @param done is also told the delta that a retry must send, which may remove more than this one
    */
   void write(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
+    start(new Delivery(delta, checked, host.nanoTime(), done));
+  }
+
+  /**
+   * The same for a delta that may linger, to share packets and syncs with others. It does so only
+   * in a trickle of writes: one that is alone would wait for nothing, and many make their own
+   * batches.
+   */
+  void writeUnhurried(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
     var delivery = new Delivery(delta, checked, host.nanoTime(), done);
+    delivery.unhurried = !deliveries.isEmpty() && deliveries.size() < MANY;
+    start(delivery);
+    delivery.unhurried = false;
+  }
+
+  private void start(Delivery delivery) {
     deliveries.add(delivery);
     spread(delivery);
     check.set();
@@ -215,7 +232,12 @@ public final class Writer {
   private void send(Copy copy) {
     copy.status = peers.isLate(copy.node.id()) ? Status.SLOW : Status.AWAITED;
     copy.sentAt = host.nanoTime();
-    outbox.add(copy.node.id(), copy, copy.delivery.delta.weight());
+    copy.unhurried = copy.delivery.unhurried;
+    if (copy.unhurried) {
+      outbox.addUnhurried(copy.node.id(), copy, copy.delivery.delta.weight());
+    } else {
+      outbox.add(copy.node.id(), copy, copy.delivery.delta.weight());
+    }
   }
 
   private void sendBatch(NodeId to, List<Copy> batch) {
@@ -226,7 +248,8 @@ public final class Writer {
     link.batches.put(++lastBatch, batch);
     List<Put.Entry> entries =
         batch.stream().map(c -> new Put.Entry(c.delivery.delta, c.delivery.checked)).toList();
-    host.send(to, Lane.LIVE, new Put(lastBatch, entries));
+    boolean unhurried = batch.stream().allMatch(copy -> copy.unhurried);
+    host.send(to, Lane.LIVE, new Put(lastBatch, entries, unhurried));
   }
 
   private void check() {

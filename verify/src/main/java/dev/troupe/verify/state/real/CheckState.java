@@ -23,6 +23,7 @@ public final class CheckState implements Callable<Integer> {
     death(folder -> new Costs(folder).silentDeath()),
     large(folder -> new Costs(folder).largeSet()),
     burst(folder -> new Costs(folder).burst()),
+    flood(folder -> new Costs(folder).flood()),
     heal(folder -> new Costs(folder).heal()),
     churn(folder -> new Costs(folder).churn());
 

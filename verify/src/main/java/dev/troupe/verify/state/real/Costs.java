@@ -164,6 +164,23 @@ record Costs(Path folder) {
     }
   }
 
+  /** Each node makes four times the writes that it may have in flight, at once and with retries. */
+  String flood() {
+    int sessions = 1_000_000;
+    try (var rig = new Rig(folder, 3, "-Xmx3g")) {
+      rig.everywhere("spawn " + sessions);
+      rig.everywhere("small-sets 100000");
+      rig.everywhere("subscribe-small-sets n2 100000");
+      double tracked = rig.most("track");
+      return "each node wrote %,d presence entries in %.1f s; %,d tries were refused and %,d unknown"
+          .formatted(
+              sessions,
+              tracked,
+              rig.total("metric writesRefused"),
+              rig.total("metric writesUnknown"));
+    }
+  }
+
   private static double seconds(RealNode node, String command) {
     return Double.parseDouble(node.ask(command));
   }
