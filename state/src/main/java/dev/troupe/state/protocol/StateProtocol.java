@@ -252,7 +252,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     peers.onUp(peer);
     disturbances.onPeerUp();
     mirrors.onPeerUp();
-    offerer.onPeerUp();
+    offerer.onPeerUp(peer.id());
   }
 
   @Override

@@ -24,7 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /**
  * Keeps each mirror fed by one home, and moves it to another when that one ends or falls silent.
@@ -35,6 +35,8 @@ public final class Mirrors {
   private static final Duration SILENCE = Duration.ofSeconds(1);
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(500);
   private static final int WINDOW = 2048;
+  private static final int WINDOW_PER_SOURCE = 64;
+  private static final int NO_SHARD_YET = -1;
 
   /** A cut takes or returns a hundred peers at once, and one pass over the mirrors serves many. */
   private static final Duration BEFORE_REFILTERING = Duration.ofMillis(50);
@@ -42,7 +44,7 @@ public final class Mirrors {
   private static final int REFILTERED_PER_STEP = 64;
 
   private static final class Source {
-    int feeds;
+    final Index<Long, Mirror> feeds = new Index<>(mirror -> mirror.feed);
     long lastHeard;
   }
 
@@ -53,7 +55,6 @@ public final class Mirrors {
   private final Alarm nextTry;
   private final Alarm refilter;
   private final Index<Subject, Mirror> mirrors = new Index<>(mirror -> mirror.subject);
-  private final Index<Long, Mirror> byFeed = new Index<>(mirror -> mirror.feed);
   private final Index<Subject, Mirror> ofProcesses = new Index<>(mirror -> mirror.subject);
   private final Deque<Mirror> unfiltered = new ArrayDeque<>();
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
@@ -62,7 +63,7 @@ public final class Mirrors {
   private final LinkedHashSet<Mirror> due = new LinkedHashSet<>();
   private final Set<Mirror> unanswered = new HashSet<>();
   private final Set<Mirror> declined = new LinkedHashSet<>();
-  private final Set<Mirror> withoutHome = new LinkedHashSet<>();
+  private final Map<Integer, Set<Mirror>> withoutHomeByShard = new TreeMap<>();
   private long lastFeed;
 
   /** Callers bound the number of followers. */
@@ -104,11 +105,12 @@ public final class Mirrors {
   /** Takes in news from a home. */
   public void onUpdates(NodeId from, Updates news) {
     Source source = sources.get(from);
-    if (source != null) {
-      source.lastHeard = host.nanoTime();
+    if (source == null) {
+      return;
     }
+    source.lastHeard = host.nanoTime();
     for (Update update : news.updates()) {
-      Mirror mirror = byFeed.get(update.feed());
+      Mirror mirror = source.feeds.get(update.feed());
       if (mirror != null) {
         apply(mirror, update);
       }
@@ -137,12 +139,12 @@ public final class Mirrors {
 
   /** There may be a home for the mirrors that had none. */
   public void onView() {
-    retry(withoutHome);
+    retryWithoutHome();
   }
 
   /** The same; and its processes are shown again. */
   public void onPeerUp() {
-    retry(withoutHome);
+    retryWithoutHome();
     refilter.set();
   }
 
@@ -218,6 +220,20 @@ public final class Mirrors {
     }
   }
 
+  /** Shard by shard, since a heal brings a hundred peers, and each is a home of only a few. */
+  private void retryWithoutHome() {
+    for (int shard : List.copyOf(withoutHomeByShard.keySet())) {
+      if (shard == NO_SHARD_YET || !peers.homesInReach(shard).isEmpty()) {
+        requireNonNull(withoutHomeByShard.remove(shard)).forEach(this::resume);
+      }
+    }
+    attachDue();
+  }
+
+  private int shardOf(Mirror mirror) {
+    return peers.hasJoined() ? peers.view().shardOf(mirror.subject.key()) : NO_SHARD_YET;
+  }
+
   private void retry(Set<Mirror> waiting) {
     waiting.forEach(this::resume);
     waiting.clear();
@@ -225,11 +241,11 @@ public final class Mirrors {
   }
 
   private void attachDue() {
-    while (unanswered.size() < WINDOW && !due.isEmpty()) {
+    while (unanswered.size() < WINDOW + WINDOW_PER_SOURCE * sources.size() && !due.isEmpty()) {
       Mirror mirror = due.removeFirst();
       List<NodeId> candidates = candidates(mirror);
       if (candidates.isEmpty()) {
-        withoutHome.add(mirror);
+        withoutHomeByShard.computeIfAbsent(shardOf(mirror), _ -> new LinkedHashSet<>()).add(mirror);
       } else {
         attach(mirror, candidates.get(mirror.attempts % candidates.size()));
       }
@@ -238,13 +254,13 @@ public final class Mirrors {
 
   private void attach(Mirror mirror, NodeId node) {
     Source source = sources.computeIfAbsent(node, _ -> new Source());
-    if (source.feeds++ == 0) {
+    if (source.feeds.size() == 0) {
       source.lastHeard = host.nanoTime();
     }
     mirror.source = node;
     mirror.feed = ++lastFeed;
     mirror.startLoading();
-    byFeed.put(mirror);
+    source.feeds.put(mirror);
     if (!peers.isLate(node)) {
       unanswered.add(mirror);
     }
@@ -257,9 +273,10 @@ public final class Mirrors {
     NodeId node = mirror.source;
     if (node != null) {
       mirror.source = null;
-      byFeed.remove(mirror.feed);
       unanswered.remove(mirror);
-      if (--requireNonNull(sources.get(node)).feeds == 0) {
+      Index<Long, Mirror> feeds = requireNonNull(sources.get(node)).feeds;
+      feeds.remove(mirror.feed);
+      if (feeds.size() == 0) {
         sources.remove(node);
       }
       requests.add(node, new Follow.Request(mirror.feed, false, "", Bytes.EMPTY), 1);
@@ -268,13 +285,19 @@ public final class Mirrors {
 
   private void close(Mirror mirror) {
     detach(mirror);
-    Stream.of(due, declined, withoutHome).forEach(waiting -> waiting.remove(mirror));
+    due.remove(mirror);
+    declined.remove(mirror);
+    Set<Mirror> withoutHome = withoutHomeByShard.get(shardOf(mirror));
+    if (withoutHome != null) {
+      withoutHome.remove(mirror);
+    }
     mirrors.remove(mirror.subject);
     ofProcesses.remove(mirror.subject);
   }
 
   private List<Mirror> fedBy(NodeId node) {
-    return byFeed.values().filter(mirror -> node.equals(mirror.source)).toList();
+    Source source = sources.get(node);
+    return source == null ? List.of() : source.feeds.values().toList();
   }
 
   private List<NodeId> candidates(Mirror mirror) {

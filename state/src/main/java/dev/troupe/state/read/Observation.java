@@ -1,6 +1,7 @@
 package dev.troupe.state.read;
 
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
@@ -22,6 +23,7 @@ final class Observation extends Fetch {
   private final Disturbances disturbances;
   private Answer joined;
   private int homesCaughtUp;
+  private List<Member> askedMembers = List.of();
 
   Observation(
       Peers peers, Disturbances disturbances, Query query, Consumer<Answer> done, long now) {
@@ -46,8 +48,10 @@ final class Observation extends Fetch {
     }
     homes.forEach(home -> ask(home, now, queries));
     ask(peers.self(), now, queries);
-    if (mayLieElsewhere(homes)) {
-      peers.membersInReach().forEach(member -> ask(member.id(), now, queries));
+    // This runs for every answer, and there may be a hundred members.
+    if (mayLieElsewhere(homes) && !peers.membersInReach().equals(askedMembers)) {
+      askedMembers = peers.membersInReach();
+      askedMembers.forEach(member -> ask(member.id(), now, queries));
     }
     // A write does not wait for homes to come back, since it may be able to do without.
     boolean hopeless = homes.isEmpty();

@@ -20,6 +20,9 @@ import java.util.function.IntPredicate;
 public final class Donor {
   private static final int WEIGHT_PER_ANSWER = 4096;
 
+  /** After a heal a hundred homes ask for their hints at once, and most get a handful. */
+  private static final int LIKELY_WEIGHT_OF_HINTS = 256;
+
   private final Peers peers;
   private final StoreQueue queue;
   private final Traffic traffic;
@@ -59,7 +62,7 @@ public final class Donor {
     queue
         .repair()
         .run(
-            WEIGHT_PER_ANSWER,
+            served.isEmpty() ? LIKELY_WEIGHT_OF_HINTS : WEIGHT_PER_ANSWER,
             store -> supply(store, pull.wants()),
             supplies -> {
               traffic.noteSupplies(supplies);

@@ -14,10 +14,12 @@ import dev.troupe.state.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Offers all that this node holds to its homes, until they have it.
@@ -55,6 +57,8 @@ public final class Offerer {
   private final Alarm nextRound;
   private final Alarm earlyRound;
   private final Map<NodeId, Map<Integer, Long>> covered = new HashMap<>();
+  private final Set<NodeId> due = new HashSet<>();
+  private boolean areAllDue;
   private boolean takingStock;
   private boolean forgetting;
   private Stock stock = new Stock(Map.of(), Map.of(), 0);
@@ -67,7 +71,7 @@ public final class Offerer {
     this.traffic = traffic;
     this.copies = copies;
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
-    earlyRound = new Alarm(host, AFTER_PEER_UP, this::round);
+    earlyRound = new Alarm(host, AFTER_PEER_UP, this::takeStock);
   }
 
   /** How many rows the store had at the last round. */
@@ -88,6 +92,11 @@ public final class Offerer {
   /** Makes offers now, and from now on. */
   public void round() {
     nextRound.set();
+    areAllDue = true;
+    takeStock();
+  }
+
+  private void takeStock() {
     if (!takingStock && peers.hasJoined()) {
       takingStock = true;
       long view = peers.view().number();
@@ -108,7 +117,8 @@ public final class Offerer {
   }
 
   /** A home may be back, and lack what was written meanwhile. */
-  public void onPeerUp() {
+  public void onPeerUp(NodeId peer) {
+    due.add(peer);
     earlyRound.set();
   }
 
@@ -137,12 +147,18 @@ public final class Offerer {
     stock.hashes.forEach(
         (shard, hash) -> {
           for (Member home : peers.homesInReach(shard)) {
-            if (!home.id().equals(peers.self()) && !isCovered(home, shard, hash)) {
+            if (isDue(home.id()) && !isCovered(home, shard, hash)) {
               offers.computeIfAbsent(home.id(), _ -> new ArrayList<>()).add(holding(shard, hash));
             }
           }
         });
     offers.forEach((home, holdings) -> traffic.send(home, new Offers(List.copyOf(holdings))));
+    due.clear();
+    areAllDue = false;
+  }
+
+  private boolean isDue(NodeId home) {
+    return (areAllDue || due.contains(home)) && !home.equals(peers.self());
   }
 
   /** A hint has few writers, and the home need not tell what it has of all the others. */

@@ -34,7 +34,7 @@ public final class Puller {
   private static final int MAX_PULLS = 3;
 
   /** Readers see what a shard in service lacks. After a heal that is a little from many nodes. */
-  private static final int MAX_PULLS_IN_SERVICE = 16;
+  private static final int MAX_PULLS_IN_SERVICE = 64;
 
   private static final int SHARDS_PER_PULL = 32;
   private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
@@ -51,6 +51,7 @@ public final class Puller {
   private final CatchUp catchUp;
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final List<Source> active = new ArrayList<>();
+  private boolean isChoiceDue;
 
   /** It tells {@code catchUp} what it has absorbed. */
   public Puller(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, CatchUp catchUp) {
@@ -147,12 +148,22 @@ public final class Puller {
   }
 
   /**
-   * After a cut every node offers every shard, for the few writes that it made itself. A seat has
-   * what its whole side wrote, so it must not wait its turn behind them all.
+   * After a cut every node offers every shard, for the few writes that it made itself. A home or
+   * another seat has what its whole side wrote, so it must not wait its turn behind them all.
    */
-  private void startPulls() {
+  private void choosePulls() {
+    isChoiceDue = false;
+    startPulls((peer, shard) -> peers.isHome(peer.name(), shard));
     startPulls((peer, shard) -> peers.view().group(shard).seats().contains(peer.name()));
     startPulls((_, _) -> true);
+  }
+
+  /** After the steps that are waiting, which may bring a hundred more offers. */
+  private void startPulls() {
+    if (!isChoiceDue) {
+      isChoiceDue = true;
+      host.execute(this::choosePulls);
+    }
   }
 
   private void startPulls(BiPredicate<NodeId, Integer> eligible) {
@@ -199,7 +210,7 @@ public final class Puller {
 
   private boolean isBeingPulled(Holding holding) {
     for (Source other : active) {
-      if (other.overlaps(holding)) {
+      if (other.holdsUp(holding)) {
         return true;
       }
     }

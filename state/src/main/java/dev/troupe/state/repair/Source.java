@@ -23,12 +23,13 @@ final class Source {
     this.peer = peer;
   }
 
-  /** Whether this pull may bring some of the same facts as one for that holding would. */
-  boolean overlaps(Holding other) {
+  /**
+   * Whether a pull for that holding should wait for this one, which may bring the same facts. One
+   * for all writers does not wait for one for a few, or a hundred of those would keep it waiting.
+   */
+  boolean holdsUp(Holding other) {
     Holding own = pulling.get(other.shard());
     return own != null
-        && (own.writers().isEmpty()
-            || other.writers().isEmpty()
-            || !Collections.disjoint(own.writers(), other.writers()));
+        && (own.writers().isEmpty() || !Collections.disjoint(own.writers(), other.writers()));
   }
 }

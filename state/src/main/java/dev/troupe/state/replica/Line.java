@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /** Jobs that wait for the store. Each sees every change that was queued before it in this line. */
 public final class Line {
-  private static final int MAX_WEIGHT = 100_000;
+  private static final int MAX_TURNS = 64;
 
   record Job<T>(
       boolean changes, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
@@ -51,7 +51,7 @@ public final class Line {
 
   /** Returns false if the line is full. */
   boolean offer(Job<?> job) {
-    if (weight > MAX_WEIGHT) {
+    if (weight > MAX_TURNS * turnWeight) {
       return false;
     }
     waiting.add(job);

@@ -15,8 +15,12 @@ final class Story {
   private final StateCluster cluster;
 
   Story(long seed, int nodes) {
+    this(seed, nodes, StateCluster.SHARDS);
+  }
+
+  Story(long seed, int nodes, int shards) {
     simulation = new Simulation(seed);
-    cluster = new StateCluster(simulation, Group.HOMES);
+    cluster = new StateCluster(simulation, Group.HOMES, new Seating(simulation, shards));
     simulation.start(cluster, nodes);
     awaitRest();
   }
