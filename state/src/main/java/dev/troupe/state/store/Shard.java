@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's facts. A row is <em>recent</em>, which is in memory and in the log; or it is
- * <em>settled</em>, which is in the table under its own entry and costs some twenty times as much.
+ * <em>settled</em>, which is in the table under its own entry and costs about four times as much.
  *
  * <p>Invariant: each live dot has one row, either recent or settled, and no two rows have the same
  * entry. A removal is in the log until the table's note of the dots seen covers it.

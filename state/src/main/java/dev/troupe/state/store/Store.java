@@ -30,7 +30,7 @@ import java.util.function.Predicate;
  */
 public final class Store {
   /** So many recent rows are deleted in the time that one settled row takes. */
-  private static final int RECENT_PER_SETTLED = 16;
+  private static final int RECENT_PER_SETTLED = 4;
 
   /** The least that is taken from a log at a time is this share of the memory, up to a limit. */
   private static final int STEPS_PER_BUDGET = 64;
