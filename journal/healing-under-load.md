@@ -1,1 +1,65 @@
 # Healing under load
+
+**The problem.** After the 30 s cut of `workloads/partition.json`, replicas took 20 s to agree, and on 120 machines 5.7 s. P4 allows 3.
+Our estimate blamed 110,000 facts a node on one thread, and our plan was more threads. Figures are single runs on a shared machine.
+
+## What a profile said
+
+In the 8 s around the heal the store's thread got half a core, since all four were busy. **Repair had a sixth of that.** It waited in one
+queue behind the writes of returning sessions, three times for each pull. And a fact took two reads and three writes of RocksDB, each a
+search of a skip list that missed the cache. More threads would have had no cores to run on.
+
+## Making a fact cheap
+
+| Option | |
+| --- | --- |
+| One entry for each small key | Still a read and a write for each fact. Not built |
+| A log, applied to the table later | Putting the work off hides which row a write replaces, and which subscriber a removal concerns. Not built |
+| Rows as objects on the heap | 1.2 million rows would add some 600 bytes to each Tidewire process. Not built |
+| **Recent rows in a tree outside the heap, made durable by a log** | Chosen. A commit is one entry of RocksDB for each shard. Rows get entries of their own only when memory runs short |
+| The same, with a hash table of keys in front | A third faster, but listing keys would have to visit every row. [Kept as a patch](../experiments/recent-rows) |
+
+| µs of the store's thread, among 1.2 million rows | all in RocksDB | tree | hashed |
+| --- | --- | --- | --- |
+| a write, 2,000 to a sync | 14.4 | 6.7, 7.3 | 4.6 |
+| a write with a sync of its own | 152 | 112, 130 | 88 |
+| merging a fact of a repair; supplying one | 14.4; 5.9 | 3.4, 3.7; 1.3, 1.4 | 2.5; 1.0 |
+| a subscription's first rows | 21.9 | 5.6, 4.2 | 2.0 |
+| starting, for each row | 0.7 | 1.2, 1.0 | 0.6 |
+
+We had expected a factor of twenty, and got two to four: what is left is the tree's own cache misses. A first design moved whole keys between
+memory and table, which has no answer for a set of a million. Moving single rows, oldest first, falls out of shortening the log.
+
+One story test failed, and rightly: reads from memory never touched the disk, so a node went on answering with its disk damaged. A
+turn that has nothing to commit now asks RocksDB whether it is sound.
+
+## Letting repair through
+
+Repair has a line of its own at the store, with a share of every turn. One job may not jump the queue: forgetting a shard would
+overtake a read that was accepted while the node was still a home, which would then answer "empty". So it waits in both lines.
+
+| `partition.json` | Subscribers agree after |
+| --- | --- |
+| before | 20.5 s |
+| returning sessions and users are paced (see [faults at full size](faults-at-full-size.md)) | 9.2 s |
+| and recent rows, and repair's own line, which were not measured apart | 1.7 s, 1.4 s |
+| and outlines read from the bitmaps' containers, and presence shown again in small steps; **on 3 cores a node** | 1.3 s |
+
+A log of each pull agreed with the subscribers: the last rows arrived 1.3 to 1.8 s after the first stream opened. They were 15,000 rows on a
+node of the larger side and 40,000 on the smaller, beside the removals. The compiler takes 30-40% of the CPU in those seconds.
+
+## A hundred peers
+
+We simulated 120 nodes and 512 shards, with a fifth cut off and a round trip of about 100 ms (`LargeHealTest`, enlarged).
+
+- A holder of hints now names their few writers. The home outlines only those, and pulls from many holders at once. That gave 2.1 s.
+- It still had a tail. The small pulls got a shard first and kept the seat that had everything waiting. Reading the code also showed that a node's queue had
+  room for only 25 of the 119 homes that may ask it. With both mended, **1.1 s**.
+- Three costs that grew with peers times subscriptions, or with the cube of the peers, were found by reading and never timed: each peer
+  that came or went caused a pass over all subscriptions, and a round of offers to everyone; and a remove checked whom it had asked at every answer.
+
+## A million writes at once
+
+Writes beyond the limit were refused, and `retrying` tried each again twice a second, on the thread that had to make the writes. The
+pause now grows with the number that are pausing, and requests reach that thread 128 at a time, between its messages. In
+`bin/verify state flood`, three nodes each wrote a million presence entries in 30 s, with about one refusal for each.
