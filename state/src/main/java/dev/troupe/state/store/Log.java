@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has happened to one shard's recent rows, in order, and all its recent removals. Each commit
- * adds one page, which is a single entry of the table however many facts it has.
+ * adds a page or a few, and a page is a single entry of the table however many facts it has.
  *
  * <p>A page is a row of records, each of two arrays with their lengths: the entry and the value of
  * a row, or nothing and the encoded dots of a removal.
@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Log {
   /** What a page costs beside its records. */
   private static final int PAGE_BYTES = 16;
+
+  /** Pages are dropped whole, so this bounds the work of one step. */
+  private static final int FULL_PAGE_BYTES = 32 << 10;
 
   private static final byte[] REMOVAL = {};
 
@@ -37,14 +40,9 @@ final class Log {
     this.batch = batch;
   }
 
-  /** The size of the pages that are written. */
+  /** The size of all records, and of the pages around them. */
   long bytes() {
-    return bytes;
-  }
-
-  /** The size of the records that wait for {@link #writePage}. */
-  int unwrittenBytes() {
-    return unwritten == null ? 0 : unwritten.size();
+    return bytes + (unwritten == null ? 0 : unwritten.size());
   }
 
   void addRow(byte[] entry, byte[] value) {
@@ -53,6 +51,9 @@ final class Log {
     }
     write(unwritten, entry);
     write(unwritten, value);
+    if (unwritten.size() >= FULL_PAGE_BYTES) {
+      writePage();
+    }
   }
 
   void addRemoval(Bytes dots) {
@@ -81,7 +82,7 @@ final class Log {
    * rows.
    */
   void dropOldest(long size, BiConsumer<byte[], byte[]> rows) {
-    long target = bytes - size;
+    long[] left = {size};
     table.scan(
         Layout.page(shard, firstPage),
         Places.after(Layout.pages(shard)),
@@ -90,7 +91,8 @@ final class Log {
           firstPage++;
           bytes -= PAGE_BYTES + page.length;
           read(page, rows, _ -> {});
-          return bytes > target;
+          left[0] -= PAGE_BYTES + page.length;
+          return left[0] > 0;
         });
   }
 

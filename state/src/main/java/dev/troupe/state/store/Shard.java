@@ -29,6 +29,7 @@ final class Shard {
   private Ledger ledger;
   private int seenBytes;
   private long recentBytesAtCommit;
+  private long logBytesAtCommit;
 
   /** A shard with these settled rows, and nothing else so far. */
   Shard(int number, Dots settledDots, Table table, Batch batch, Cells cells, Watched watched) {
@@ -56,6 +57,7 @@ final class Shard {
             recent.remove(live.writer(), live.counter());
           }
         });
+    logBytesAtCommit = log.bytes();
   }
 
   /** A row that was displaced is in the log again, unless it was settled on that occasion. */
@@ -168,11 +170,13 @@ final class Shard {
    */
   void prepareCommit(int leastWaste) {
     if (log.bytes() > 2 * (recent.bytes() + seenBytes) + leastWaste) {
+      long grown = Math.max(0, log.bytes() - logBytesAtCommit);
       long freed = Math.max(0, recentBytesAtCommit - recent.bytes());
-      shortenLog(3 * (log.unwrittenBytes() + freed + seenBytes) + leastWaste, log::addRow);
+      shortenLog(3 * (grown + freed + seenBytes) + leastWaste, log::addRow);
     }
-    recentBytesAtCommit = recent.bytes();
     log.writePage();
+    recentBytesAtCommit = recent.bytes();
+    logBytesAtCommit = log.bytes();
   }
 
   /** Frees memory by settling the oldest recent rows, from about so much of the log. */

@@ -219,6 +219,26 @@ class StoreTest {
   }
 
   @Test
+  void rowsThatStayOutliveTheShorteningOfALongLog() {
+    var store = new Store(disk.open(), new Cells(64 << 20));
+    List<Row> staying = IntStream.range(0, 5_000).mapToObj(i -> row(1, i, i)).toList();
+    store.merge(new Delta(SHARD, staying, Bytes.EMPTY));
+    store.commit();
+    long alone = disk.bytes();
+    for (int first = 0; first < 100_000; first += 500) {
+      List<Row> passing = IntStream.range(first, first + 500).mapToObj(i -> row(2, i, i)).toList();
+      store.merge(new Delta(SHARD, passing, Bytes.EMPTY));
+      store.commit();
+      store.merge(new Delta(SHARD, List.of(), Dots.of(passing).encode()));
+      store.commit();
+      assertThat(disk.bytes()).isLessThan(3 * alone);
+    }
+
+    assertThat(new HashSet<>(rows(open(disk)))).isEqualTo(new HashSet<>(staying));
+    assertThat(open(disk).hashes()).isEqualTo(store.hashes());
+  }
+
+  @Test
   void oneRemovalAmongManyScatteredOnesCostsLittleToFind() {
     var scattered = new Dots();
     new Random(1).ints(50_000, 0, 200_000).forEach(counter -> scattered.add(2, counter * 2));
