@@ -1,9 +1,13 @@
 package dev.troupe.process.schedule;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** Tasks from threads that have no queue. A worker takes all at once; others steal from it. */
+/**
+ * Tasks from threads that have no queue. Workers take a few at a time, so that what one of them
+ * sets off is done on one core, soon, while its messages are still in that core's cache.
+ */
 final class Arrivals {
   private static final class Entry {
     final Task task;
@@ -16,8 +20,18 @@ final class Arrivals {
 
   private final AtomicReference<@Nullable Entry> newest = new AtomicReference<>();
 
+  /** The older ones, in order. Whoever raises {@code sorting} owns it. */
+  private final RunQueue sorted = new RunQueue();
+
+  private final AtomicBoolean sorting = new AtomicBoolean();
+
   boolean isEmpty() {
-    return newest.get() == null;
+    return newest.get() == null && sorted.size() == 0;
+  }
+
+  /** How many wait, at least. */
+  int size() {
+    return sorted.size();
   }
 
   void add(Task task) {
@@ -27,11 +41,24 @@ final class Arrivals {
     } while (!newest.compareAndSet(entry.next, entry));
   }
 
-  /** Moves everything to {@code queue}, oldest first, and says whether there was anything. */
-  boolean drainTo(RunQueue queue) {
-    if (isEmpty()) {
+  /** Moves the oldest few to {@code queue}, and says whether there were any. */
+  boolean moveTo(RunQueue queue, int most) {
+    if (queue.takeFrom(sorted, most)) {
+      return true;
+    }
+    if (newest.get() == null) {
       return false;
     }
+    if (!sorting.compareAndSet(false, true)) {
+      return drainTo(queue); // That worker may have lost its core.
+    }
+    sorted.shrink();
+    drainTo(sorted);
+    sorting.set(false);
+    return queue.takeFrom(sorted, most);
+  }
+
+  private boolean drainTo(RunQueue queue) {
     Entry oldest = null;
     for (Entry entry = newest.getAndSet(null); entry != null; ) {
       Entry older = entry.next;

@@ -46,9 +46,14 @@ final class RunQueue {
 
   /** Owner only. Moves the older half of {@code victim} here, and says whether there was any. */
   boolean stealFrom(RunQueue victim) {
+    return takeFrom(victim, Math.min(MAX_STOLEN, (victim.size() + 1) / 2));
+  }
+
+  /** Owner only. Moves the oldest tasks of {@code victim} here, and says whether there were any. */
+  boolean takeFrom(RunQueue victim, int most) {
     while (true) {
       long first = victim.head;
-      int count = (int) Math.min(MAX_STOLEN, (victim.tail - first + 1) / 2);
+      int count = (int) Math.min(most, victim.tail - first);
       if (count == 0) {
         return false;
       }
@@ -66,9 +71,9 @@ final class RunQueue {
     }
   }
 
-  /** Owner only, when empty. Lets go of the ring that a burst left behind. */
+  /** Owner only. If it is empty, lets go of the ring that a burst left behind. */
   void shrink() {
-    if (ring.length > 16 * MAX_STOLEN) {
+    if (ring.length > 16 * MAX_STOLEN && size() == 0) {
       ring = new Task[MAX_STOLEN];
     }
   }

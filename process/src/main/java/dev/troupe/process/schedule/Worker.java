@@ -24,6 +24,8 @@ public final class Worker {
   private static final int WORTH_SHARING = 64;
 
   private static final int TASKS_BETWEEN_ARRIVALS = 16;
+  private static final int ARRIVALS_WHEN_BUSY = 2;
+  private static final int ARRIVALS_WHEN_FREE = 12;
   private static final int TASKS_BETWEEN_COMPARISONS = 128;
   private static final long SLOW_NANOS = 1_000_000;
 
@@ -247,7 +249,8 @@ public final class Worker {
   }
 
   private @Nullable Task next(long tasksRun) {
-    if (tasksRun % TASKS_BETWEEN_ARRIVALS == 0 && scheduler.arrivals.drainTo(queue)) {
+    if (tasksRun % TASKS_BETWEEN_ARRIVALS == 0
+        && scheduler.arrivals.moveTo(queue, ARRIVALS_WHEN_BUSY)) {
       shareIfWorthIt();
     }
     if (tasksRun % TASKS_BETWEEN_COMPARISONS == TASKS_BETWEEN_COMPARISONS - 1) {
@@ -263,7 +266,7 @@ public final class Worker {
   }
 
   private boolean findTasks() {
-    return scheduler.arrivals.drainTo(queue)
+    return scheduler.arrivals.moveTo(queue, ARRIVALS_WHEN_FREE)
         || (scheduler.heldUp && scheduler.stealFor(this))
         || takeFromBehind()
         || scheduler.stealFor(this);
@@ -278,7 +281,7 @@ public final class Worker {
   }
 
   private void shareIfWorthIt() {
-    if (queue.size() >= WORTH_SHARING) {
+    if (queue.size() + scheduler.arrivals.size() >= WORTH_SHARING) {
       scheduler.wakeOne();
     }
   }
