@@ -22,7 +22,7 @@ final class Handover implements Task {
   @Override
   public void run(Worker worker) {
     Letter first = letter;
-    letter = null; // A run queue does not clear its slots.
+    letter = null; // A busy run queue does not clear its slots.
     receiver.run(worker, first);
   }
 

@@ -52,10 +52,17 @@ final class Arrivals {
     if (!sorting.compareAndSet(false, true)) {
       return drainTo(queue); // That worker may have lost its core.
     }
-    sorted.shrink();
     drainTo(sorted);
     sorting.set(false);
     return queue.takeFrom(sorted, most);
+  }
+
+  /** See {@link RunQueue#shrink}. */
+  void shrink() {
+    if (sorting.compareAndSet(false, true)) {
+      sorted.shrink();
+      sorting.set(false);
+    }
   }
 
   private boolean drainTo(RunQueue queue) {

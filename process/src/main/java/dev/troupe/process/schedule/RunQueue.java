@@ -16,6 +16,7 @@ final class RunQueue {
   private volatile Task[] ring = new Task[INITIAL_CAPACITY];
   private volatile long head;
   private volatile long tail;
+  private long cleared;
 
   int size() {
     long first = head;
@@ -71,11 +72,22 @@ final class RunQueue {
     }
   }
 
-  /** Owner only. If it is empty, lets go of the ring that a burst left behind. */
+  /** Owner only. If it is empty, lets go of the tasks that were taken, and of a burst's ring. */
+  @SuppressWarnings("NullAway") // Whoever reads a cleared slot then fails to take it.
   void shrink() {
-    if (ring.length > 16 * MAX_STOLEN && size() == 0) {
-      ring = new Task[MAX_STOLEN];
+    long end = tail;
+    if (head != end) {
+      return;
     }
+    Task[] slots = ring;
+    if (slots.length > 16 * MAX_STOLEN) {
+      ring = new Task[MAX_STOLEN];
+    } else {
+      for (long i = Math.max(cleared, end - slots.length); i < end; i++) {
+        slots[(int) i & (slots.length - 1)] = null;
+      }
+    }
+    cleared = end;
   }
 
   private Task[] withRoomFor(int count) {

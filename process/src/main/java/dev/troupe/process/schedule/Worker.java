@@ -299,6 +299,7 @@ public final class Worker {
   private void sleep() {
     task = null;
     queue.shrink();
+    scheduler.arrivals.shrink();
     scheduler.onAsleep();
     asleep = true;
     // Whoever submitted just now may have counted on this worker, or found nobody to wake.
