@@ -18,6 +18,16 @@ output a second time brings the mark back; the documentation says so, and nothin
 Two more mistakes are refused at start, since both would look like lost data: `seeds` without an `address` (the node would run
 alone), and a data folder that belongs to another node or cluster.
 
+## With the setting left in place
+The simulator leaves it there, and twice in 135,000 runs two wiped seeds and some new nodes founded a second cluster: a founding needed
+only most of the seeds, and none at all if no seed was recognised. No rule can be safe against *every* seed being blank, since that is
+exactly what a first start looks like. Short of that, one can be: **a founding needs every seed**, there must be three, and a node uses
+no view before its disk has one. It then takes three lost disks, which is more than anything else bears. The price: founders must list
+each other under the addresses that they announce, so one DNS name for all will not do for the first start.
+
+The opposite failure came once in 36,000 runs: a wiped seed, removed while cut off, whose two fellow seeds had left meanwhile. It knew
+nobody, and nobody looked for it. The leader now dials the seeds every 10 s.
+
 ## Stopping
 A node may be told to stop by one of its own processes or protocols, which stopping must wait for. So a thread of its own does
 all the stopping, and everyone else only asks. A failed node ends the JVM by default. That is rude for a library, but a JVM

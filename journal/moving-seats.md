@@ -13,6 +13,11 @@ We add before we drop. Dropping first would leave a group of 5 able to lose only
 The newcomer takes the position of the node that it replaces at once, so copying starts with the first step, and goes to the node that keeps the data.
 The seat at the back is by definition on its way out, so a new leader needs no memory of the plan.
 
+A seat is dropped only when all three homes have settled: see [answering after lost disks](answering-after-lost-disks.md).
+
+If one of the three nodes that stay is destroyed while a fourth leaves, the leaver used to lose its seats, although nobody could take them
+and it could not hand over. Now its leaving is called off until a node joins.
+
 ## Greedy, not hashed
 
 Rendezvous hashing needs no state, but shares 512 shards unevenly: 120 nodes would have 12.8 homes each, give or take about 3.5. That is

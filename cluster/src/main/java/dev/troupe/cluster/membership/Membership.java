@@ -48,6 +48,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   public static final String NAME = "membership";
 
   private static final Duration TICK = Duration.ofMillis(250);
+  private static final int TICKS_BETWEEN_CALLS_ON_SEEDS = 40;
 
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
@@ -85,7 +86,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     this.settledView = settledView;
     NodeId self = host.self().id();
     peers = new Peers(host);
-    agreements = new Agreements(host, disk, this::onLedgerChange);
+    agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
     standing = new Standing(self, views, removed);
     declarations = new Declarations(host, peers, agreements);
@@ -186,13 +187,13 @@ public final class Membership implements Protocol<MembershipMessage> {
       case Accepted(long call) -> convener.onAccepted(from, call);
     }
     // At once, since the next message may already be from the new epoch.
-    followLedger();
+    followAgreements();
   }
 
   /** A node that the base has removed must not promise, or it would be taken back in. */
   private void onConvene(NodeId from, Convene convene) {
     agreements.learn(convene.base().applyTo(Agreement.NONE));
-    followLedger();
+    followAgreements();
     if (isActive()) {
       witness.onConvene(from, convene);
       convener.gather();
@@ -228,6 +229,9 @@ public final class Membership implements Protocol<MembershipMessage> {
     convener.tick();
     if (ticks++ % 2 == 0 && (standing.published() == 0 || heartbeats.leader().isEmpty())) {
       search();
+    } else if (ticks % TICKS_BETWEEN_CALLS_ON_SEEDS == 1 && voting.isLeader()) {
+      // A seed with an empty disk knows nobody if the other seeds have left since it started.
+      peers.dial(settings.seeds());
     }
     notices.update(stage());
   }
@@ -239,8 +243,8 @@ public final class Membership implements Protocol<MembershipMessage> {
     peers.dial(addresses);
   }
 
-  private void onLedgerChange() {
-    followLedger();
+  private void onAgreementsChange() {
+    followAgreements();
     if (isActive()) {
       witness.replyIfSaved();
       declarations.review();
@@ -253,7 +257,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     notices.update(stage());
   }
 
-  private void followLedger() {
+  private void followAgreements() {
     standing.review(agreements);
     if (isActive()) {
       voting.follow(agreements.released());

@@ -51,18 +51,16 @@ public record Conditions(Map<String, Long> settled, Set<String> lost, Set<String
 
   /**
    * How many nodes should share a duty, be it a group's seats or the vote: 5, or 3 in a cluster of
-   * 3 or 4. Silence alone never takes it below 3, and it is 0 if every member wants to go.
+   * 3 or 4. Only an operator's word takes it below 3: a node that is silent or leaving may hold the
+   * third copy.
    */
   public int teamSize(View view) {
     int staying = 0;
-    int mayReturn = 0;
+    int undeclared = 0;
     for (String name : view.members().keySet()) {
-      if (isStaying(view, name)) {
-        staying++;
-      } else if (!declared.contains(name) && !view.leaving().contains(name)) {
-        mayReturn++;
-      }
+      staying += isStaying(view, name) ? 1 : 0;
+      undeclared += declared.contains(name) ? 0 : 1;
     }
-    return staying >= 5 ? 5 : Math.min(3, staying + mayReturn);
+    return staying >= 5 ? 5 : Math.min(3, undeclared);
   }
 }

@@ -59,7 +59,7 @@ class PlacementTest {
   }
 
   @Test
-  void groupsGrowFromOneNodeAndShrinkBackOneSeatAtATime() {
+  void groupsGrowFromOneNodeAndShrinkBackToThreeOneSeatAtATime() {
     View view = cluster(1);
     for (int node = 1; node < 7; node++) {
       view = rest(with(view, member(node)), Set.of());
@@ -68,7 +68,9 @@ class PlacementTest {
 
     Set<String> leaving = Set.of("n0", "n1", "n2", "n3", "n4", "n5");
     view = rest(new View(view.number(), view.members(), leaving, view.groups()), Set.of());
-    assertThat(view.groups()).allMatch(group -> group.seats().equals(List.of("n6")));
+    assertThat(view.groups())
+        .as("those who leave keep the copies that nobody can take over")
+        .allMatch(group -> group.seats().size() == 3 && group.seats().contains("n6"));
   }
 
   @Test

@@ -24,6 +24,9 @@ import picocli.CommandLine;
 /** It takes every core, which would starve real nodes beside it. */
 @Isolated
 class SimulateTest {
+  /** A small machine runs the first few of them, and no machine any other. */
+  private static final int SEEDS = 160;
+
   private record Run(int status, String output) {}
 
   static Set<String> scenarios() {
@@ -33,7 +36,7 @@ class SimulateTest {
   @ParameterizedTest
   @MethodSource("scenarios")
   void aScenarioHoldsUnderRandomFaults(String name) {
-    int seeds = 5 * Runtime.getRuntime().availableProcessors();
+    int seeds = Math.min(SEEDS, 5 * Runtime.getRuntime().availableProcessors());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
 
     assertThat(run.status).as(run.output).isZero();

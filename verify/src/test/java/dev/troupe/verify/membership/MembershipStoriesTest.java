@@ -283,6 +283,22 @@ class MembershipStoriesTest {
   }
 
   @Test
+  void aSeedWithAnEmptyDiskIsFoundAlthoughTheOtherSeedsAreGone() {
+    form(7);
+    Machine last = simulation.machine(2);
+    Damage cut = simulation.network().isolate(last);
+    last.crash();
+    last.emptyDisk();
+    last.start();
+    simulation.runUntil(ofSeconds(120), () -> !view().members().containsKey("n2"));
+    simulation.machines().subList(0, 2).forEach(scenario::destroy);
+    simulation.runUntil(ofSeconds(120), () -> view().members().size() == 4);
+    cut.heal();
+
+    simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+  }
+
+  @Test
   void aDiskFromWhenItsNodeWasAloneStartsNoSecondHistory() {
     form(1);
     Machine first = simulation.machine(0);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A simulated cluster at rest, for a test to do things to. */
 final class Story {
   final Simulation simulation;
+  final Seating seating;
   private final StateCluster cluster;
 
   Story(long seed, int nodes) {
@@ -20,7 +21,8 @@ final class Story {
 
   Story(long seed, int nodes, int shards) {
     simulation = new Simulation(seed);
-    cluster = new StateCluster(simulation, Group.HOMES, new Seating(simulation, shards));
+    seating = new Seating(simulation, shards);
+    cluster = new StateCluster(simulation, Group.HOMES, seating);
     simulation.start(cluster, nodes);
     awaitRest();
   }
