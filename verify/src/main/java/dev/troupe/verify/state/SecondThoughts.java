@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * A node adds an element, perhaps again, and soon removes it. If all of that was acknowledged, the
@@ -70,10 +69,14 @@ final class SecondThoughts implements Workload {
 
   @Override
   public CompletableFuture<?> survey() {
-    return Clients.all(
-        IntStream.range(0, KEYS)
-            .mapToObj(key -> clients.survey(key(key), state -> set(state, key), this::checkValue))
-            .toList());
+    var parts = new ArrayList<CompletableFuture<?>>();
+    for (int number = 0; number < KEYS; number++) {
+      int key = number;
+      parts.add(clients.survey(key(key), state -> set(state, key), this::checkValue));
+      // No node may go on doubting its own writes.
+      simulation.nodes().forEach(node -> parts.add(set(StateCluster.state(node), key).remove(-1)));
+    }
+    return Clients.all(parts);
   }
 
   private void checkValue(Set<Integer> value) {

@@ -8,6 +8,7 @@ import dev.troupe.cluster.view.Shards;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.fact.Places;
 import dev.troupe.verify.simulation.Machine;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds each number once, and removes some. Every node subscribes to every set. */
 final class SetWorkload implements Workload {
-  private static final List<String> KEYS = List.of("set/a", "set/b", "set/c", "set/d", "set/e");
+  static final List<String> KEYS = List.of("set/a", "set/b", "set/c", "set/d", "set/e");
   private static final Bytes ROOT = Places.root("set<Integer>");
 
   private static final class Element {
@@ -122,9 +123,13 @@ final class SetWorkload implements Workload {
    * Whatever disk it has come back with, a replica must not answer with less than was everywhere.
    */
   private void read(SimulatedNode node) {
-    String key = simulation.pick(KEYS);
+    read(StateCluster.state(node), simulation.pick(KEYS));
+  }
+
+  void read(State state, String key) {
     long calm = clients.calmSince;
-    set(node, key)
+    state
+        .set(key, Integer.class)
         .read()
         .thenAccept(
             read -> {

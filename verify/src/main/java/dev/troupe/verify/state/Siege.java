@@ -17,13 +17,14 @@ import java.util.random.RandomGenerator;
 final class Siege {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
   private static final Duration FOR_A_STEP = Duration.ofSeconds(8);
+  private static final int MOST_MACHINES = 7;
 
   private final Simulation simulation;
   private final RandomGenerator random;
   private final Seats seats;
   private final Predicate<Machine> mayLoseDisk;
   private final List<Runnable> remedies = new ArrayList<>();
-  private int shard;
+  private String key = "";
   private int blowsLeft;
   private boolean underWay;
   private boolean lifted;
@@ -40,13 +41,18 @@ final class Siege {
     return underWay;
   }
 
+  /** A set in the shard under siege. */
+  String key() {
+    return key;
+  }
+
   void beginIfCalmSince(long time) {
     if (!underWay && !lifted && time > endedAt) {
       underWay = true;
-      shard = random.nextInt(seats.view().groups().size());
+      key = simulation.pick(SetWorkload.KEYS);
       blowsLeft = random.nextInt(3, 10);
       simulation.count("sieges");
-      simulation.note("siege of shard", shard);
+      simulation.note("siege of shard", seats.view().shardOf(key));
       strike();
     }
   }
@@ -91,12 +97,13 @@ final class Siege {
   }
 
   private void strike(Machine target) {
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(10)) {
       case 0, 1 -> crash(target);
       case 2, 3 -> replaceDisks(target);
       case 4 -> forAWhile(simulation.network().isolate(target)::heal);
       case 5, 6 -> split();
       case 7 -> harmDisk(target);
+      case 8 -> moveSeats(target);
       default -> {
         target.slowDisk(upTo(5_000));
         simulation.pick(simulation.machines()).backUpDisk();
@@ -129,6 +136,14 @@ final class Siege {
         target.restoreOldDisk();
       }
       target.start();
+    }
+  }
+
+  private void moveSeats(Machine target) {
+    if (simulation.machines().size() < MOST_MACHINES && random.nextBoolean()) {
+      simulation.join();
+    } else if (target.isRunning()) {
+      seats.drain(target.node(), mayLoseDisk);
     }
   }
 
@@ -178,7 +193,7 @@ final class Siege {
   }
 
   private Group group() {
-    return seats.view().group(shard);
+    return seats.view().group(seats.view().shardOf(key));
   }
 
   private Duration upTo(int millis) {

@@ -1,6 +1,7 @@
 package dev.troupe.verify.state;
 
 import dev.troupe.verify.simulation.Fault;
+import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -33,12 +34,31 @@ public final class SiegeScenario extends StateScenario {
     super.startLoad();
     simulation.every(Duration.ofMillis(300), () -> siege.beginIfCalmSince(clients.calmSince));
     simulation.every(Duration.ofMillis(60), this::act);
+    simulation.every(Duration.ofMillis(300), this::askEachReplica);
   }
 
   private void act() {
     if (siege.isUnderWay() && !simulation.nodes().isEmpty()) {
       var node = simulation.pick(simulation.nodes());
       node.execute(() -> secondThoughts.act(node));
+    }
+  }
+
+  /** A replica may answer wrongly for only a moment, and to itself alone. */
+  private void askEachReplica() {
+    if (siege.isUnderWay()) {
+      for (SimulatedNode node : simulation.nodes()) {
+        node.execute(() -> askIfHome(node, siege.key()));
+      }
+    }
+  }
+
+  private void askIfHome(SimulatedNode node, String key) {
+    String name = node.machine().name();
+    if (node.view()
+        .filter(view -> view.group(view.shardOf(key)).homes().contains(name))
+        .isPresent()) {
+      sets.read(state(node).replica(name), key);
     }
   }
 

@@ -25,7 +25,7 @@ public sealed class StateScenario extends StateCluster permits SiegeScenario {
   private static final Duration CALM = Duration.ofSeconds(3);
 
   final Clients clients;
-  private final SetWorkload sets;
+  final SetWorkload sets;
   private final List<Workload> workloads;
   private int lostDisks;
   private long restlessAt;
