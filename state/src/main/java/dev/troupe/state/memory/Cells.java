@@ -54,10 +54,10 @@ public final class Cells {
   /** Takes a cell, even beyond the budget. Its contents are arbitrary. */
   int take(int bytes) {
     int units = units(bytes);
-    used += (long) units * UNIT;
+    used += footprint(bytes);
     int cell = firstFree[units];
     if (cell == NONE) {
-      return cutNew(units * UNIT);
+      return cutNew(footprint(bytes));
     }
     firstFree[units] = getInt(cell, 0);
     return cell;
@@ -66,7 +66,7 @@ public final class Cells {
   /** Gives back a cell that was taken with this size. */
   void free(int cell, int bytes) {
     int units = units(bytes);
-    used -= (long) units * UNIT;
+    used -= footprint(bytes);
     putInt(cell, 0, firstFree[units]);
     firstFree[units] = cell;
   }
@@ -104,6 +104,11 @@ public final class Cells {
     return slabBits == LARGE_SLAB_BITS
         ? ByteBuffer.allocateDirect(size)
         : ByteBuffer.allocate(size);
+  }
+
+  /** What a cell of this size takes of the budget. */
+  static int footprint(int bytes) {
+    return units(bytes) * UNIT;
   }
 
   private static int units(int bytes) {

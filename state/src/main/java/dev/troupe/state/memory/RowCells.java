@@ -56,6 +56,10 @@ record RowCells(Cells cells) {
     return length(row, ENTRY_LENGTH) + length(row, VALUE_LENGTH);
   }
 
+  int footprint(int row) {
+    return Cells.footprint(ENTRY + bytes(row));
+  }
+
   long writer(int row) {
     return cells.slab(row).getLong(valueStart(row) - Long.BYTES);
   }

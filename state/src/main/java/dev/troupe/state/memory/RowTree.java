@@ -2,6 +2,7 @@ package dev.troupe.state.memory;
 
 import static dev.troupe.state.memory.Cells.NONE;
 
+import dev.troupe.state.fact.Row;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ public final class RowTree {
   private EntryOrder order;
   private DotIndex dots;
   private long bytes;
+  private long ephemeralFootprint;
+  private long lastingFootprint;
 
   /** An empty one, which shares {@code cells} with those of the other shards. */
   public RowTree(Cells cells) {
@@ -28,6 +31,11 @@ public final class RowTree {
     return bytes;
   }
 
+  /** What the rows of ephemeral writers, or else all the others, take of the budget. */
+  public long footprint(boolean ephemeral) {
+    return ephemeral ? ephemeralFootprint : lastingFootprint;
+  }
+
   /** Whether a row is small enough, and would stay within the budget. */
   public boolean hasRoom(byte[] entry, byte[] value) {
     return rows.hasRoom(entry, value);
@@ -38,7 +46,7 @@ public final class RowTree {
     int row = rows.create(entry, value);
     order.add(row, entry);
     dots.add(row);
-    bytes += entry.length + value.length;
+    count(row, 1);
   }
 
   /** Removes the row of a dot, and returns its entry; or null if it is not here. */
@@ -48,11 +56,20 @@ public final class RowTree {
       return null;
     }
     byte[] entry = rows.entry(row);
-    bytes -= rows.bytes(row);
+    count(row, -1);
     order.remove(row);
     dots.remove(row);
     rows.free(row);
     return entry;
+  }
+
+  private void count(int row, long sign) {
+    bytes += sign * rows.bytes(row);
+    if (Row.isEphemeral(rows.writer(row))) {
+      ephemeralFootprint += sign * rows.footprint(row);
+    } else {
+      lastingFootprint += sign * rows.footprint(row);
+    }
   }
 
   /** Removes every row. */
@@ -61,6 +78,8 @@ public final class RowTree {
     order = new EntryOrder(rows);
     dots = new DotIndex(rows);
     bytes = 0;
+    ephemeralFootprint = 0;
+    lastingFootprint = 0;
   }
 
   /** Whether the row of a dot is here. */

@@ -180,13 +180,18 @@ final class Shard {
   }
 
   /** Frees memory by settling the oldest recent rows, from about so much of the log. */
-  void settle(int logBytes) {
+  void settle(int logBytes, boolean spareEphemeral) {
     shortenLog(
         logBytes,
         (entry, value) -> {
-          recent.remove(Layout.writer(entry), Layout.counter(value));
-          settled.add(entry, value);
+          if (spareEphemeral && Row.isEphemeral(Layout.writer(entry))) {
+            log.addRow(entry, value);
+          } else {
+            recent.remove(Layout.writer(entry), Layout.counter(value));
+            settled.add(entry, value);
+          }
         });
+    log.writePage();
   }
 
   private void shortenLog(long bytes, BiConsumer<byte[], byte[]> keep) {

@@ -148,12 +148,15 @@ public final class Store {
 
   /**
    * If memory is crowded, moves a few of the oldest rows out of it, up to the next commit. Returns
-   * whether it still is.
+   * whether it still is. Presence stays while it fits well, since each such row will be removed.
    */
   public boolean settle() {
     if (cells.isCrowded()) {
-      Collections.max(shards.values(), Comparator.comparingLong(shard -> shard.recent.bytes()))
-          .settle(stepBytes);
+      long presence = shards.values().stream().mapToLong(each -> each.recent.footprint(true)).sum();
+      boolean fits = presence < cells.budget() / 3 * 2;
+      Collections.max(
+              shards.values(), Comparator.comparingLong(each -> each.recent.footprint(!fits)))
+          .settle(stepBytes, fits);
     }
     return cells.isCrowded();
   }

@@ -239,6 +239,25 @@ class StoreTest {
   }
 
   @Test
+  void settlingMakesRoomWhateverTheRowsAre() {
+    for (int ephemeral : List.of(0, 1, 5, 9, 10)) {
+      var storage = new MemoryStorage();
+      var store = open(storage);
+      List<Row> rows =
+          IntStream.range(0, 250).mapToObj(i -> row(i % 10 < ephemeral ? 1 : 2, i, i)).toList();
+      rows.forEach(row -> store.merge(new Delta(SHARD, List.of(row), Bytes.EMPTY)));
+      store.commit();
+
+      for (int steps = 0; store.settle(); steps++) {
+        store.commit();
+        assertThat(steps).isLessThan(100);
+      }
+      store.commit();
+      assertThat(rows(open(storage))).containsExactlyInAnyOrderElementsOf(rows);
+    }
+  }
+
+  @Test
   void oneRemovalAmongManyScatteredOnesCostsLittleToFind() {
     var scattered = new Dots();
     new Random(1).ints(50_000, 0, 200_000).forEach(counter -> scattered.add(2, counter * 2));
@@ -274,7 +293,7 @@ class StoreTest {
     var deltas = new ArrayList<Delta>();
     for (Step step : steps) {
       next[step.writer] += step.gap;
-      Row row = row(step.writer * 2L, next[step.writer]++, step.place);
+      Row row = row(step.writer, next[step.writer]++, step.place);
       var removed = new ArrayList<Row>();
       step.removes.stream()
           .filter(_ -> !written.isEmpty())
