@@ -48,6 +48,10 @@ overtake a read that was accepted while the node was still a home, which would t
 A log of each pull agreed with the subscribers: the last rows arrived 1.3 to 1.8 s after the first stream opened. They were 15,000 rows on a
 node of the larger side and 40,000 on the smaller, beside the removals. The compiler takes 30-40% of the CPU in those seconds.
 
+**When memory is short.** We cut the budget from 230 MB to 32, so that most rows were only in RocksDB: 4.6 s, and P4 broken. Most of the removals are
+presence, whose rows are all removed in the end, so now those are the last to leave memory. With that and 80 MB, which is enough for presence and few other rows: 2.0 s.
+Deleting settled rows lazily might help where even presence does not fit. It is not built, since a key's types and the list of keys would have to allow for dead rows.
+
 ## A hundred peers
 
 We simulated 120 nodes and 512 shards, with a fifth cut off and a round trip of about 100 ms (`LargeHealTest`, enlarged).
@@ -58,8 +62,23 @@ We simulated 120 nodes and 512 shards, with a fifth cut off and a round trip of 
 - Three costs that grew with peers times subscriptions, or with the cube of the peers, were found by reading and never timed: each peer
   that came or went caused a pass over all subscriptions, and a round of offers to everyone; and a remove checked whom it had asked at every answer.
 
+## In calm, the cost was the syncs
+
+Three nodes with Tidewire's 200 session churns and 20 joins or leaves a second, and hardly any posts, on a slow virtual machine:
+
+| Cores of one node | store | protocol | network |
+| --- | --- | --- | --- |
+| before | 0.29 | 0.11 | 0.15 |
+| recent rows | 0.23 | 0.12 | 0.16 |
+| and presence waits 10 ms for company, at its writer and again at each store | 0.10 | 0.07 | 0.08 |
+
+Cheaper facts hardly mattered, since nearly every write had a sync and its wake-ups to itself. A write waits only if another of its node is under way, so a
+loop of `track().join()` is as fast as before. Among many writes that cannot wait, as in `partition.json`, we saw no gain.
+
+Indexes whose values know their own keys took a subscription from 736 to 574 bytes of heap, and a presence entry from 171 to 150.
+
 ## A million writes at once
 
 Writes beyond the limit were refused, and `retrying` tried each again twice a second, on the thread that had to make the writes. The
 pause now grows with the number that are pausing, and requests reach that thread 128 at a time, between its messages. In
-`bin/verify state flood`, three nodes each wrote a million presence entries in 30 s, with about one refusal for each.
+`bin/verify state flood`, three nodes each wrote a million presence entries in 30 s, and on a slower machine in 43 s, with about one refusal for each. We did not run the old code through it.

@@ -6,6 +6,8 @@ cannot be per key.
 
 ## What is stored
 
+This is the layout of the rows that memory has no room for. [Recent ones](healing-under-load.md) are in a log, which came after the figures below.
+
 The design asked for one row per (key, element, dot), and two bitmaps per shard. Three things changed on paper, before any
 code; none of the alternatives was built or measured.
 
