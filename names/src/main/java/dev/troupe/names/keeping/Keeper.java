@@ -101,11 +101,12 @@ public final class Keeper {
   }
 
   public void onPeerUp(NodeId peer) {
-    calm.disturb(); // It may be bringing writes.
+    calm.onPeerUp(peer);
     sendOffer(peer);
   }
 
   public void onPeerDown(NodeId peer) {
+    calm.onPeerDown(peer);
     market.onOffer(peer, List.of());
   }
 

@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * One kept process on this node. It keeps the name while the process is restarted.
  *
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
- * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
- * is newer than any stop. The ledger is eventually consistent, so the last reason is not passed on
- * to the replicas until a review has found the same.
+ * it; somebody is found, after the win, to be waiting for it still; or, with the whole group in
+ * touch, the ledger has a start that is newer than any stop. The ledger is eventually consistent,
+ * so the last reason is not passed on to the replicas until a review has found the same.
  */
 final class Ward extends Resident {
   /** Somebody who waits to hear that the process runs. */
@@ -339,6 +339,10 @@ final class Ward extends Resident {
   }
 
   private void consultLedger() {
+    if (!keeper.calm.prevailsAround(name())) {
+      leave(Parting.WITHDRAW, Plain.UNSURE); // The wardens will ask again.
+      return;
+    }
     boolean calm = keeper.calm.prevails();
     keeper.bookkeeper.read(
         name(),
@@ -395,6 +399,11 @@ final class Ward extends Resident {
   }
 
   private void run() {
+    // This node may have been paused since it decided to.
+    if (!keeper.directory.holds(this)) {
+      onLost();
+      return;
+    }
     phase = Simple.RUNNING;
     worker = kind.factory.spawn(name(), hold());
     kind.running.incrementAndGet();

@@ -71,7 +71,7 @@ public final class NamesService implements Names, AutoCloseable {
    */
   public NamesService(
       Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, @Nullable State state) {
-    Ledger ledger = state == null ? new NoLedger() : new StateLedger(state);
+    Ledger ledger = state == null ? new NoLedger() : new StateLedger(state, this::shards);
     protocol =
         hosts.install(
             NamesProtocol.NAME,
@@ -172,6 +172,10 @@ public final class NamesService implements Names, AutoCloseable {
 
   private void recall(NodeId holder, String name, Runnable then) {
     router.recall(holder, name, () -> protocol.site.soon(then));
+  }
+
+  private int shards() {
+    return protocol.site.view().groups().size();
   }
 
   private Placement placementOf(String kind) {

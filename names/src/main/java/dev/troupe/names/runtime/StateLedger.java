@@ -1,7 +1,9 @@
 package dev.troupe.names.runtime;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.troupe.cluster.view.Shards;
 import dev.troupe.names.keeping.Ledger;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedSet;
@@ -10,19 +12,38 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /**
  * The ledger as two shared sets for each shard. An element is a name followed by a stamp of fixed
  * width, so those of one name are neighbours.
+ *
+ * <p>A shard's keys are chosen so that they fall into that very shard. Whoever stops a name has
+ * most of its group in reach, so the homes of that stop cannot be replaced from across a cut.
  */
-public record StateLedger(State state) implements Ledger {
+public final class StateLedger implements Ledger {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final int PAGE = 2048;
   private static final int STAMPS_PER_PAGE = 2;
   private static final int STAMP_LENGTH = 16;
+
+  private final State state;
+  private final IntSupplier shards;
+  private final Map<Integer, String> startsKeys = new ConcurrentHashMap<>();
+  private final Map<Integer, String> stopsKeys = new ConcurrentHashMap<>();
+
+  /** {@code shards} tells how many the cluster has, and is not asked before that is known. */
+  public StateLedger(State state, IntSupplier shards) {
+    this.state = state;
+    this.shards = shards;
+  }
 
   @Override
   public CompletionStage<?> addStarts(int shard, List<String> names, long stamp) {
@@ -44,7 +65,7 @@ public record StateLedger(State state) implements Ledger {
     return stops
         .add(element(name, stamp))
         .retrying(PATIENCE)
-        .thenCompose(_ -> fromMajority(stopsKey(shard), name, stamp))
+        .thenCompose(_ -> fromHomes(stopsKey(shard), name, found -> found.contains(stamp), false))
         .thenAccept(
             stamps ->
                 stamps.stream()
@@ -58,12 +79,14 @@ public record StateLedger(State state) implements Ledger {
     return stamps(set(state, startsKey(shard)), name, 0, new ArrayList<>())
         .thenCompose(
             found ->
-                found.isEmpty() ? fromMajority(startsKey(shard), name, 0) : completedFuture(found));
+                found.isEmpty()
+                    ? fromHomes(startsKey(shard), name, _ -> true, false)
+                    : completedFuture(found));
   }
 
   @Override
   public CompletionStage<Long> lastStop(int shard, String name) {
-    return fromMajority(stopsKey(shard), name, 0)
+    return fromHomes(stopsKey(shard), name, _ -> true, true)
         .thenApply(stamps -> stamps.stream().reduce(0L, Math::max));
   }
 
@@ -73,33 +96,34 @@ public record StateLedger(State state) implements Ledger {
     return set.page(PAGE).thenCompose(page -> readOn(set, page, new ArrayList<>()));
   }
 
-  /** All that a majority of the homes have, counting only homes that have {@code required}. */
-  private CompletableFuture<List<Long>> fromMajority(String key, String name, long required) {
+  /**
+   * The stamps that the homes have, if most give an answer that is {@code acceptable}. Only a
+   * {@code thorough} read waits for the rest.
+   */
+  private CompletableFuture<List<Long>> fromHomes(
+      String key, String name, Predicate<List<Long>> acceptable, boolean thorough) {
     List<String> homes = state.homes(key);
     var verdict = new CompletableFuture<List<Long>>();
     List<List<Long>> answers = new CopyOnWriteArrayList<>();
-    List<CompletableFuture<?>> votes = new ArrayList<>();
+    var awaited = new AtomicInteger(homes.size());
     for (String home : homes) {
-      votes.add(
-          stamps(set(state.replica(home), key), name, 0, new ArrayList<>())
-              .thenAccept(
-                  stamps -> {
-                    if (required == 0 || stamps.contains(required)) {
-                      answers.add(stamps);
-                    }
-                    if (answers.size() > homes.size() / 2) {
-                      verdict.complete(answers.stream().flatMap(List::stream).distinct().toList());
-                    }
-                  }));
+      stamps(set(state.replica(home), key), name, 0, new ArrayList<>())
+          .whenComplete(
+              (stamps, _) -> {
+                if (stamps != null && acceptable.test(stamps)) {
+                  answers.add(stamps);
+                }
+                boolean last = awaited.decrementAndGet() == 0;
+                if (answers.size() > homes.size() / 2 && (last || !thorough)) {
+                  verdict.complete(answers.stream().flatMap(List::stream).distinct().toList());
+                } else if (last) {
+                  verdict.completeExceptionally(new IllegalStateException("Too few of " + homes));
+                }
+              });
     }
-    CompletableFuture.allOf(votes.toArray(CompletableFuture[]::new))
-        .whenComplete(
-            (_, _) -> {
-              if (!verdict.isDone()) {
-                verdict.completeExceptionally(new IllegalStateException("No majority of " + homes));
-              }
-            });
-    return verdict;
+    return homes.isEmpty()
+        ? failedFuture(new IllegalStateException(key + " has no homes"))
+        : verdict;
   }
 
   private static CompletableFuture<List<Long>> stamps(
@@ -139,11 +163,21 @@ public record StateLedger(State state) implements Ledger {
     return state.set(key, String.class);
   }
 
-  private static String startsKey(int shard) {
-    return "troupe/kept/" + shard;
+  private String startsKey(int shard) {
+    return startsKeys.computeIfAbsent(shard, _ -> keyIn(shard, "troupe/kept/"));
   }
 
-  private static String stopsKey(int shard) {
-    return "troupe/stopped/" + shard;
+  private String stopsKey(int shard) {
+    return stopsKeys.computeIfAbsent(shard, _ -> keyIn(shard, "troupe/stopped/"));
+  }
+
+  private String keyIn(int shard, String prefix) {
+    int count = shards.getAsInt();
+    for (int number = 0; ; number++) {
+      String key = prefix + number;
+      if (Shards.of(key, count) == shard) {
+        return key;
+      }
+    }
   }
 }

@@ -48,7 +48,8 @@ public final class StackScenario implements Scenario {
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
     state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
-    var names = new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node)));
+    var names =
+        new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node), () -> SHARDS));
     layers = Stream.concat(Stream.of(state, names, membership), more.stream()).toList();
   }
 

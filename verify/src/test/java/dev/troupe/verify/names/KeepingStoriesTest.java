@@ -153,6 +153,19 @@ class KeepingStoriesTest implements Scenario {
   }
 
   @Test
+  void theLedgerIsNotBelievedWhileASeatThatMayHaveTheStopIsOutOfReach() {
+    ledger.removesStarts = false;
+    assertThat(start(HOST)).isTrue();
+    assertThat(stop(HOST)).isTrue();
+    simulation.network().isolate(simulation.machine(3), simulation.machine(4));
+    ledger.showsStops = false;
+
+    restartAll();
+
+    assertThat(spawned).isOne();
+  }
+
+  @Test
   void aProcessThatAStaleLedgerBroughtBackIsStoppedAgain() {
     ledger.removesStarts = false;
     assertThat(start(HOST)).isTrue();
