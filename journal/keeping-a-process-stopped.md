@@ -36,10 +36,21 @@ send the revival to the ledger, as every node that had just restarted did.
 **A request.** "A request dies with its stream" was wrong twice: the two ends of a stream see it end up to 3 s apart, and an asker also gives up
 by its own timeout. The winner of a name now asks the asker whether it still waits. That is one more round trip for a first start, and none for a revival.
 
-## What is left
-The ledger is eventually consistent. A stop is confirmed only once two of its three homes show it, and a revival reads two, but homes change and
-disks are lost. Demanding all three would be closer to exact, and would stop neither a process nor revive one for the minute that a dead home keeps
-its seat. So a process revived on the ledger's word alone is on probation: it does not make the replicas sure, reads again in the next calm, and ends if it finds a newer stop.
-The simulator counts even that as a violation.
+## The ledger is eventually consistent
+At first a stop was confirmed once two of its three homes showed it, and a revival read two. 8,000 seeds were clean. The next 27,000 had six violations:
 
-4,800 seeds of `keeping` and 3,200 of `names` then showed no violation. `KeepingStoriesTest` plays each case, and fails if its rule is taken out.
+| | |
+| --- | --- |
+| four | A node was paused while it read the ledger, and then spawned the process under a hold that had lapsed. It could never have acted; now it is not spawned |
+| `keeping` 12501775 | A joiner bridged a cut, a home was replaced, and two homes of three now lacked the stop |
+| `keeping` 12500416 | Of the two homes that had it, one lost its disk and the other declined to answer. The third copy was, we believe, on a paused node that was no seat |
+
+Waiting for all three homes would fail `stop()` for the minute that a dead one keeps its seat. We built waiting for calm among the name's five
+seats, and the last seed showed that to be too little. So the ledger alone is now believed only when every member has been in touch for 4 s, which
+is when shared state promises to agree. A death while seats move must not wait for that. There a majority was sure one group ago (`Memory.FADED`), which
+the minority that missed a stop can hardly be, and the ledger only has to agree. The price is paid after a restart of the whole cluster with a node missing.
+
+For the case that shared state is late all the same, a process revived on the ledger's word is on probation: it does not make the replicas sure, reads
+again in the next calm, and ends if it finds a newer stop. The simulator counts even that as a violation.
+
+`KeepingStoriesTest` plays each case. We took six of the rules out, and each time a story failed.

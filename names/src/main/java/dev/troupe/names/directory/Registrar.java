@@ -1,6 +1,7 @@
 package dev.troupe.names.directory;
 
 import dev.troupe.names.lock.Hold;
+import dev.troupe.names.lock.Memory;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
@@ -125,7 +126,7 @@ public final class Registrar {
     }
 
     @Override
-    protected void onHeld(boolean known) {
+    protected void onHeld(Memory memory) {
       state = State.HELD;
       applicant.onHeld(hold());
       resumeWaiters();

@@ -1,6 +1,7 @@
 package dev.troupe.names.directory;
 
 import dev.troupe.names.lock.Hold;
+import dev.troupe.names.lock.Memory;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.process.NodeId;
 import java.util.Arrays;
@@ -23,8 +24,8 @@ public abstract class Resident implements Hold.Owner {
     this.name = name;
   }
 
-  /** The name is this node's. {@code known} is as in {@link Hold.Owner#onWon}. */
-  protected abstract void onHeld(boolean known);
+  /** The name is this node's. */
+  protected abstract void onHeld(Memory memory);
 
   /** A claim has failed, and this is who was then found. Leave the directory, or it tries again. */
   protected abstract void onRival(Sighting rival);
@@ -46,9 +47,9 @@ public abstract class Resident implements Hold.Owner {
   }
 
   @Override
-  public final void onWon(boolean known) {
+  public final void onWon(Memory memory) {
     Objects.requireNonNull(candidacy).withdraw();
-    onHeld(known);
+    onHeld(memory);
   }
 
   @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the kept processes that every replica has forgotten, as after a restart of the whole
  * cluster. When a shard's seats have changed or restarted, and every few minutes, its first seat
- * within reach compares the ledger with its grants.
+ * within reach compares the ledger with its grants, as soon as the cluster is calm.
  */
 final class Auditor {
   private static final int AUDITS_AT_ONCE = 4;
@@ -33,9 +33,6 @@ final class Auditor {
   private final Replica replica;
   private final IntConsumer onAudited;
   private final BitSet pending = new BitSet();
-
-  /** Audited while an add may still have been on its way, and so to be audited again. */
-  private final BitSet provisional = new BitSet();
 
   private long[] due = {};
   private @Nullable View last;
@@ -57,7 +54,7 @@ final class Auditor {
     for (int shard = 0; shard < due.length; shard++) {
       if (!view.group(shard).seats().contains(site.self().name())) {
         pending.clear(shard);
-        provisional.clear(shard);
+
       } else if (last == null || !seated(last, shard).equals(seated(view, shard))) {
         pending.set(shard);
         due[shard] = Math.max(site.now(), replica.servesFrom()) + PAUSE;
@@ -68,12 +65,11 @@ final class Auditor {
 
   void tick() {
     long now = site.now();
-    if (last != null && keeper.calm.prevails()) {
-      if (now >= nextRoutine) {
-        planRoutine(now);
-      }
-      pending.or(provisional);
-      provisional.clear();
+    if (last == null || !keeper.calm.prevails()) {
+      return;
+    }
+    if (now >= nextRoutine) {
+      planRoutine(now);
     }
     int shard = pending.nextSetBit(0);
     for (; shard >= 0 && running < AUDITS_AT_ONCE; shard = pending.nextSetBit(shard + 1)) {
@@ -99,7 +95,7 @@ final class Auditor {
 
   private void audit(int shard) {
     pending.clear(shard);
-    provisional.set(shard, !keeper.calm.prevails());
+
     running++;
     keeper.bookkeeper.list(shard, names -> onListed(shard, names));
   }

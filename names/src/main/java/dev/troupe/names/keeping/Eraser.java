@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.lock.Memory;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -19,7 +20,7 @@ final class Eraser extends Resident {
   }
 
   @Override
-  protected void onHeld(boolean known) {
+  protected void onHeld(Memory memory) {
     asker.isStillWaiting(
         waiting -> {
           if (waiting && isResident()) {

@@ -101,12 +101,11 @@ public final class Keeper {
   }
 
   public void onPeerUp(NodeId peer) {
-    calm.onPeerUp(peer);
+    calm.disturb(); // It may be bringing writes.
     sendOffer(peer);
   }
 
   public void onPeerDown(NodeId peer) {
-    calm.onPeerDown(peer);
     market.onOffer(peer, List.of());
   }
 

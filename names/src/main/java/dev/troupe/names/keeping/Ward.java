@@ -5,6 +5,7 @@ import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
+import dev.troupe.names.lock.Memory;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -23,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * One kept process on this node. It keeps the name while the process is restarted.
  *
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
- * it; somebody is found, after the win, to be waiting for it still; or, with the whole group in
- * touch, the ledger has a start that is newer than any stop. The ledger is eventually consistent,
- * so the last reason is not passed on to the replicas until a review has found the same.
+ * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
+ * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
+ * cluster or if a majority remembers the same, and what it says is not passed on to the replicas
+ * until a review has found it again.
  */
 final class Ward extends Resident {
   /** Somebody who waits to hear that the process runs. */
@@ -60,6 +62,7 @@ final class Ward extends Resident {
   private final Keeper keeper;
   private Phase phase = Simple.CLAIMING;
   private Saving saving = Saving.UNKNOWN;
+  private boolean remembered;
   private boolean proven;
 
   /** Whether the ledger may have starts that the next one will make void. */
@@ -127,8 +130,9 @@ final class Ward extends Resident {
   }
 
   @Override
-  protected void onHeld(boolean known) {
-    if (known) {
+  protected void onHeld(Memory memory) {
+    remembered = memory != Memory.NONE;
+    if (memory == Memory.SURE) {
       proven = true;
       revive();
       return;
@@ -339,11 +343,11 @@ final class Ward extends Resident {
   }
 
   private void consultLedger() {
-    if (!keeper.calm.prevailsAround(name())) {
+    boolean calm = keeper.calm.prevails();
+    if (!calm && !remembered) {
       leave(Parting.WITHDRAW, Plain.UNSURE); // The wardens will ask again.
       return;
     }
-    boolean calm = keeper.calm.prevails();
     keeper.bookkeeper.read(
         name(),
         history -> {

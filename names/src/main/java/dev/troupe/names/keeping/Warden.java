@@ -87,8 +87,10 @@ public final class Warden {
     }
     plan(shard, BETWEEN_ROUNDS);
     for (Grants.Orphans orphans : found) {
-      keeper.directory.lookUp(
-          orphans.sample(), false, sighting -> onSample(shard, orphans, sighting));
+      if (!orphans.doubtful() || keeper.calm.prevails()) {
+        keeper.directory.lookUp(
+            orphans.sample(), false, sighting -> onSample(shard, orphans, sighting));
+      }
     }
   }
 

@@ -19,30 +19,52 @@ final class Ballot {
 
   final List<Seat> refusals = new ArrayList<>(0);
 
-  /** A bit for each seat that was sure of the kept process, under the group of {@link #since}. */
-  private int knowing;
+  /** The {@linkplain Seat#bit bits} of seats, under the group of {@link #since}. */
+  private int sure;
 
+  private int remembering;
   private long since;
 
   private long majoritySince = Long.MAX_VALUE;
 
-  void count(Seat seat, boolean granted, boolean known, Bench bench) {
-    knowing = known ? knowing(bench) | seat.bit() : knowing(bench) & ~seat.bit();
-    since = bench.since();
+  void count(Seat seat, boolean granted, Memory memory, Bench bench) {
+    follow(bench);
+    sure = with(sure, seat, memory == Memory.SURE);
+    remembering = with(remembering, seat, memory != Memory.NONE);
     refusals.remove(seat);
     if (!granted) {
       refusals.add(seat);
     }
   }
 
-  /** The {@linkplain Seat#bit bits} of the seats that are sure of the kept process. */
-  int knowing(Bench bench) {
-    return since == bench.since() ? knowing : 0;
+  /** The bits of the seats that are sure of the kept process. */
+  int sure(Bench bench) {
+    follow(bench);
+    return sure;
+  }
+
+  Memory memory(Bench bench) {
+    if (Integer.bitCount(sure(bench)) >= bench.majority()) {
+      return Memory.SURE;
+    }
+    return Integer.bitCount(remembering) >= bench.majority() ? Memory.FADED : Memory.NONE;
   }
 
   /** Call this while the claim has a majority. */
   boolean hasWaitedEnough(long now) {
     majoritySince = Math.min(majoritySince, now);
     return now - majoritySince >= (refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL);
+  }
+
+  private void follow(Bench bench) {
+    if (since != bench.since()) {
+      since = bench.since();
+      sure = 0;
+      remembering = 0;
+    }
+  }
+
+  private static int with(int bits, Seat seat, boolean set) {
+    return set ? bits | seat.bit() : bits & ~seat.bit();
   }
 }

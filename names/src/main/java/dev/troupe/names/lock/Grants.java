@@ -28,9 +28,10 @@ public final class Grants {
    * The orphans that one lease left behind.
    *
    * @param sample one of them
+   * @param doubtful whether only the ledger can tell if they should run
    * @param names lists those that are still orphans
    */
-  public record Orphans(String sample, Supplier<List<String>> names) {}
+  public record Orphans(String sample, boolean doubtful, Supplier<List<String>> names) {}
 
   private final Site site;
   private final Tenant nobody;
@@ -52,7 +53,11 @@ public final class Grants {
         .samplesWhere(grant -> isOrphan(grant, now), site.random().nextInt())
         .forEach(
             (grant, sample) ->
-                orphans.add(new Orphans(sample, () -> table.namesWhere(other -> other == grant))));
+                orphans.add(
+                    new Orphans(
+                        sample,
+                        grant.standing() == Standing.DOUBTFUL,
+                        () -> table.namesWhere(other -> other == grant))));
     return orphans;
   }
 
@@ -87,7 +92,11 @@ public final class Grants {
     Standing before = grant == null ? Standing.NONE : grant.standing();
     boolean isNew = before == Standing.NONE && name.isKept();
     table.put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before));
-    return before == Standing.SURE && group == since ? Plain.KNOWN : Plain.YES;
+    return switch (before) {
+      case NONE, DOUBTFUL -> Plain.YES;
+      case FADED -> Plain.KNOWN_ONCE;
+      case SURE -> group == since ? Plain.KNOWN : Plain.KNOWN_ONCE;
+    };
   }
 
   Plain affirm(Tenant holder, long group, Spelling name) {
@@ -136,12 +145,12 @@ public final class Grants {
     if (group > since) {
       since = group;
       table.replaceAll(
-          grant -> grant.tenant().grant(doubted(grant.before()), doubted(grant.standing())));
+          grant -> grant.tenant().grant(faded(grant.before()), faded(grant.standing())));
     }
   }
 
-  private static Standing doubted(Standing standing) {
-    return standing == Standing.SURE ? Standing.DOUBTFUL : standing;
+  private static Standing faded(Standing standing) {
+    return standing == Standing.SURE ? Standing.FADED : standing;
   }
 
   private void leaveAs(Standing standing, Spelling name) {

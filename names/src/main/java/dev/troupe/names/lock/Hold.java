@@ -16,8 +16,8 @@ public final class Hold {
       return false;
     }
 
-    /** {@code known}: a majority is sure that this is a kept process which was not stopped. */
-    void onWon(boolean known);
+    /** The name is this node's. */
+    void onWon(Memory memory);
 
     /** The claim cannot win: there is a rival, or no majority within reach. */
     void onRefused();

@@ -158,11 +158,11 @@ public final class Holder {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
-      int knowing = ballot.knowing(hold.shard.bench());
-      boolean known = Integer.bitCount(knowing) >= hold.shard.group().majority();
-      hold.owner.onWon(known);
-      if (known) {
-        hold.shard.affirm(hold, knowing);
+      Bench bench = hold.shard.bench();
+      Memory memory = ballot.memory(bench);
+      hold.owner.onWon(memory);
+      if (memory == Memory.SURE) {
+        hold.shard.affirm(hold, ballot.sure(bench));
       }
     }
   }

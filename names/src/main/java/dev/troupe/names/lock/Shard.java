@@ -167,25 +167,34 @@ final class Shard {
         name,
         ruling -> {
           if (isLive(hold, seat)) {
-            boolean granted = ruling == Plain.YES || ruling == Plain.KNOWN;
+            Memory memory = memoryIn(ruling, since);
+            boolean granted = ruling == Plain.YES || memory != Memory.NONE;
             if (!granted || !seat.votes()) {
               insist(hold, seat, failures);
             }
             if (seat.votes()) {
-              count(hold, seat, granted, ruling == Plain.KNOWN && since == bench.since());
+              count(hold, seat, granted, memory);
             }
           }
         });
   }
 
-  private void count(Hold hold, Seat seat, boolean granted, boolean known) {
+  private Memory memoryIn(Plain ruling, long askedSince) {
+    return switch (ruling) {
+      case KNOWN -> askedSince == bench.since() ? Memory.SURE : Memory.FADED;
+      case KNOWN_ONCE -> Memory.FADED;
+      default -> Memory.NONE;
+    };
+  }
+
+  private void count(Hold hold, Seat seat, boolean granted, Memory memory) {
     long now = site.now();
     if (granted) {
       backings.add(hold, seat, bench, now);
     }
     if (hold.ballot != null) {
-      hold.ballot.count(seat, granted, known, bench);
-    } else if (granted && !known) {
+      hold.ballot.count(seat, granted, memory, bench);
+    } else if (granted && memory != Memory.SURE) {
       affirm(hold, seat);
     }
     listener.onChange(hold, now);

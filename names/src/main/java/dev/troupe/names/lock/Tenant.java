@@ -12,6 +12,8 @@ final class Tenant {
     NONE,
     /** Perhaps; the ledger decides. */
     DOUBTFUL,
+    /** It was sure under an earlier group. */
+    FADED,
     /** A holder has affirmed it under the present group, and no stop has been heard of since. */
     SURE
   }

@@ -13,6 +13,8 @@ public sealed interface Answer {
     YES,
     /** Granted; the process was affirmed under this group, and the replica has heard of no stop. */
     KNOWN,
+    /** As {@link #KNOWN}, but under another group. */
+    KNOWN_ONCE,
     /** Refused, or not here. */
     NO,
     /** The name is held here, but its process is starting, restarting or stopping. */

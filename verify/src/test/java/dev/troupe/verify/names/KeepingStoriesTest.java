@@ -139,6 +139,18 @@ class KeepingStoriesTest implements Scenario {
   }
 
   @Test
+  void aChangeOfTheGroupJustAfterADeathDoesNotMakeTheRevivalWaitForCalm() {
+    assertThat(start(HOST)).isTrue();
+    View next = nextView("n0", "n1", "n2", "n3");
+
+    simulation.machine(HOST).crash();
+    publish(next);
+    simulation.runFor(ofSeconds(4));
+
+    assertThat(stage.holders(NAME)).hasSize(1);
+  }
+
+  @Test
   void aRequestThatWasGivenUpDoesNotUndoALaterStop() {
     var fromReplicas = simulation.network().cut(List.of(machines(HOST), machines(1, 2, 3, 4)));
     simulation.runFor(ofSeconds(4));
@@ -153,11 +165,11 @@ class KeepingStoriesTest implements Scenario {
   }
 
   @Test
-  void theLedgerIsNotBelievedWhileASeatThatMayHaveTheStopIsOutOfReach() {
+  void theLedgerIsNotBelievedWhileANodeThatMayHaveTheStopIsOutOfReach() {
     ledger.removesStarts = false;
     assertThat(start(HOST)).isTrue();
     assertThat(stop(HOST)).isTrue();
-    simulation.network().isolate(simulation.machine(3), simulation.machine(4));
+    simulation.network().isolate(simulation.machine(OTHER_HOST));
     ledger.showsStops = false;
 
     restartAll();
@@ -232,10 +244,17 @@ class KeepingStoriesTest implements Scenario {
   }
 
   private void publish(String... seats) {
+    publish(nextView(seats));
+  }
+
+  private View nextView(String... seats) {
     Map<String, Member> members = new HashMap<>();
     simulation.nodes().forEach(node -> members.put(node.id().name(), node.member()));
     views++;
-    var view = new View(views, members, Set.of(), List.of(new Group(List.of(seats), views)));
+    return new View(views, members, Set.of(), List.of(new Group(List.of(seats), views)));
+  }
+
+  private void publish(View view) {
     simulation.nodes().forEach(node -> node.execute(() -> node.publish(view)));
   }
 
