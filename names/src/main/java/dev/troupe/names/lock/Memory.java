@@ -1,0 +1,11 @@
+package dev.troupe.names.lock;
+
+/** What a majority of a name's replicas remember of its kept process. */
+public enum Memory {
+  /** Too little to go by. */
+  NONE,
+  /** They were sure of it under an earlier group, and have heard of no stop. */
+  FADED,
+  /** It has not been stopped. */
+  SURE
+}
