@@ -2,6 +2,8 @@
  * One name, two nodes that want it, and four replicas, one of which restarts, in a group that
  * changes twice: {0,1,2}, {0,1,2,3}, {1,2,3}. It follows the package dev.troupe.names.lock.
  *
+ * A start that has no seat in its first view is a new replica, as 3 is here.
+ *
  * Invariant: the two nodes never both have a valid hold.
  *
  * There is no clock. When a replica has "waited a term", the holders no longer count the renewals

@@ -37,7 +37,7 @@ final class Bookkeeper {
   private final Site site;
   private final Directory directory;
   private final Ledger ledger;
-  private final SequencedMap<Integer, List<Ward>> unsaved = new LinkedHashMap<>();
+  private final SequencedMap<Integer, List<Enrolment>> unsaved = new LinkedHashMap<>();
   private int writing;
 
   Bookkeeper(Site site, Directory directory, Ledger ledger) {
@@ -47,7 +47,7 @@ final class Bookkeeper {
   }
 
   /** Writes a start, and tells the ward. */
-  void save(Ward ward) {
+  void save(Enrolment ward) {
     unsaved.computeIfAbsent(shardOf(ward.name()), _ -> new ArrayList<>()).add(ward);
     write();
   }
@@ -126,11 +126,12 @@ final class Bookkeeper {
   private void write() {
     while (writing < WRITES_AT_ONCE && !unsaved.isEmpty()) {
       var next = unsaved.pollFirstEntry();
-      List<Ward> wards = next.getValue();
+      List<Enrolment> wards = next.getValue();
       if (wards.size() > NAMES_PER_WRITE) {
         unsaved.put(next.getKey(), new ArrayList<>(wards.subList(NAMES_PER_WRITE, wards.size())));
       }
-      List<Ward> batch = wards.stream().limit(NAMES_PER_WRITE).filter(Ward::isKept).toList();
+      List<Enrolment> batch =
+          wards.stream().limit(NAMES_PER_WRITE).filter(Enrolment::isKept).toList();
       if (!batch.isEmpty()) {
         writing++;
         stamp(batch.getFirst(), stamp -> write(next.getKey(), batch, stamp));
@@ -138,9 +139,9 @@ final class Bookkeeper {
     }
   }
 
-  private void write(int shard, List<Ward> batch, OptionalLong drawn) {
-    List<Ward> wards = new ArrayList<>();
-    for (Ward ward : batch) {
+  private void write(int shard, List<Enrolment> batch, OptionalLong drawn) {
+    List<Enrolment> wards = new ArrayList<>();
+    for (Enrolment ward : batch) {
       if (drawn.isPresent() && ward.isKept() && directory.holds(ward)) {
         ward.onStamped(drawn.getAsLong());
         wards.add(ward);
@@ -155,10 +156,10 @@ final class Bookkeeper {
     long stamp = drawn.orElseThrow();
     await(
         ledger
-            .addStarts(shard, wards.stream().map(Ward::name).toList(), stamp)
+            .addStarts(shard, wards.stream().map(Enrolment::name).toList(), stamp)
             .thenApply(_ -> true),
         done -> {
-          wards.forEach(done.isPresent() ? ward -> ward.onSaved(stamp) : Ward::onNotSaved);
+          wards.forEach(done.isPresent() ? ward -> ward.onSaved(stamp) : Enrolment::onNotSaved);
           onWritten();
         });
   }

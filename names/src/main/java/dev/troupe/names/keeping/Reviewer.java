@@ -12,7 +12,7 @@ final class Reviewer {
   private static final long LATER = Duration.ofSeconds(5).toNanos();
   private static final int REVIEWS_AT_ONCE = 64;
 
-  private record Postponed(Ward ward, long due) {}
+  private record Postponed(Enrolment ward, long due) {}
 
   private final Site site;
   private final Calm calm;
@@ -24,7 +24,7 @@ final class Reviewer {
     this.calm = calm;
   }
 
-  void reviewLater(Ward ward) {
+  void reviewLater(Enrolment ward) {
     postponed.add(new Postponed(ward, site.now() + LATER));
   }
 

@@ -1,7 +1,6 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.Escalation;
-import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
@@ -26,10 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
  * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
  * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
- * cluster or if a majority remembers the same, and what it says is not passed on to the replicas
- * until a review has found it again.
+ * cluster or if a majority remembers the same.
  */
-final class Ward extends Resident {
+final class Ward extends Enrolment {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
 
@@ -49,27 +47,11 @@ final class Ward extends Resident {
 
   private record Leaving(Departure departure) implements Phase {}
 
-  private enum Saving {
-    /** The ledger may or may not have a start. */
-    UNKNOWN,
-    /** It has one, but whether that is on three disks only its writer knows. */
-    SEEN,
-    WRITING,
-    ACKNOWLEDGED
-  }
-
   final Kind kind;
-  private final Keeper keeper;
+
   private Phase phase = Simple.CLAIMING;
-  private Saving saving = Saving.UNKNOWN;
+
   private boolean remembered;
-  private boolean proven;
-
-  /** Whether the ledger may have starts that the next one will make void. */
-  private boolean hasPast;
-
-  /** Of the newest start that this has written or read. */
-  private long stamp;
 
   private short startsAsked;
 
@@ -78,8 +60,7 @@ final class Ward extends Resident {
   private @Nullable List<Summons> waiting;
 
   Ward(Keeper keeper, Kind kind, String name) {
-    super(name);
-    this.keeper = keeper;
+    super(keeper, name);
     this.kind = kind;
   }
 
@@ -87,13 +68,14 @@ final class Ward extends Resident {
     return phase == Simple.RUNNING;
   }
 
-  /** Whether it belongs in the ledger. */
+  @Override
   boolean isKept() {
     return phase == Simple.RUNNING
         || phase == Simple.RESTARTING
         || (phase instanceof Leaving(var departure) && departure.isMove());
   }
 
+  @Override
   boolean mayLeave() {
     return phase == Simple.RUNNING || phase == Simple.RESTARTING || phase instanceof Failed;
   }
@@ -125,16 +107,11 @@ final class Ward extends Resident {
   }
 
   @Override
-  public boolean isProven() {
-    return proven;
-  }
-
-  @Override
   protected void onHeld(Memory memory) {
     remembered = memory != Memory.NONE;
     if (memory == Memory.SURE) {
-      proven = true;
-      revive();
+      onRemembered();
+      run();
       return;
     }
     phase = Simple.VERIFYING;
@@ -238,81 +215,21 @@ final class Ward extends Resident {
 
   void removeStarts(Runnable then) {
     Phase ended = phase;
-    keeper.bookkeeper.remove(
-        name(), stamp, () -> phase == ended && keeper.directory.holds(this), then);
-    saving = Saving.UNKNOWN;
-    stamp = 0;
+    removeStarts(() -> phase == ended, then);
   }
 
-  void onStamped(long stamp) {
-    this.stamp = stamp;
-  }
-
-  void onSaved(long written) {
-    if (written == stamp) {
-      saving = Saving.ACKNOWLEDGED;
-      if (hasPast) {
-        keeper.bookkeeper.removeStartsBefore(name(), stamp);
-      }
+  @Override
+  void onWritten(boolean acknowledged) {
+    if (acknowledged) {
       serve();
-    }
-  }
-
-  void onNotSaved() {
-    if (saving == Saving.WRITING && isKept()) {
-      saving = Saving.UNKNOWN;
-      hasPast = true;
-      keeper.reviewer.reviewLater(this);
+    } else {
       answerAll(Plain.UNSURE);
     }
   }
 
-  /** Compares itself with the ledger, and returns false if there is no need. */
-  boolean review(Runnable then) {
-    if (!needsReview()) {
-      return false;
-    }
-    Consumer<Optional<History>> reader =
-        history -> {
-          if (needsReview()) {
-            history.ifPresentOrElse(this::onReviewed, () -> keeper.reviewer.reviewLater(this));
-          }
-          then.run();
-        };
-    if (proven) {
-      keeper.bookkeeper.readStart(name(), reader);
-    } else {
-      keeper.bookkeeper.read(name(), reader);
-    }
-    return true;
-  }
-
-  private boolean needsReview() {
-    return saving == Saving.UNKNOWN && mayLeave() && isKept();
-  }
-
-  private void onReviewed(History history) {
-    if (!proven && history.stopped() > Math.max(stamp, history.started())) {
-      depart(null, Ending.RETRACTION, _ -> {});
-    } else if (history.isKept()) {
-      saving = Saving.SEEN;
-      prove();
-    } else {
-      save();
-    }
-  }
-
-  private void save() {
-    prove();
-    saving = Saving.WRITING;
-    keeper.bookkeeper.save(this);
-  }
-
-  private void prove() {
-    if (!proven) {
-      proven = true;
-      keeper.holder.affirm(hold());
-    }
+  @Override
+  void retract() {
+    depart(null, Ending.RETRACTION, _ -> {});
   }
 
   private void depart(@Nullable NodeId heir, Ending ending, Consumer<Boolean> then) {
@@ -348,22 +265,23 @@ final class Ward extends Resident {
       leave(Parting.WITHDRAW, Plain.UNSURE); // The wardens will ask again.
       return;
     }
-    keeper.bookkeeper.read(
-        name(),
-        history -> {
-          if (phase != Simple.VERIFYING) {
-            return;
-          }
-          if (history.filter(History::isKept).isPresent()) {
-            stamp = history.get().started();
-            revive();
-          } else if (waiting == null) {
-            history
-                .filter(stale -> stale.started() > 0)
-                .ifPresent(stale -> keeper.bookkeeper.removeStartsBefore(name(), stale.stopped()));
-            leave(history.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
-          }
-        });
+    keeper.bookkeeper.read(name(), history -> onConsulted(history, calm));
+  }
+
+  private void onConsulted(Optional<History> read, boolean calm) {
+    if (phase != Simple.VERIFYING) {
+      return;
+    }
+    History history = read.orElse(new History(0, 0));
+    if (history.isKept()) {
+      onRevived(history.started());
+      run();
+    } else if (waiting == null) {
+      if (history.started() > 0) {
+        keeper.bookkeeper.removeStartsBefore(name(), history.stopped());
+      }
+      leave(read.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
+    }
   }
 
   private void restart(Reason reason) {
@@ -392,13 +310,7 @@ final class Ward extends Resident {
   /** Runs a process that has been asked for. */
   private void begin() {
     phase = Simple.RUNNING;
-    save();
-    run();
-  }
-
-  private void revive() {
-    hasPast = true;
-    keeper.reviewer.reviewLater(this);
+    ensureSaved();
     run();
   }
 
@@ -434,10 +346,7 @@ final class Ward extends Resident {
   private boolean serve(Summons summons, Answer here) {
     if (summons.purpose() == Purpose.USE) {
       addCacher(summons.asker().node());
-    } else if (saving != Saving.ACKNOWLEDGED) {
-      if (saving != Saving.WRITING) {
-        save();
-      }
+    } else if (!ensureSaved()) {
       return false;
     }
     summons.asker().reply(here);

@@ -29,8 +29,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each way in which news of a process can outlive its stop. Nodes 0 to 4 are the replicas. */
+/**
+ * Each way in which news of a process can outlive its stop, and who runs it. Nodes 0 to 4 are the
+ * replicas.
+ */
 class KeepingStoriesTest implements Scenario {
   private static final String NAME = "lamp/1";
   private static final int HOST = 5;
@@ -40,6 +45,7 @@ class KeepingStoriesTest implements Scenario {
   private final Simulation simulation = new Simulation(1);
   private final Stage stage = new Stage(simulation);
   private final ScriptedLedger ledger = new ScriptedLedger();
+  private KeepAliveOptions options = KeepAliveOptions.DEFAULT;
   private long views;
   private int spawned;
 
@@ -50,7 +56,7 @@ class KeepingStoriesTest implements Scenario {
             NamesProtocol.NAME,
             NamesMessage.class,
             host -> new NamesProtocol(host, ledger, (_, _, then) -> then.run()));
-    var kind = new Kind("lamp", KeepAliveOptions.DEFAULT, (_, hold) -> spawn(node, hold), _ -> {});
+    var kind = new Kind("lamp", options, (name, hold) -> spawn(node, name, hold), _ -> {});
     if (node.machine().index() >= HOST) {
       protocol.site.soon(() -> protocol.keeper.declare(kind));
     }
@@ -194,10 +200,30 @@ class KeepingStoriesTest implements Scenario {
     assertThat(spawned).isEqualTo(2);
   }
 
-  private Puppet spawn(SimulatedNode node, Hold hold) {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJoinerGetsAShareUnlessTheKindSaysOtherwise(boolean rebalancing) {
+    options = rebalancing ? options : options.withoutRebalancing();
+    restartAll();
+    NamesProtocol host = NamesLoad.protocolOf(simulation.machine(HOST).node());
+    for (int i = 0; i < 80; i++) {
+      String name = "lamp/" + i;
+      host.site.soon(() -> host.seeker.start(name, Placement.NEAR_CALLER, _ -> {}));
+    }
+    simulation.runFor(ofSeconds(2));
+
+    SimulatedNode joiner = simulation.join().node();
+    publish(FIVE);
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(stage.all()).hasSize(80);
+    assertThat(stage.all().stream().anyMatch(it -> it.node == joiner)).isEqualTo(rebalancing);
+  }
+
+  private Puppet spawn(SimulatedNode node, String name, Hold hold) {
     NamesProtocol protocol = NamesLoad.protocolOf(node);
     var puppet =
-        new Puppet(stage, node, NAME, (self, why) -> protocol.keeper.onDeath(NAME, self, why));
+        new Puppet(stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
     puppet.begin(hold);
     spawned++;
     return puppet;

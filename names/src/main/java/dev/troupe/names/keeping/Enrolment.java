@@ -1,0 +1,152 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.keeping.Bookkeeper.History;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * What the ledger and the replicas have been told of a {@link Ward}. It is a superclass, not a
+ * field, to spare each kept process an object.
+ *
+ * <p>A process that runs on the ledger's word alone is not <i>proven</i>, and the replicas are not
+ * made sure of it, until somebody asks for it or a review finds no newer stop.
+ */
+abstract class Enrolment extends Resident {
+  private enum Saving {
+    /** The ledger may or may not have a start. */
+    UNKNOWN,
+    /** It has one, but whether that is on three disks only its writer knows. */
+    SEEN,
+    WRITING,
+    ACKNOWLEDGED
+  }
+
+  final Keeper keeper;
+  private Saving saving = Saving.UNKNOWN;
+  private boolean proven;
+
+  /** Whether the ledger may have starts that the next one will make void. */
+  private boolean hasPast;
+
+  /** Of the newest start that this has written or read. */
+  private long stamp;
+
+  Enrolment(Keeper keeper, String name) {
+    super(name);
+    this.keeper = keeper;
+  }
+
+  /** Whether it belongs in the ledger. */
+  abstract boolean isKept();
+
+  abstract boolean mayLeave();
+
+  /** A start has been acknowledged, or could not be written. */
+  abstract void onWritten(boolean acknowledged);
+
+  /** It runs by mistake. */
+  abstract void retract();
+
+  @Override
+  public final boolean isProven() {
+    return proven;
+  }
+
+  /** It runs again, because the replicas were sure of it. */
+  final void onRemembered() {
+    proven = true;
+    onRevived(0);
+  }
+
+  /** It runs again, because of the start with this stamp. */
+  final void onRevived(long start) {
+    stamp = start;
+    hasPast = true;
+    keeper.reviewer.reviewLater(this);
+  }
+
+  final void prove() {
+    if (!proven) {
+      proven = true;
+      keeper.holder.affirm(hold());
+    }
+  }
+
+  /** Whether a start of its own has been acknowledged. If not, one is being written. */
+  final boolean ensureSaved() {
+    if (saving == Saving.UNKNOWN || saving == Saving.SEEN) {
+      prove();
+      saving = Saving.WRITING;
+      keeper.bookkeeper.save(this);
+    }
+    return saving == Saving.ACKNOWLEDGED;
+  }
+
+  /** See {@link Bookkeeper#remove}. */
+  final void removeStarts(BooleanSupplier isEnded, Runnable then) {
+    keeper.bookkeeper.remove(
+        name(), stamp, () -> isEnded.getAsBoolean() && keeper.directory.holds(this), then);
+    saving = Saving.UNKNOWN;
+    stamp = 0;
+  }
+
+  final void onStamped(long stamp) {
+    this.stamp = stamp;
+  }
+
+  final void onSaved(long written) {
+    if (written == stamp) {
+      saving = Saving.ACKNOWLEDGED;
+      if (hasPast) {
+        keeper.bookkeeper.removeStartsBefore(name(), stamp);
+      }
+      onWritten(true);
+    }
+  }
+
+  final void onNotSaved() {
+    if (saving == Saving.WRITING && isKept()) {
+      saving = Saving.UNKNOWN;
+      hasPast = true;
+      keeper.reviewer.reviewLater(this);
+      onWritten(false);
+    }
+  }
+
+  /** Compares itself with the ledger, and returns false if there is no need. */
+  final boolean review(Runnable then) {
+    if (!needsReview()) {
+      return false;
+    }
+    Consumer<Optional<History>> reader =
+        history -> {
+          if (needsReview()) {
+            history.ifPresentOrElse(this::onReviewed, () -> keeper.reviewer.reviewLater(this));
+          }
+          then.run();
+        };
+    if (proven) {
+      keeper.bookkeeper.readStart(name(), reader);
+    } else {
+      keeper.bookkeeper.read(name(), reader);
+    }
+    return true;
+  }
+
+  private boolean needsReview() {
+    return saving == Saving.UNKNOWN && mayLeave() && isKept();
+  }
+
+  private void onReviewed(History history) {
+    if (!proven && history.stopped() > Math.max(stamp, history.started())) {
+      retract();
+    } else if (history.isKept()) {
+      saving = Saving.SEEN;
+      prove();
+    } else {
+      ensureSaved();
+    }
+  }
+}
