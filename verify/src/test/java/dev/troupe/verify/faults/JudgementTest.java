@@ -80,6 +80,46 @@ class JudgementTest {
     assertThat(violated()).isEmpty();
   }
 
+  @Test
+  void aStoppedProcessMayRunAfterItsNextStart() {
+    runAfterAStop(12_500);
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void butNotBeforeIt() {
+    runAfterAStop(11_500);
+
+    assertThat(violated()).containsExactly("Kept");
+  }
+
+  @Test
+  void aLetterMayBeLostBeforeASignal() {
+    loseALetter(10_100);
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void butNotAfterTheLastOne() {
+    loseALetter(9_900);
+
+    assertThat(violated()).containsExactly("Sends by name");
+  }
+
+  private void runAfterAStop(long proofMillis) {
+    record(10_000, A, new Fact.Keeping("name", "stopped"));
+    record(12_000, A, new Fact.Keeping("name", "starting"));
+    record(proofMillis + 1, B, new Fact.Holding("name", 1, proofMillis * 1_000));
+  }
+
+  private void loseALetter(long signalMillis) {
+    record(10_000, A, new Fact.Mailing(1, 1));
+    record(signalMillis, A, new Fact.ReaderDown(1, "NO_CONNECTION"));
+    record(30_000, A, new Fact.Mailing(1, 2));
+  }
+
   private void signalSixSecondsAfterADeath() {
     record(19_000, A, new Fact.Watching(1, 1, false, B));
     record(20_000, B, new Fact.Ending(-1));

@@ -30,6 +30,9 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             disasters.judgeFloods(),
             disasters.judgeLongCuts(weather),
             new ChatCheck(history).judge(),
+            new KeptCheck(history, circumstances).judge(),
+            new LetterCheck().judge(history),
+            new PresenceCheck(history, weather).judge(),
             new NodeCheck(history).judge(),
             new ProgressCheck(history, weather).judge());
     List<Span> fair = weather.fairSpans();

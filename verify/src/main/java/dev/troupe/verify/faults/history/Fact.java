@@ -98,6 +98,33 @@ public sealed interface Fact {
   /** The cluster has promised to keep a process alive. */
   record KeptAlive(String name) implements Fact {}
 
+  /** A kept process is {@code starting}, {@code started}, {@code stopping} or {@code stopped}. */
+  record Keeping(String name, String step) implements Fact {}
+
+  /** What became of one process's sends by name. */
+  sealed interface Letter extends Fact {
+    /** Who sends them. */
+    long writer();
+  }
+
+  /** It is about to send. */
+  record Mailing(long writer, long number) implements Letter {}
+
+  /** A holder of the name has handled a letter. */
+  record Received(long writer, long number, long reader) implements Letter {}
+
+  /** The writer was told that a letter was dropped. */
+  record Returned(long writer, long number) implements Letter {}
+
+  /** The writer's monitor of the name fired, and it is about to make another. */
+  record ReaderDown(long writer, String reason) implements Letter {}
+
+  /** A process is {@code coming}, is confirmed as {@code present}, or is {@code leaving}. */
+  record Visiting(int place, long visitor, String step) implements Fact {}
+
+  /** A read of who is present. */
+  record RollCall(int place, long began, String visitors) implements Fact {}
+
   /** A write is about to be made: an {@code add}, a {@code remove} or an {@code increment}. */
   record Writing(long write, String key, String action, long element) implements Fact {}
 

@@ -45,6 +45,7 @@ public final class LoadedNode {
       int slowdown) {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
+    builder.messages(Letters.Letter.class);
     Node node = Server.start(builder, tokens, listen, Limits.DEFAULT).node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
@@ -56,6 +57,9 @@ public final class LoadedNode {
     var working = new Pulse(recorder, slowdown);
     new Talks(node, recorder).start(working);
     new Contests(node, recorder).start(working);
+    new Dismissals(node, recorder).start(working);
+    new Letters(node, recorder).start(working);
+    new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
     return loaded;

@@ -15,7 +15,9 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -24,6 +26,7 @@ public final class Fleet implements AutoCloseable {
   private static final int SPARES = 3;
   private static final int ZONES = 3;
   private static final Duration GLANCE = Duration.ofMillis(100);
+  private static final Duration SURVEY = Duration.ofSeconds(5);
   private static final long RECOVERY = 120 * RunClock.SECOND;
 
   private final LocalCluster network;
@@ -98,6 +101,21 @@ public final class Fleet implements AutoCloseable {
   void retire(Machine machine) {
     members.remove(machine);
     recorder.record(new Fact.Retired(machine.name()));
+  }
+
+  /** The first answer that any member gives, since some may be dead or paused; or else nothing. */
+  String askAny(String question) {
+    var first = new CompletableFuture<String>();
+    for (Machine machine : members) {
+      Thread.ofVirtual()
+          .start(
+              () ->
+                  machine
+                      .ask(question, SURVEY)
+                      .filter(answer -> !answer.startsWith("failed"))
+                      .ifPresent(first::complete));
+    }
+    return first.completeOnTimeout("", SURVEY.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   private Optional<String> complaint() {

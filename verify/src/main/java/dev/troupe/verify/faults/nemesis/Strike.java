@@ -6,6 +6,7 @@ import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.Recorder;
+import dev.troupe.verify.faults.history.RunClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -237,16 +238,23 @@ final class Strike {
     return sides;
   }
 
-  /** Those whom some node names for a role; or any, while nobody can say. */
+  /** Running nodes that some node names for a role; or any, if for long nobody can say. */
   private List<Machine> holding(String role, int count) {
-    String answer = victims.getLast().ask(role, Duration.ofSeconds(2)).orElse("");
-    List<String> names = List.of(answer.split(","));
-    List<Machine> found =
-        victims.stream().filter(machine -> names.contains(machine.name())).limit(count).toList();
-    if (found.size() < count) {
-      announce("at random, as nobody named the " + role);
+    long end = recorder.now() + PATIENCE.toSeconds() * RunClock.SECOND / 2;
+    while (recorder.now() < end) {
+      List<String> names = List.of(fleet.askAny(role).split(","));
+      List<Machine> found =
+          victims.stream()
+              .filter(machine -> names.contains(machine.name()) && machine.jvm().isPresent())
+              .limit(count)
+              .toList();
+      if (found.size() == count) {
+        return found;
+      }
+      Waiting.sleep(Duration.ofMillis(200));
     }
-    return found.size() == count ? found : first(count);
+    announce("at random, as nobody named the " + role);
+    return first(count);
   }
 
   private List<Machine> first(int count) {
