@@ -10,6 +10,7 @@ import dev.troupe.state.message.Answer;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
+import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,7 @@ public final class Mutator {
   private final Mint mint;
   private final Tallies tallies;
   private final OwnWrites ownWrites = new OwnWrites();
+  private final UnfinishedRemovals unfinished = new UnfinishedRemovals();
   private long writtenBytes;
 
   /** With fewer than {@code copies} members in reach, mutations are refused. */
@@ -69,7 +71,7 @@ public final class Mutator {
       case Increment increment -> increment(shard, increment, done);
       case Track track -> attend(track, attendance.track(shard, track), done);
       case Untrack untrack -> attend(untrack, attendance.untrack(shard, untrack), done);
-      case Resend resend -> send(resend, done);
+      case Resend resend -> send(resend, _ -> {}, done);
     }
   }
 
@@ -97,7 +99,11 @@ public final class Mutator {
         done,
         seen -> {
           Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
-          write(replace, new Delta(shard, List.of(row), dotsOf(seen)), false, done);
+          write(
+              replace,
+              new Delta(shard, List.of(row), Dots.of(seen.slice().rows()).encode()),
+              false,
+              done);
         });
   }
 
@@ -109,16 +115,22 @@ public final class Mutator {
         ownWrites.in(shard),
         done,
         seen -> {
-          if (!seen.caughtUp() || !seen.hasSeenAll()) {
+          if (seen.caughtUp() && seen.hasSeenAll()) {
+            removeObserved(shard, remove, seen.slice(), done);
+          } else {
             done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen)));
-            return;
           }
-          var delta = new Delta(shard, List.of(), dotsOf(seen));
-          var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), seen.slice().next());
-          writtenBytes += delta.bytes();
-          Optional<Remove> more = Optional.of(rest).filter(_ -> seen.slice().hasMore());
-          send(new Resend(remove.key(), delta, more), done);
         });
+  }
+
+  private void removeObserved(int shard, Remove remove, Slice seen, Consumer<Ending> done) {
+    var delta = new Delta(shard, List.of(), unfinished.complete(remove, Dots.of(seen.rows())));
+    var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), seen.next());
+    writtenBytes += delta.bytes();
+    send(
+        new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> seen.hasMore())),
+        isAcknowledged -> unfinished.onEnded(remove, delta.removed(), isAcknowledged),
+        done);
   }
 
   private static String doubt(Remove remove, Answer seen) {
@@ -201,12 +213,17 @@ public final class Mutator {
                 }));
   }
 
-  private void send(Resend resend, Consumer<Ending> done) {
+  /**
+   * {@code delivered} is told whether the delta itself was acknowledged, before any rest begins.
+   */
+  private void send(Resend resend, Consumer<Boolean> delivered, Consumer<Ending> done) {
     deliver(
         resend.delta(),
         false,
         (outcome, sent) -> {
-          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
+          boolean isAcknowledged = outcome instanceof WriteOutcome.Acknowledged;
+          delivered.accept(isAcknowledged);
+          if (!isAcknowledged) {
             done.accept(new Ending(outcome, new Resend(resend.key(), sent, resend.rest())));
           } else if (resend.rest().isPresent()) {
             apply(resend.rest().get(), done);
@@ -229,9 +246,5 @@ public final class Mutator {
     } else {
       writer.write(delta, checked, ended);
     }
-  }
-
-  private static Bytes dotsOf(Answer seen) {
-    return Dots.of(seen.slice().rows()).encode();
   }
 }

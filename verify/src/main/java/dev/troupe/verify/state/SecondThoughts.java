@@ -5,6 +5,8 @@ import static dev.troupe.verify.simulation.Violation.check;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
 import dev.troupe.verify.simulation.SimulatedNode;
 import dev.troupe.verify.simulation.Simulation;
 import dev.troupe.verify.state.Clients.Attempt;
@@ -23,13 +25,13 @@ final class SecondThoughts implements Workload {
   private static final int KEYS = 8;
   private static final int PENDING_PER_NODE = 12;
 
-  private record Element(int number, List<Attempt> attempts) {
+  private record Element(int number, List<Attempt> adds) {
     boolean isAcknowledged() {
-      return attempts.stream().allMatch(Attempt::isAcknowledged);
+      return adds.stream().allMatch(Attempt::isAcknowledged);
     }
 
     boolean hasFailed() {
-      return attempts.stream().anyMatch(one -> one.ended < Long.MAX_VALUE && !one.isAcknowledged());
+      return adds.stream().anyMatch(one -> one.ended < Long.MAX_VALUE && !one.isAcknowledged());
     }
   }
 
@@ -55,16 +57,28 @@ final class SecondThoughts implements Workload {
     } else if (simulation.random().nextInt(3) == 0) {
       add(node, own.get(choice));
     } else if (own.get(choice).isAcknowledged()) {
-      Element element = own.remove(choice);
-      var set = set(StateCluster.state(node), element.number);
-      element.attempts.add(clients.record(node, set.remove(element.number), () -> {}));
-      removed.add(element);
+      remove(node, own.remove(choice));
     }
+  }
+
+  /** One that fails is made anew, which is no retry, as a careless client would. */
+  private void remove(SimulatedNode node, Element element) {
+    Write remove = set(StateCluster.state(node), element.number).remove(element.number);
+    remove
+        .outcome()
+        .thenAccept(
+            outcome -> {
+              if (outcome instanceof WriteOutcome.Acknowledged) {
+                removed.add(element);
+              } else {
+                pending.computeIfAbsent(node.id(), _ -> new ArrayList<>()).add(element);
+              }
+            });
   }
 
   private void add(SimulatedNode node, Element element) {
     var set = set(StateCluster.state(node), element.number);
-    element.attempts.add(clients.record(node, set.add(element.number), () -> {}));
+    element.adds.add(clients.record(node, set.add(element.number), () -> {}));
   }
 
   @Override
@@ -81,7 +95,7 @@ final class SecondThoughts implements Workload {
 
   private void checkValue(Set<Integer> value) {
     for (Element element : removed) {
-      check(!(element.isAcknowledged() && value.contains(element.number)), "%s is there", element);
+      check(!value.contains(element.number), "%s was removed, and is there", element);
     }
   }
 

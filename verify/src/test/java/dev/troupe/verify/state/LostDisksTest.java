@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.state.disk.MemoryStorage.Condition;
 import dev.troupe.state.service.StateService;
@@ -48,6 +49,30 @@ class LostDisksTest {
     story.pass(4_000);
     story.await(set.add("e"));
     var second = story.isolate(homes.subList(1, 3));
+    first.heal();
+    story.pass(4_000);
+    story.await(set.remove("e"));
+
+    homes.getFirst().crash();
+    startEmpty(homes.getFirst());
+    second.heal();
+    story.awaitRest();
+
+    assertThat(story.await(set.read())).isEmpty();
+  }
+
+  @Test
+  void aSecondRemoveCompletesTheSameNodesFirstThatReachedOneDisk() {
+    var story = new Story(1, 6);
+    List<Machine> homes = story.homes(KEY);
+    Machine writer = story.others(KEY).getFirst();
+    SharedSet<String> set = story.on(writer).set(KEY, String.class);
+    story.await(set.add("e"));
+    SimulatedStorage.of(writer).become(Condition.FULL);
+    var first = story.isolate(List.of(writer, homes.getFirst()));
+    var second = story.isolate(homes.subList(1, 3));
+    assertThat(story.await(set.remove("e").outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    SimulatedStorage.of(writer).become(Condition.SOUND);
     first.heal();
     story.pass(4_000);
     story.await(set.remove("e"));
