@@ -1,6 +1,7 @@
 package dev.troupe.names.directory;
 
 import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Keys;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -76,11 +77,24 @@ final class Candidacies {
     return undecided < UNDECIDED_AT_ONCE && !(urgent.isEmpty() && ordinary.isEmpty());
   }
 
+  /**
+   * In a long queue each claim would go out just before its deadline, and none would ever be won. A
+   * registration has to end in time all the same, but a kept process can wait.
+   */
+  private void allowFullPatience(Candidacy candidacy) {
+    if (!candidacy.tried && Keys.isKept(candidacy.resident.name())) {
+      candidacy.deadline = site.now() + Directory.PATIENCE.toNanos();
+      byDeadline.addLast(candidacy);
+    }
+    candidacy.tried = true;
+  }
+
   private void step() {
     for (int i = 0; i < CLAIMS_PER_STEP && hasWork(); i++) {
       Candidacy next = (urgent.isEmpty() ? ordinary : urgent).remove();
       if (next.queued && !next.isOver()) {
         next.queued = false;
+        allowFullPatience(next);
         next.claim();
       }
     }

@@ -8,10 +8,11 @@ import dev.troupe.names.wire.Question.Parting;
  */
 final class Candidacy {
   final Resident resident;
-  final long deadline;
   private final Directory directory;
   private final Candidacies all;
   private int failures;
+  long deadline;
+  boolean tried;
   boolean urgent;
   boolean queued;
   boolean claiming;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * all were asked together, the claims that they are waiting for would time out behind them.
  */
 final class Turnstile {
-  private static final int AT_ONCE = 1024;
+  private static final int AT_ONCE = 2048;
 
   /** One that takes longer is probably waiting for a silent node, and must not hold up the rest. */
   private static final long LONGEST_TURN = Duration.ofMillis(250).toNanos();

@@ -10,6 +10,7 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +26,26 @@ public final class Warden {
   /** Leases of one dead node lapse at all replicas within about this long. */
   private static final long SECOND_LOOK = Duration.ofMillis(100).toNanos();
 
+  /**
+   * Only the first word of the first seat is urgent. The rest is mostly repetition, and at full
+   * speed it would keep a slow heir from ever getting to its claims.
+   */
+  private static final long PER_REMINDER = Duration.ofSeconds(1).toNanos() / 2000;
+
   private final Site site;
   private final Keeper keeper;
   private final Replica replica;
   private final Auditor auditor;
   private long[] due = {};
   private boolean[] doubted = {};
+  private final BitSet urgent = new BitSet();
+  private long nextReminder;
 
   public Warden(Keeper keeper, Replica replica) {
     this.site = keeper.site;
     this.keeper = keeper;
     this.replica = replica;
-    auditor = new Auditor(keeper, replica, shard -> plan(shard, 0));
+    auditor = new Auditor(keeper, replica, this::planUrgently);
   }
 
   public void onView(View view) {
@@ -51,7 +60,12 @@ public final class Warden {
   /** See {@link Replica.Listener#onLapse}. */
   public void onLapse(NodeId holder) {
     for (int shard = 0; shard < due.length; shard++) {
-      plan(shard, rank(shard, holder) * PER_RANK);
+      int rank = rank(shard, holder);
+      if (rank == 0) {
+        planUrgently(shard);
+      } else {
+        plan(shard, rank * PER_RANK);
+      }
     }
   }
 
@@ -83,13 +97,15 @@ public final class Warden {
     List<Grants.Orphans> found = grants.orphans();
     if (found.isEmpty()) {
       doubted[shard] = false;
+      urgent.clear(shard);
       return;
     }
     plan(shard, BETWEEN_ROUNDS);
+    boolean first = urgent.get(shard);
     for (Grants.Orphans orphans : found) {
       if (!orphans.doubtful() || keeper.calm.prevails()) {
         keeper.directory.lookUp(
-            orphans.sample(), false, sighting -> onSample(shard, orphans, sighting));
+            orphans.sample(), false, sighting -> onSample(shard, orphans, first, sighting));
       }
     }
   }
@@ -98,12 +114,28 @@ public final class Warden {
    * A replica that was paused or cut off sees every lease lapse, though the holders live. One name
    * is enough to tell that from a death, and saves a storm of claims.
    */
-  private void onSample(int shard, Grants.Orphans orphans, Sighting sighting) {
+  private void onSample(int shard, Grants.Orphans orphans, boolean first, Sighting sighting) {
     if (sighting instanceof Sighting.Vacant) {
-      orphans.names().get().forEach(this::revive);
+      urgent.clear(shard);
+      if (first) {
+        orphans.names().get().forEach(this::revive);
+      } else {
+        remindOf(shard, orphans);
+      }
     } else if (!doubted[shard]) {
       doubted[shard] = true;
       plan(shard, SECOND_LOOK);
+    }
+  }
+
+  private void remindOf(int shard, Grants.Orphans orphans) {
+    long now = site.now();
+    if (nextReminder < now + BETWEEN_ROUNDS) {
+      List<String> names = orphans.names().get();
+      nextReminder = Math.max(nextReminder, now) + names.size() * PER_REMINDER;
+      names.forEach(this::revive);
+    } else { // At a new moment, or the same shards would always come first.
+      due[shard] = now + site.random().nextLong(BETWEEN_ROUNDS, 2 * BETWEEN_ROUNDS);
     }
   }
 
@@ -112,6 +144,11 @@ public final class Warden {
     if (heir != null) {
       site.tellIfRoom(heir, new Question.Summon(name, Purpose.REVIVE));
     }
+  }
+
+  private void planUrgently(int shard) {
+    urgent.set(shard);
+    plan(shard, 0);
   }
 
   private void plan(int shard, long delay) {

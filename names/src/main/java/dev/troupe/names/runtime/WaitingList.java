@@ -24,11 +24,10 @@ final class WaitingList {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final int ROUNDS_BETWEEN_EXPIRIES = 10;
-  private static final int WINDOW = 1024;
   private static final int BATCH = 128;
 
   /** Replicas must agree within 3 s of a heal, so until then only a few return in each round. */
-  private static final long FOR_REPAIR = Duration.ofMillis(2500).toNanos();
+  private static final long FOR_REPAIR = Duration.ofSeconds(3).toNanos();
 
   private static final int RETURNING_PER_ROUND = 500;
 
@@ -49,9 +48,7 @@ final class WaitingList {
   private final ArrayDeque<Entry> returning = new ArrayDeque<>();
   private final Map<Integer, List<Entry>> restingByShard = new HashMap<>();
 
-  /** Those sent in this round and not yet done. Slower ones must not hold up the rest. */
-  private AtomicInteger seeking = new AtomicInteger();
-
+  private final Window window = new Window();
   private boolean roundDue;
   private long rounds;
   private long repairEnds;
@@ -77,7 +74,8 @@ final class WaitingList {
   }
 
   private void serve() {
-    while (seeking.get() <= WINDOW - BATCH && !due.isEmpty() && site.hasView()) {
+    AtomicInteger free = window.free();
+    while (free.get() >= BATCH && !due.isEmpty() && site.hasView()) {
       List<Entry> batch = new ArrayList<>();
       while (batch.size() < BATCH && !due.isEmpty()) {
         Entry entry = due.remove();
@@ -85,13 +83,17 @@ final class WaitingList {
         (isCutOff(shard) ? restingByShard.computeIfAbsent(shard, _ -> new ArrayList<>()) : batch)
             .add(entry);
       }
-      AtomicInteger count = seeking;
-      count.addAndGet(batch.size());
-      desk.engine.execute(() -> batch.forEach(entry -> seek(entry, count)));
+      free.addAndGet(-batch.size());
+      long queued = site.now();
+      desk.engine.execute(
+          () -> {
+            window.onQueued(site.now() - queued);
+            batch.forEach(entry -> seek(entry, free));
+          });
     }
   }
 
-  private void seek(Entry entry, AtomicInteger count) {
+  private void seek(Entry entry, AtomicInteger free) {
     entry
         .waiter()
         .seek(
@@ -99,7 +101,7 @@ final class WaitingList {
               if (stillWaiting) {
                 desk.post(() -> retry(entry));
               }
-              if (count.decrementAndGet() == WINDOW - BATCH) {
+              if (free.incrementAndGet() == BATCH) {
                 desk.post(this::serve);
               }
             });
@@ -112,7 +114,7 @@ final class WaitingList {
   }
 
   private void nextRound() {
-    seeking = new AtomicInteger();
+    window.adjust(!due.isEmpty(), site.isBackedUp());
     if (++rounds % ROUNDS_BETWEEN_EXPIRIES == 0) {
       due.removeIf(this::expires);
       restingByShard.values().forEach(resting -> resting.removeIf(this::expires));

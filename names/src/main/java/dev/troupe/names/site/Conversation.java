@@ -74,6 +74,11 @@ final class Conversation {
     return Math.max(unsent.size(), counted) >= MOST_BEHIND;
   }
 
+  /** Whether more waits to be sent than the peer may have unhandled. */
+  boolean isBackedUp() {
+    return unsent.size() > NOTES_PER_BATCH * BATCHES_IN_FLIGHT;
+  }
+
   void tell(Question question) {
     add(new Asked(NO_ANSWER, question));
   }
