@@ -109,7 +109,12 @@ final class Circumstances {
 
   /** Whether anything happened around this time that may have parted two starts. */
   boolean mayHaveParted(Life one, Life other, long time) {
-    var span = new Span(time - AFTERMATH, time + SECOND);
+    return faultMayHaveParted(one, other, time) || wasStarved(one, time) || wasStarved(other, time);
+  }
+
+  /** The same, not counting a want of cores. */
+  boolean faultMayHaveParted(Life one, Life other, long time) {
+    Span span = around(time);
     return isUnsteady(one, span)
         || isUnsteady(other, span)
         || history.all(Fact.Hindered.class).stream()
@@ -120,7 +125,12 @@ final class Circumstances {
 
   /** Whether anything at all happened around this time. */
   boolean wasTroubled(long time) {
-    var span = new Span(time - AFTERMATH, time + SECOND);
+    return sawFault(time) || history.nodes().stream().anyMatch(life -> wasStarved(life, time));
+  }
+
+  /** The same, not counting a want of cores. */
+  boolean sawFault(long time) {
+    Span span = around(time);
     return history.nodes().stream()
             .anyMatch(life -> presence(life).meets(span) && isUnsteady(life, span))
         || damage().anyMatch(span::meets);
@@ -138,8 +148,15 @@ final class Circumstances {
   private static boolean isUnsteady(Life life, Span span) {
     return life.began() > span.from()
         || life.ended() < span.to() + 5 * SECOND
-        || life.stalled(span) > HARMLESS_STALL
-        || life.starved(span) > HARMLESS_STARVATION;
+        || life.stalled(span) > HARMLESS_STALL;
+  }
+
+  private static boolean wasStarved(Life life, long time) {
+    return life.starved(around(time)) > HARMLESS_STARVATION;
+  }
+
+  private static Span around(long time) {
+    return new Span(time - AFTERMATH, time + SECOND);
   }
 
   private static boolean hinders(Fact.Hindered fault, Life from, Life to) {

@@ -29,8 +29,10 @@ final class NameCheck {
     history.all(Fact.Registered.class).forEach(this::checkMajority);
     for (Entry<Fact.NameLost> loss : history.all(Fact.NameLost.class)) {
       verdict.count("names lost");
-      verdict.demand(
-          circumstances.wasTroubled(loss.time()), "a name was lost in a healthy cluster", loss);
+      boolean explained = circumstances.wasTroubled(loss.time());
+      verdict.countIf(
+          explained && !circumstances.sawFault(loss.time()), "names lost only by starvation");
+      verdict.demand(explained, "a name was lost in a healthy cluster", loss);
     }
     return verdict;
   }

@@ -133,11 +133,11 @@ final class SignalCheck {
           watch,
           signal);
     } else {
-      verdict.demand(
-          circumstances.mayHaveParted(watch.life(), target, time),
-          "a connection was lost between two healthy nodes",
-          watch,
-          signal);
+      boolean explained = circumstances.mayHaveParted(watch.life(), target, time);
+      verdict.countIf(
+          explained && !circumstances.faultMayHaveParted(watch.life(), target, time),
+          "explained only by starvation");
+      verdict.demand(explained, "a connection was lost between two healthy nodes", watch, signal);
     }
   }
 }
