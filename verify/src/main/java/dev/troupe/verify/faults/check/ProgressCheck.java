@@ -89,8 +89,21 @@ final class ProgressCheck {
         late,
         nodes,
         recorders(late, Fact.Supervised.class, _ -> true));
-    verdict.demand(
-        history.during(late, Fact.Delivered.class).findAny().isPresent(), "no post came", late);
+    checkPostsCome(late);
+  }
+
+  /**
+   * Signing in takes a read. If that has to wait for the dead, posts are due once they are back.
+   */
+  private void checkPostsCome(Span span) {
+    boolean waited = !anyPostCame(span) && weather.allRestartedSinceWhole(span.from());
+    verdict.countIf(waited, "waits of the chat for a dead node's disk");
+    Span due = waited ? new Span(span.from(), weather.settled(span.to())) : span;
+    verdict.demand(anyPostCame(due), "no post came", due);
+  }
+
+  private boolean anyPostCame(Span span) {
+    return history.during(span, Fact.Delivered.class).findAny().isPresent();
   }
 
   private void checkEverythingIsServed(Span finale) {

@@ -81,6 +81,19 @@ final class Weather {
         && Arrays.stream(dead, tickOf(span.from()), tickOf(span.to()) + 1).allMatch(it -> it == 0);
   }
 
+  /**
+   * Whether every running node has restarted since the cluster was last whole. None of them can
+   * know that its disk is current, so reads may have to wait for the dead.
+   */
+  boolean allRestartedSinceWhole(long time) {
+    int tick = tickOf(time);
+    while (tick > 0 && dead[tick] != 0) {
+      tick--;
+    }
+    long lastWhole = tick * TICK;
+    return living(time).stream().allMatch(life -> life.began() > lastWhole);
+  }
+
   /** The unbroken stretches of fair weather with the same number of machines dead. */
   List<Span> fairSpans() {
     var spans = new ArrayList<Span>();
