@@ -26,6 +26,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   private final RecordReader reader = new RecordReader(this);
   private final boolean dialed;
   private final long createdAt;
+  private Runnable whenConnected = () -> {};
   private boolean connected;
   private boolean closed;
   private @Nullable Member peer;
@@ -42,6 +43,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   public void onConnected() {
     if (!closed) {
       connected = true;
+      whenConnected.run();
       connection.write(WireFormat.PREAMBLE, 0, WireFormat.PREAMBLE.length);
       reception.onConnected(this);
     }
@@ -100,6 +102,10 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
       throw new MalformedException("it sent data before the handshake was complete");
     }
     stream.onSegment(lane, position, bytes, offset, length);
+  }
+
+  void whenConnected(Runnable task) {
+    whenConnected = task;
   }
 
   void carry(OpenStream carried) {

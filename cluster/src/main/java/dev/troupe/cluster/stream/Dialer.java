@@ -15,6 +15,7 @@ final class Dialer {
   private static final class Target {
     final List<Carrier> attempts = new ArrayList<>();
     long dialedAt;
+    long pause;
   }
 
   private final Network network;
@@ -38,13 +39,20 @@ final class Dialer {
     }
     Target target = targets.computeIfAbsent(address, _ -> new Target());
     target.dialedAt = now;
+    target.pause = pause;
     network.connect(
         address,
         connection -> {
           Carrier carrier = newCarrier.apply(connection);
           target.attempts.add(carrier);
+          carrier.whenConnected(() -> dropUnconnected(target));
           return carrier;
         });
+  }
+
+  /** After a cut each of them would get through at its next SYN, and cost a handshake. */
+  private static void dropUnconnected(Target target) {
+    target.attempts.stream().filter(each -> !each.isConnected()).toList().forEach(Carrier::close);
   }
 
   /** Gives up the attempts to which the other end cannot have moved a stream yet. */
@@ -57,6 +65,10 @@ final class Dialer {
 
   void forgetFinished(long now) {
     targets.values().forEach(target -> target.attempts.removeIf(each -> !each.isPending()));
-    targets.values().removeIf(each -> each.attempts.isEmpty() && now - each.dialedAt > Timing.DIAL);
+    targets
+        .values()
+        .removeIf(
+            each ->
+                each.attempts.isEmpty() && now - each.dialedAt > Math.max(Timing.DIAL, each.pause));
   }
 }

@@ -18,6 +18,9 @@ public final class Switchboard implements Streams {
   /** A member to keep a stream to, and since when. */
   private record Kept(Member member, long since) {}
 
+  private static final int MEMBERS_PER_PAUSE = 8;
+  private static final int LONGEST_PAUSES = 16;
+
   private final StreamSettings settings;
   private final Network network;
   private final OpenStreams openStreams;
@@ -163,11 +166,19 @@ public final class Switchboard implements Streams {
       OpenStream stream = openStreams.get(member.name());
       boolean missing = stream == null || !stream.peer().address().equals(member.address());
       // A new member is left to one end at first, which halves the handshakes of a large start.
-      boolean mine =
-          self().name().compareTo(member.name()) < 0 || now - each.since() >= Timing.REDIAL;
-      if (missing && mine) {
-        dialer.dial(member.address(), Timing.DIAL, now);
+      boolean leads = self().name().compareTo(member.name()) < 0;
+      if (missing && (leads || now - each.since() >= Timing.REDIAL)) {
+        dialer.dial(member.address(), leads ? Timing.DIAL : followersPause(), now);
       }
     }
+  }
+
+  /**
+   * The other end dials too, in case the leader does not know of it yet. In a large cluster it does
+   * so seldom: after a cut a hundred handshakes take a second, and twice as many would delay the
+   * heal by another.
+   */
+  private long followersPause() {
+    return Timing.DIAL * Math.clamp(kept.size() / MEMBERS_PER_PAUSE, 1, LONGEST_PAUSES);
   }
 }

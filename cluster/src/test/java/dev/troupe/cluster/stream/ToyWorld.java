@@ -115,6 +115,10 @@ final class ToyWorld {
     return sockets.stream().filter(socket -> socket.dialed).count();
   }
 
+  long connectionsAccepted() {
+    return sockets.size() - connectionsDialed();
+  }
+
   private void after(long delay, Runnable action) {
     events.add(new Event(now + delay, order++, action));
   }
