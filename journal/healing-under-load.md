@@ -45,7 +45,7 @@ overtake a read that was accepted while the node was still a home, which would t
 | and recent rows, and repair's own line, which were not measured apart | 1.7 s, 1.4 s |
 | and outlines read from the bitmaps' containers, and presence shown again in small steps; **on 3 cores a node** | 1.3 s |
 
-A log of each pull agreed with the subscribers: the last rows arrived 1.3 to 1.8 s after the first stream opened. They were 15,000 rows on a
+The final code took 1.5 s. A log of each pull agreed with the subscribers: the last rows arrived 1.3 to 1.8 s after the first stream opened. They were 15,000 rows on a
 node of the larger side and 40,000 on the smaller, beside the removals. The compiler takes 30-40% of the CPU in those seconds.
 
 **When memory is short.** We cut the budget from 230 MB to 32, so that most rows were only in RocksDB: 4.6 s, and P4 broken. Most of the removals are
@@ -61,6 +61,17 @@ We simulated 120 nodes and 512 shards, with a fifth cut off and a round trip of 
   room for only 25 of the 119 homes that may ask it. With both mended, **1.1 s**.
 - Three costs that grew with peers times subscriptions, or with the cube of the peers, were found by reading and never timed: each peer
   that came or went caused a pass over all subscriptions, and a round of offers to everyone; and a remove checked whom it had asked at every answer.
+
+On 120 real machines the heal then took 2.9 s, which leaves no slack. We have no trace of it, but the logs show nodes of the zone closing surplus
+connections 0.5 to 1.5 s after the heal. Both ends of a pair dialled, and each had three attempts waiting to repeat their SYN: 474 connections for
+79 peers in a toy network, each with a TLS handshake. Now the first attempt to connect ends the others, and in a large cluster only one end dials often.
+
+| [Reopening 96 streams](../experiments/stream-tuning/Reconnect.java), four cuts each | before | after |
+| --- | --- | --- |
+| on four cores | 0.44, 0.60, 0.33, 0.33 s | 0.50, 0.49, 0.53, 0.49 s |
+| on one core | 1.57, 1.36, 0.82, 0.75 s | 1.01, 0.67, 0.63, 0.56 s |
+
+So it helps only where CPU is short, and elsewhere costs a tenth of a second. A pair in which only the node with the greater name can dial now takes up to 8 s to reconnect.
 
 ## In calm, the cost was the syncs
 
