@@ -14,7 +14,7 @@ code; none of the alternatives was built or measured.
 - **One row per (key, element, writer).** With a row per dot, adding the same element again and again grows for ever, unless
   each add first reads. Now a writer's later row takes the place of its earlier one, found by one point lookup. It also makes
   a counter "each writer's newest total" with no further rule. Collapsing rows of *different* writers was rejected: a remove
-  that saw only the survivor would drop the other's concurrent add.
+  that saw only the survivor would drop the other's concurrent add. (The earlier row is [no longer removed](answering-after-lost-disks.md) on the spot.)
 - **No stored bitmap of live dots.** Repair and removal need an index from dot to row anyway, and that index is the bitmap.
   Only the dots *seen* are stored, only when one is removed, and they are nearly always one run. The price is one pass over
   the index at each start.

@@ -60,15 +60,6 @@ public final class Ledger {
     return true;
   }
 
-  /** Notes that a live dot is removed. */
-  public void remove(long writer, int counter) {
-    Account account = account(writer);
-    account.removed.add(counter);
-    hash += Runs.hash(Runs.mix(writer ^ REMOVED_SALT), counter, counter + 1);
-    liveCount--;
-    account.changed();
-  }
-
   /** Notes removals, and returns the dots that were live until now. */
   public Dots remove(Dots dots) {
     var wereLive = new Dots();
