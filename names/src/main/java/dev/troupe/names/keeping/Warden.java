@@ -10,8 +10,11 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,10 @@ public final class Warden {
   private final Auditor auditor;
   private long[] due = {};
   private boolean[] doubted = {};
-  private final BitSet urgent = new BitSet();
+
+  /** For each shard in which this seat is first, the orphans that it has had started at once. */
+  private final Map<Integer, Set<Object>> announced = new HashMap<>();
+
   private long nextReminder;
 
   public Warden(Keeper keeper, Replica replica) {
@@ -97,15 +103,15 @@ public final class Warden {
     List<Grants.Orphans> found = grants.orphans();
     if (found.isEmpty()) {
       doubted[shard] = false;
-      urgent.clear(shard);
+      announced.remove(shard);
       return;
     }
     plan(shard, BETWEEN_ROUNDS);
-    boolean first = urgent.get(shard);
+
     for (Grants.Orphans orphans : found) {
       if (!orphans.doubtful() || keeper.calm.prevails()) {
         keeper.directory.lookUp(
-            orphans.sample(), false, sighting -> onSample(shard, orphans, first, sighting));
+            orphans.sample(), false, sighting -> onSample(shard, orphans, sighting));
       }
     }
   }
@@ -114,10 +120,9 @@ public final class Warden {
    * A replica that was paused or cut off sees every lease lapse, though the holders live. One name
    * is enough to tell that from a death, and saves a storm of claims.
    */
-  private void onSample(int shard, Grants.Orphans orphans, boolean first, Sighting sighting) {
+  private void onSample(int shard, Grants.Orphans orphans, Sighting sighting) {
     if (sighting instanceof Sighting.Vacant) {
-      urgent.clear(shard);
-      if (first) {
+      if (announced.get(shard) instanceof Set<Object> earlier && earlier.add(orphans.origin())) {
         orphans.names().get().forEach(this::revive);
       } else {
         remindOf(shard, orphans);
@@ -147,7 +152,8 @@ public final class Warden {
   }
 
   private void planUrgently(int shard) {
-    urgent.set(shard);
+    announced.put(shard, new HashSet<>());
+    doubted[shard] = false;
     plan(shard, 0);
   }
 

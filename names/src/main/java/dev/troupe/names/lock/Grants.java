@@ -27,11 +27,13 @@ public final class Grants {
   /**
    * The orphans that one lease left behind.
    *
+   * @param origin is the same whenever these are listed
    * @param sample one of them
    * @param doubtful whether only the ledger can tell if they should run
    * @param names lists those that are still orphans
    */
-  public record Orphans(String sample, boolean doubtful, Supplier<List<String>> names) {}
+  public record Orphans(
+      Object origin, String sample, boolean doubtful, Supplier<List<String>> names) {}
 
   private final Site site;
   private final Tenant nobody;
@@ -55,6 +57,7 @@ public final class Grants {
             (grant, sample) ->
                 orphans.add(
                     new Orphans(
+                        grant,
                         sample,
                         grant.standing() == Standing.DOUBTFUL,
                         () -> table.namesWhere(other -> other == grant))));
