@@ -101,6 +101,12 @@ public sealed interface Fact {
   /** A kept process is {@code starting}, {@code started}, {@code stopping} or {@code stopped}. */
   record Keeping(String name, String step) implements Fact {}
 
+  /** An idle kept process has handled its only message, which it sent after {@code since}. */
+  record Sleeping(String id, String pid, long since) implements Fact {}
+
+  /** This node is about to monitor that holder of the id; if there is none, its monitor fired. */
+  record Following(String id, String pid) implements Fact {}
+
   /** What became of one process's sends by name. */
   sealed interface Letter extends Fact {
     /** Who sends them. */

@@ -59,6 +59,7 @@ public final class LoadedNode {
     new Contests(node, recorder).start(working);
     new Dismissals(node, recorder).start(working);
     new Letters(node, recorder).start(working);
+    new Vigils(node, recorder).start(working);
     new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
