@@ -43,6 +43,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.
 - [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
+- [Scheduling the main job](scheduling-the-main-job.md): letters that skip the mailbox, and receivers that doze.
 - [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Running on many machines](running-on-many-machines.md): shared packets, a slow heal, and millions of processes on a node.
 - [Surviving overload](surviving-overload.md): from collapse to refusal.

@@ -39,7 +39,8 @@ cards. Nearly all were clean again, since a mailbox is empty microseconds after 
 | cards of 128 bytes | 20-26 ms | 12.9 and 8.9 ms | 2.5 and 2.5 |
 | and refined concurrently, leaving 1% of the pause goal for cards | 9-13 ms | 5.1 and 10.5 ms | 2.7 and 2.9 |
 
-The fault workloads above were compared before this step.
+The fault workloads above were compared before this step. Later most messages [stopped making cards](scheduling-the-main-job.md), and
+pauses fell to 3 ms. At 2.8 M a second on two nodes G1 then had a p99 of 4.7 and 5.7 ms, Shenandoah 27 and ZGC 171.
 
 ## Wrong guesses
 - We expected ZGC to win, as it does for Pekko, and had already made it the default for large heaps when `scattered` came in.
