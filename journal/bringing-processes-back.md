@@ -18,6 +18,9 @@ A replica that was paused sees every lease lapse. It looks up one orphan per lea
 | three nodes: the longest drain, which hands over up to 83,000 | 1.0 and 1.1 s |
 | four nodes, all killed: from their start until all 83,000 run | 10.7 and 11.3 s |
 
+A limit on the wardens' reminders later took the second death to 4.74 s: the first victim's orphans had used up the shard's one unlimited round. Now each
+lease's orphans get their own, and it takes 3.14 to 3.52 s (four runs).
+
 These processes do next to nothing when they start. Tidewire's do much more, and take longer.
 
 They are supervised inside the protocol, with the supervisors' own limits and backoff, and not under a `DynamicSupervisor`: the name must

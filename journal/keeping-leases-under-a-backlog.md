@@ -17,6 +17,7 @@ process, which can no longer act, is ended in its turn. Look-ups and revivals ar
 | a look-up that finds the holder | 12 notes | 4: one replica is asked, and the rest only if that fails or takes 50 to 100 ms |
 | the ledger after a revival | three reads a name | one |
 | registrations a second, in turn on 12 cores | 229,000; 183,000 | 311,000; 283,000 |
+| the same at the end, and Erlang's `global` in turn | | 293,000; 266,000; 287,000 against 909; 906; 803 |
 | the thread's share of a node's CPU in the 6 s after the heal of `partition` | 8.4% | 7.0%, of which claims are now about a tenth |
 
 The last row is less than we had hoped for. What remains is look-ups, spread evenly over a dozen maps and futures.
@@ -31,6 +32,11 @@ There the calm load alone takes the whole core. One run each, with only this mod
 | `partition` | not recovered when the run ended | the same |
 
 All four failed their audits; both deaths because a stream had ended during set-up. So this helps, and does not make up for a lack of cores.
+
+Both runs of `partition` also had some 30 posts that were never delivered or signalled. We suspected an idle room that had lost its name and was never
+ended. A log of every spawn and burial showed that neither rooms nor users had moved. A starved supervisor had killed sessions for starting late, after they had
+signed in. The gateway then closes the socket, but the benchmark's client only connected again and recorded nothing. With that mended, the same code had
+481 such sessions and no loss.
 
 ## A joiner need not wait
 Every start used to grant nothing for 3 s, and so got no seat. But one that has no seat in its first view can be treated as a new node, if

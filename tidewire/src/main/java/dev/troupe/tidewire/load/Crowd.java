@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Reason;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -166,8 +168,14 @@ final class Crowd {
         .open(recorder)
         .whenComplete(
             (_, failure) -> {
+              // A real client's socket is closed. A start that is late may be ended after it has
+              // signed in.
               if (failure != null) {
-                reopenLater(recorder);
+                recorder.onFailure(
+                    failure.getCause() instanceof CallFailedException refusal
+                        ? refusal.reason()
+                        : Reason.Crashed.by(failure),
+                    false);
               }
             });
   }
