@@ -29,7 +29,18 @@ of outlines, and often brought a handful of rows. The two homes that had everyth
 
 Asking a shard's seats first gave 12 pulls at once and 5.7 s, though in a run without the earlier death. `LargeHealTest`
 fails without it. Even so, a pull spends 100-250 ms in each
-of three queues while sessions return; letting repair pass those queues is the next thing to try.
+of three queues while sessions return; [letting repair pass those queues](healing-under-load.md) came next.
+
+## Two more runs on 120 machines
+
+With the new store, `full-scale` kept P2 and P4, the latter by 70 ms, and still failed its audit: the zone's sessions took up to 17 s
+to return, at a steady 12% a second, on 1.7 of their 4 cores. On one machine they had taken 6 s. A steady rate with idle cores is a
+window over a latency: 1,024 at a time, where a write took hundreds of milliseconds. With a window that adapts it was 10.5 s.
+
+The probes' times, set by set, showed how the 2.9 s came about: evenly spread from 0.5 s on, and alike on all subscribers of a set. So it
+was the homes, not the feeds. After the dialling was mended they were done by 1.7 s. But one node, not in the zone, got no
+news of shared state at all from 0.9 to 3.1 s, and acknowledged no write, while most of its posts went on. A frozen virtual core
+would look like that, and so would a lock of ours. We had not kept that node's log.
 
 ## 2.5 million processes on a node
 
@@ -44,4 +55,5 @@ of three queues while sessions return; letting repair pass those queues is the n
 ## The machines
 
 Of 126 machines, four could not be set up, and two more stayed cut off after a heal. That cost the time for a second full run. A fault also
-takes 0.3 to 2.5 s to reach all machines, more than the audit allows for, so we timed each with UDP heartbeats. `merge` should take the real times.
+takes 0.3 to 2.5 s to reach all machines, more than the audit allows for, so we timed each with UDP heartbeats. In the later runs each
+machine did its own part with `nft`, within 50 ms of the file's times.
