@@ -78,3 +78,24 @@ had recompiled only the class that declares them.
 
 On separate machines, I destroyed a third disk three seconds after wiping two, which is more than P4 covers. The
 nodes refused to read about 200 shards each and named the node they were waiting for. No read was wrong.
+
+## The second check
+Then the store, stops, removes, placement and the scheduler were all rewritten, and the check was compared with the documents again.
+
+**Four promises had no outside check:** stops of kept processes, sends by name, presence, and holders that are idle. The last was a
+blind spot of the design above: a holder that keeps proving its life also keeps running the lease check, so the timer that ends a
+quiet one was never needed. Each now has a load, a verdict and a planted bug. None of the four found a violation.
+
+**The leader was missed** in a third of the kills meant for it. One node was asked for its name, and in a storm that node is often dead,
+paused or waiting for one that is. Now all are asked, for up to 15 s.
+
+**The power cuts now prove something.** Six machines ran with TLS and 50 ms between zones: power cuts of two and twice of all, two wiped disks,
+a slow disk, clocks set an hour each way, a machine destroyed. A twin cluster shared the machines and the cuts, with `setSync(false)` in
+`RocksStorage` as its only difference. The real one passed, with 77,849 acknowledged writes and 9,929 stops (`396ad0a`). The twin
+lost adds, increments and removes, and ran 118 stopped processes.
+
+**One demand was wrong.** Of 19 seeds at that commit, 412 failed: no post came for 11 s with two nodes dead. All five had just restarted,
+one with an old and one with an empty disk, and two were killed 0.4 s after their admission. The others could not know who had the current
+copy, so they refused the reads that signing in takes, and logged whom they waited for. [That is the documented behaviour](../docs/state.md#when-things-fail),
+and answering would risk a wrong read. Only in that case, posts are now due 3 s after the dead are back. The same history was
+judged again; the seed was not run again.
