@@ -53,4 +53,5 @@ the minority that missed a stop can hardly be, and the ledger only has to agree.
 For the case that shared state is late all the same, a process revived on the ledger's word is on probation: it does not make the replicas sure, reads
 again in the next calm, and ends if it finds a newer stop. The simulator counts even that as a violation.
 
+Since then 5,700 seeds of `keeping` and 3,600 of `names` have shown no violation, which is fewer than it took to find these.
 `KeepingStoriesTest` plays each case. We took six of the rules out, and each time a story failed.
