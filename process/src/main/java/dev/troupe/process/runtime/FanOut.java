@@ -48,7 +48,7 @@ public final class FanOut<M> {
     List<Mailbox<?>> batch = dozing;
     if (batch != null) {
       dozing = null;
-      engine.scheduler.submitBehind(_ -> batch.forEach(Mailbox::rouse));
+      engine.scheduler.submitBehind(_ -> batch.forEach(Mailbox::wakeFromList));
     }
   }
 

@@ -28,6 +28,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final VarHandle LOAD = Fields.handle(MethodHandles.lookup(), "load", long.class);
   private static final VarHandle DOZING =
       Fields.handle(MethodHandles.lookup(), "dozing", boolean.class);
+  private static final VarHandle LISTED =
+      Fields.handle(MethodHandles.lookup(), "listed", boolean.class);
 
   private static final int BYTES_BITS = 36;
   private static final long ONE_MESSAGE = 1L << BYTES_BITS;
@@ -47,6 +49,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   /** It has mail and is in no run queue yet. Whoever clears this schedules it. */
   private volatile boolean dozing;
+
+  /** Somebody will {@link #wakeFromList} it. One is enough, which bounds all such lists. */
+  private volatile boolean listed;
 
   private @Nullable Letter oldest;
 
@@ -75,18 +80,23 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     }
   }
 
-  /** Delivers without waking. Returns true if the caller must see to a later {@link #rouse}. */
+  /** Delivers without waking. Returns true if the caller must see to {@link #wakeFromList}. */
   final boolean deliverQuietly(M message, int bytes) {
     Letter letter = Letter.message(message, bytes);
-    boolean wasIdle = charge(letter) && push(letter);
-    if (wasIdle) {
-      dozing = true;
+    if (!charge(letter) || !push(letter)) {
+      return false;
     }
-    return wasIdle;
+    dozing = true; // First, since a list that is being woken does the two the other way.
+    return LISTED.compareAndSet(this, false, true);
   }
 
-  /** Schedules the process if it dozes. */
-  final void rouse() {
+  /** Schedules the process, unless other mail has done so since it was listed. */
+  final void wakeFromList() {
+    listed = false;
+    rouse();
+  }
+
+  private void rouse() {
     if (dozing && DOZING.compareAndSet(this, true, false)) {
       engine.scheduler.submit(this);
     }
