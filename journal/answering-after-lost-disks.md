@@ -51,6 +51,16 @@ Most checks bite only on what was written before a calm, and random faults seldo
 just that, some of them timed by the group's next step, and its nodes remove what they have just added. The old code fails 6 of its
 first 1,500 seeds. At first it failed more than half, through the scenario's own mistake: a retried add may land after a later remove.
 
+## The runs
+| Code | Runs of 120 s | Violations |
+| --- | --- | --- |
+| `08b40d9` | 59,900 | 2: the group that shrank below three seats, and a [seed that nobody looked for](founding-a-cluster-once.md) |
+| `e835072` | 65,700 | 0 |
+| `aa34e01` | 122,200: 52,800 `membership`, 19,150 `siege`, 17,800 `stack`, 13,050 `state`, 9,600 `names`, 5,000 `keeping`, 4,800 `streams` | 0 |
+
+One `stack` seed once did not replay on another machine, and we did not find why. 600 seeds gave the same digests on pairs of machines, and
+350 of the old code did under another collector and other identity hashes.
+
 ## What moves
 `MovingSharesTest` counts the rows that replicas take in, of 30,000 copies in 128 shards. On 4, 6 and 12 nodes a join moved 4,980, 3,230 and 1,830,
 and a drain 10,000, 4,870 and 2,290: each time exactly that node's share.
