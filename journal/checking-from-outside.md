@@ -58,10 +58,10 @@ group now waits for a home that is in reach, or until all three are declared.
 | `ca1d736` | passed, new seeds | 7 in 34,300, of `state`, `stack` and `membership` | |
 | `0b2cbcd` | passed, new seeds: 228 million messages, 1.4 million writes, 3.5 million deliveries, 83 disks lost | 0 in 7,350, too few to mean much | |
 
-Of the last 15 violations one is fixed, and the rest are [open](../docs/promises.md#what-the-last-runs-showed). The six further
+Of the last 15 violations one was fixed then, and the rest [later](answering-after-lost-disks.md). The six further
 seeds of `stack` in which a stopped process runs are, with their nodes, 4700134 (8), 6300004 (7), 6800421 (8) and 7600029 (6) at
 `47b97bc`, and 3050336 (5) and 3750129 (8) at `ca1d736`. The real nodes showed none of these: their storms are fewer and milder, and
-their load never stops a kept process. The six machines ran without TLS, and no missing `fsync` was planted to prove that run.
+their load never stopped a kept process. The six machines ran without TLS, and no missing `fsync` was planted to prove that run.
 
 The six seeds that failed on four cores were run again at `480c72c` on four cores under the whole load. No signal was late. Five
 passed; in seed 119 eight nodes, starved 93% of the time, never all had their hints handed over at once.
@@ -86,16 +86,30 @@ Then the store, stops, removes, placement and the scheduler were all rewritten, 
 blind spot of the design above: a holder that keeps proving its life also keeps running the lease check, so the timer that ends a
 quiet one was never needed. Each now has a load, a verdict and a planted bug. None of the four found a violation.
 
-**The leader was missed** in a third of the kills meant for it. One node was asked for its name, and in a storm that node is often dead,
-paused or waiting for one that is. Now all are asked, for up to 15 s.
+**The leader was missed** in a third of the kills meant for it. One node was asked for its name, once, and in a storm that node
+may be dead or paused. Now all are asked, for up to 15 s, and the last 30 kills of the leader or of voters all found their victims.
 
 **The power cuts now prove something.** Six machines ran with TLS and 50 ms between zones: power cuts of two and twice of all, two wiped disks,
 a slow disk, clocks set an hour each way, a machine destroyed. A twin cluster shared the machines and the cuts, with `setSync(false)` in
 `RocksStorage` as its only difference. The real one passed, with 77,849 acknowledged writes and 9,929 stops (`396ad0a`). The twin
 lost adds, increments and removes, and ran 118 stopped processes.
 
-**One demand was wrong.** Of 19 seeds at that commit, 412 failed: no post came for 11 s with two nodes dead. All five had just restarted,
+**One demand was wrong.** Of 16 seeds at that commit, 412 failed: no post came for 11 s with two nodes dead. All five had just restarted,
 one with an old and one with an empty disk, and two were killed 0.4 s after their admission. The others could not know who had the current
 copy, so they refused the reads that signing in takes, and logged whom they waited for. [That is the documented behaviour](../docs/state.md#when-things-fail),
 and answering would risk a wrong read. Only in that case, posts are now due 3 s after the dead are back. The same history was
 judged again; the seed was not run again.
+
+**The last run**, at `20740d2`: seeds 500-523 for 170 s each, with `--slowdown 1` on 8 cores. All passed.
+
+| | |
+| --- | --- |
+| Load | 238 million messages, 1.1 million watches, 1.5 million acknowledged writes, 3.7 million deliveries, 190,000 stops, 4.2 million sends by name |
+| Faults | All 28 kinds, each at least 11 times; 74 disks lost. F1 came to a verdict in 6 seeds, F2 in 8 and F3 in 18 |
+| Starvation | Nodes waited for cores in 16-90% of their time, but no signal and no lost name had only that for a cause |
+| The new exception | was not needed |
+| Planted bugs | 16 of 17 caught at once |
+
+The miss was the untold gap again, and this time the history showed why. All six rooms lived on one node, and when that died every
+client lost its connection or its user too, so the planted line had nothing to hide. Its run now has cuts, which part users from rooms
+wherever they live; it was then caught in four runs of four.
