@@ -38,7 +38,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
-- [Faults at full size](faults-at-full-size.md): a collapse, and two targets that are still missed.
+- [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
 
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.

@@ -12,11 +12,15 @@ Figures are single runs on shared machines, whose speed varies by a factor of tw
 | step | offered | delivered | p99 | |
 | --- | --- | --- | --- | --- |
 | refuse a post that has waited 1 s | 2.75 M | 0.03 M | 9.6 s | names lost |
-| `Doorman`: once *every* post has been 20 ms late for 0.5 s, refuse the late ones | 2.75 M | 1.8 M | 4.0 s | stays up |
+| once *every* post has been 20 ms late for 0.5 s, refuse the late ones | 2.75 M | 1.8 M | 4.0 s | stays up |
 | a turn may work off its backlog for 0.5 ms | 4 M | 2.2 M | 0.25 s | |
 | the same on three nodes, slower machine | 1.8 M | collapse in 1 of 6 runs | 0.2-9.9 s | |
-| `OpenPosts`: at most 16,384 posts await an answer | 2.2 M | 1.5 M | 0.9 s | crowded machine |
+| at most 16,384 posts await an answer | 2.2 M | 1.5 M | 0.9 s | crowded machine |
 | busy workers even out their queues | 2.2 M | 1.6 M | 0.34 s | same |
+
+Both rules are in the chat's `Admission`. With them the node stayed up, but in `shapes/surge` the members of the busiest room, at 29,000
+posts a second, still overflowed: their 4,096 places last 140 ms. So while a node is strained, each room may post only 2,000 times a second,
+after a burst of as many. No session overflowed then. It cost throughput: 4.0-5.0 million deliveries a second, against 4.4-5.6 with the overflows.
 
 `docs/performance.md` has the figures of the whole on a quiet machine.
 
