@@ -65,7 +65,16 @@ What did help: by default G1 copied those objects again at each collection, whic
 
 ## On one core
 
-ONECORE
+With a quarter of the cores, calm already fills the node, and `partition` did not come back even 30 s after the last post. A smaller copy of that run had
+345,000 summonses on one node's heap, and three times as many wards as it should. Three things fed each other:
+
+- Every seat of a group told the heirs of every orphan, once a second. Now only the first word is sent at full speed. Our first version of that
+  rule slowed the recovery from a *second* death from 3.4 to 4.7 s, which `bin/verify names` caught.
+- A claim's 4.8 s ran from when it was queued, so in a long queue each went out just in time to be withdrawn. For a kept process they now run from when it is sent.
+- Waiters were let in at 5,000 a second however few were served.
+
+We changed all three at once. In one run since, every room was live again 32 s after the heal, 27 s of them without posts. **The time limits do not hold there:**
+signals took up to 17 s and replicas 30 s, and 223 deliveries count as lost. Where we traced such losses, the session had closed before its late signal came.
 
 ## Wrong guesses
 
