@@ -54,7 +54,7 @@ A survivor of `node-death` gains some 50 MB of new processes in a second, and a 
 
 | `node-death` | recovery | bystanders' worst second |
 | --- | --- | --- |
-| G1 (chosen) | 4.5-5.2 s | 96-167 ms |
+| G1 (chosen) | 4.5-5.2 s | 96-221 ms |
 | G1, goal 20 ms, young at least 184 MB | 5.0 | 128 |
 | G1, goal 15 ms, young down to 20 MB: pauses of 15-25 ms, ten a second | 5.9 | 97 |
 | generational Shenandoah | 6.1 | 285 |
