@@ -3,7 +3,6 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.process.Pid;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -33,12 +31,7 @@ class ReachingTest {
 
   @Test
   void thoseWhoWaitOutlastALostMajorityAndAreAllServed(@TempDir Path folder) {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    List<Plan> plans =
-        IntStream.range(0, 3)
-            .mapToObj(
-                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
-            .toList();
+    List<Plan> plans = Plans.threeOnLoopback();
     var cluster = ClusterFolder.init(folder, plans);
     plans.forEach(plan -> nodes.add(Node.fromFile(cluster.configuration(plan.name())).start()));
     nodes.forEach(node -> node.awaitReady(PATIENCE));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.cluster.view.Address;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -24,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,12 +49,7 @@ class SendingByNameTest {
 
   @BeforeAll
   static void start(@TempDir Path folder) {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    List<Plan> plans =
-        IntStream.range(0, 3)
-            .mapToObj(
-                i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data")))
-            .toList();
+    List<Plan> plans = Plans.threeOnLoopback();
     var cluster = ClusterFolder.init(folder, plans);
     nodes =
         plans.stream()

@@ -357,12 +357,7 @@ class StreamStoriesTest {
     world.bytesPerSecond = 400_000;
     End end = near.to(far);
 
-    for (int round = 0; round < 100; round++) {
-      while (!end.stream().isCongested(LIVE) && end.stream().isOpen()) {
-        end.send(LIVE, 10_000);
-      }
-      world.run(100);
-    }
+    sendUntilCongestedForTenSeconds(end);
 
     assertThat(end.hasEnded()).isFalse();
   }
@@ -377,12 +372,7 @@ class StreamStoriesTest {
         .isTrue();
     End end = near.to(overseas);
 
-    for (int round = 0; round < 100; round++) {
-      while (!end.stream().isCongested(LIVE) && end.stream().isOpen()) {
-        end.send(LIVE, 10_000);
-      }
-      world.run(100);
-    }
+    sendUntilCongestedForTenSeconds(end);
 
     assertThat(end.hasEnded()).isFalse();
     assertThat(overseas.to(near).received(LIVE)).as("1 MB a second").isGreaterThan(1_000);
@@ -451,5 +441,14 @@ class StreamStoriesTest {
 
   private boolean bothHaveEnded() {
     return near.to(far).hasEnded() && far.to(near).hasEnded();
+  }
+
+  private void sendUntilCongestedForTenSeconds(End end) {
+    for (int round = 0; round < 100; round++) {
+      while (!end.stream().isCongested(LIVE) && end.stream().isOpen()) {
+        end.send(LIVE, 10_000);
+      }
+      world.run(100);
+    }
   }
 }
