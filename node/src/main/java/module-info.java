@@ -7,6 +7,7 @@ open module dev.troupe.node {
   requires transitive dev.troupe.names;
   requires transitive micrometer.core;
   requires info.picocli;
+  requires java.management;
   requires jdk.httpserver;
   requires jdk.jfr;
   requires micrometer.registry.prometheus;

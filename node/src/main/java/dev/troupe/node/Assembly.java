@@ -17,6 +17,7 @@ import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
+import dev.troupe.node.stall.StallWatch;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.state.service.StateService;
@@ -39,6 +40,7 @@ final class Assembly {
   final Departure departure;
   final Subject subject;
   private final @Nullable Transport transport;
+  private final StallWatch stalls;
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
@@ -67,6 +69,7 @@ final class Assembly {
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
     admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
     departure = new Departure(names, admission.membership, lifetime);
+    stalls = new StallWatch(settings.name());
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
     var commands = lifetime.own(new Commands(subject, hosts, departure::retire));
@@ -80,8 +83,11 @@ final class Assembly {
 
     if (transport != null) {
       transport.start();
+      stalls.watch(transport.loop());
     }
     hosts.start();
+    hosts.loops().forEach(stalls::watch);
+    lifetime.own(stalls).start();
     if (settings.admin().isPresent()) {
       Path urlFile = folder.resolve(Endpoint.URL_FILE);
       lifetime.own(new Endpoint(settings.admin().get(), subject, commands, urlFile)).announce();
@@ -96,6 +102,7 @@ final class Assembly {
         admission.membership,
         state,
         names,
+        stalls::count,
         () -> phase(lifetime),
         Optional.ofNullable(transport).map(network -> network::statistics),
         tls.isPresent() ? Optional.of(expiry(tls.get().certificate())) : Optional.empty());

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Loop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
@@ -12,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -35,6 +37,7 @@ final class ProtocolThread {
   private final Thread thread;
   private final ThreadPoolExecutor helpers;
   private final Consumer<Throwable> onFailure;
+  private final AtomicLong rounds = new AtomicLong();
   private long timersMade;
   private volatile boolean sleeping;
   private volatile boolean stopped;
@@ -92,8 +95,13 @@ final class ProtocolThread {
     helpers.execute(() -> run(work));
   }
 
+  Loop asLoop() {
+    return new Loop(this::execute, rounds::getOpaque);
+  }
+
   private void loop() {
     while (!stopped) {
+      rounds.setOpaque(rounds.getPlain() + 1);
       Step step = steps.peek();
       long timerDue = timers.isEmpty() ? Long.MAX_VALUE : timers.first().due();
       if (step != null && step.due() <= timerDue) {

@@ -3,6 +3,7 @@ package dev.troupe.cluster.host;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Ending;
@@ -13,6 +14,7 @@ import dev.troupe.cluster.view.View;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -77,6 +79,11 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   public void start() {
     started = true;
     hosts.values().forEach(host -> host.thread().start());
+  }
+
+  /** The protocols' threads. */
+  public List<Loop> loops() {
+    return hosts.values().stream().map(host -> host.thread().asLoop()).toList();
   }
 
   @Override

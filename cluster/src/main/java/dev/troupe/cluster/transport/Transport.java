@@ -1,5 +1,6 @@
 package dev.troupe.cluster.transport;
 
+import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.security.Security;
 import dev.troupe.cluster.stream.Connection;
 import dev.troupe.cluster.stream.StreamSettings;
@@ -101,6 +102,11 @@ public final class Transport implements AutoCloseable {
   public void start() {
     switchboard.start();
     network.execute(() -> server.config().setAutoRead(true));
+  }
+
+  /** The network's thread. */
+  public Loop loop() {
+    return new Loop(network::execute, () -> 0);
   }
 
   /** The counts so far. */

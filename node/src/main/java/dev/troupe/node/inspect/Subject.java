@@ -4,11 +4,13 @@ import dev.troupe.cluster.Cluster;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.names.runtime.NamesService;
+import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.service.StateService;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The parts of the node that is looked at.
@@ -22,6 +24,7 @@ public record Subject(
     Membership membership,
     StateService state,
     NamesService names,
+    ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
     Optional<Supplier<StreamStatistics>> streams,
     Optional<Instant> certificateExpiry) {

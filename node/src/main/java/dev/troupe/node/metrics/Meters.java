@@ -6,6 +6,7 @@ import dev.troupe.cluster.stream.Ending;
 import dev.troupe.cluster.stream.StreamStatistics;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.inspect.Subject;
+import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.StateMetrics;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -51,6 +52,10 @@ public final class Meters implements MeterBinder {
     engine.counter("crashes", it -> it.counts().crashes());
     engine.counter("mailbox.overflows", it -> it.counts().overflows());
     engine.counter("restarts", (Engine it) -> it.restarts().total());
+    var stalls = new Source<>(registry, subject::stalls);
+    for (Cause cause : Cause.values()) {
+      stalls.counter("stalls", it -> it.applyAsLong(cause), "cause", word(cause));
+    }
   }
 
   private void cluster(MeterRegistry registry) {

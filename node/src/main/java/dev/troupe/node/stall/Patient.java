@@ -1,0 +1,112 @@
+package dev.troupe.node.stall;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread, examined from another. Nothing here needs a safepoint: one thread that has lost its
+ * core would then stop all others.
+ */
+final class Patient {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int FRAMES = 24;
+  private static final char UNKNOWN = '?';
+
+  private final Thread thread = Thread.currentThread();
+  private final @Nullable Path kernelsRecord = findKernelsRecord();
+
+  private Patient() {}
+
+  static Patient ofCaller() {
+    return new Patient();
+  }
+
+  private String name() {
+    return thread.getName();
+  }
+
+  boolean isAlive() {
+    return thread.isAlive();
+  }
+
+  long cpuNanos() {
+    return THREADS.getThreadCpuTime(thread.threadId());
+  }
+
+  /** For a thread that has used {@code cpu} in a time without progress. */
+  Stall diagnose(Duration time, Duration cpu) {
+    Thread.State state = thread.getState();
+    char kernelState = kernelState();
+    // To Java, a thread that has been woken is waiting until it runs, and one in a system call
+    // runs.
+    boolean ready = kernelState == UNKNOWN ? state == Thread.State.RUNNABLE : kernelState == 'R';
+    Cause cause =
+        cpu.compareTo(time.dividedBy(2)) > 0 ? Cause.BUSY : ready ? Cause.STARVED : Cause.BLOCKED;
+    String findings =
+        "%s has stalled for %d ms, %s. It used %d ms of CPU, and is %s%s (to the kernel: %c)"
+            .formatted(
+                name(),
+                time.toMillis(),
+                explain(cause),
+                cpu.toMillis(),
+                state,
+                lock(),
+                kernelState);
+    return new Stall(name(), cause, () -> findings + stack());
+  }
+
+  private static String explain(Cause cause) {
+    return switch (cause) {
+      case PAUSED -> "with the whole JVM";
+      case BLOCKED -> "waiting for a lock or a device";
+      case STARVED -> "ready to run but without a core";
+      case BUSY -> "in one long step";
+    };
+  }
+
+  private String lock() {
+    ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
+    if (info == null || info.getLockName() == null) {
+      return "";
+    }
+    String owner = info.getLockOwnerName();
+    return " on " + info.getLockName() + (owner == null ? "" : ", held by " + owner);
+  }
+
+  private String stack() {
+    return Arrays.stream(thread.getStackTrace())
+        .limit(FRAMES)
+        .map(frame -> "\n\tat " + frame)
+        .collect(joining());
+  }
+
+  /** Linux's letter: R is running or ready to, S asleep, D waiting for a disk. */
+  private char kernelState() {
+    if (kernelsRecord == null) {
+      return UNKNOWN;
+    }
+    try {
+      String line = Files.readString(kernelsRecord);
+      return line.charAt(line.lastIndexOf(')') + 2);
+    } catch (IOException | IndexOutOfBoundsException _) {
+      return UNKNOWN;
+    }
+  }
+
+  private static @Nullable Path findKernelsRecord() {
+    try {
+      return Path.of("/proc/thread-self").toRealPath().resolve("stat");
+    } catch (IOException _) {
+      return null; // Not Linux.
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.troupe.node.stall;
+
+import dev.troupe.cluster.protocol.Loop;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether one loop goes round. It is handed a task at each look, so it always has work, and an idle
+ * loop is not taken for a stalled one. One that is merely behind still takes steps.
+ */
+final class Pulse {
+  private static final int STILL_LOOKS = 2;
+
+  private final Loop loop;
+  private volatile @Nullable Patient patient;
+  private volatile boolean asked;
+
+  // The watching thread only.
+  private long steps;
+  private int stillLooks;
+  private long stillSince;
+  private long cpuBefore;
+
+  Pulse(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Tells of each stall once, while it is going on. */
+  Optional<Stall> look(long now) {
+    Patient known = patient;
+    if (known == null || !asked || loop.steps().getAsLong() != steps) {
+      restart(now);
+    } else if (++stillLooks == STILL_LOOKS && known.isAlive()) {
+      var cpu = Duration.ofNanos(known.cpuNanos() - cpuBefore);
+      return Optional.of(known.diagnose(Duration.ofNanos(now - stillSince), cpu));
+    }
+    return Optional.empty();
+  }
+
+  /** Counts from now. */
+  void restart(long now) {
+    Patient known = patient;
+    steps = loop.steps().getAsLong();
+    stillLooks = 0;
+    stillSince = now;
+    cpuBefore = known == null ? 0 : known.cpuNanos();
+    if (!asked) {
+      asked = true;
+      loop.tasks().execute(this::answer);
+    }
+  }
+
+  private void answer() {
+    if (patient == null) {
+      patient = Patient.ofCaller();
+    }
+    asked = false;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.troupe.node.stall;
+
+import dev.troupe.cluster.protocol.Loop;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks at a node's own threads four times a second, and counts and logs those that have got
+ * nothing done for half a second. If it oversleeps by that much itself, the JVM stood still.
+ */
+public final class StallWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
+
+  /** The others count the time of concurrent cycles. */
+  private static final List<GarbageCollectorMXBean> STOPPING_COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(collector -> !collector.getName().endsWith("Cycles"))
+          .toList();
+
+  private final List<Pulse> pulses = new ArrayList<>();
+  private final Thread thread;
+  private final AtomicLongArray counts = new AtomicLongArray(Cause.values().length);
+
+  /** For each subject apart, since one thread that is stuck often holds up another. */
+  private final Map<String, Long> nextWarning = new HashMap<>();
+
+  private volatile boolean closed;
+
+  /** Watches nothing yet. */
+  public StallWatch(String node) {
+    thread = Thread.ofPlatform().daemon().name("troupe-stalls-" + node).unstarted(this::run);
+  }
+
+  /** Before the start. A loop is judged from when it has first run a task. */
+  public void watch(Loop loop) {
+    pulses.add(new Pulse(loop));
+  }
+
+  /** Begins to look. */
+  public void start() {
+    thread.start();
+  }
+
+  /** How many stalls there have been. */
+  public long count(Cause cause) {
+    return counts.get(cause.ordinal());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+  }
+
+  private void run() {
+    long origin = System.nanoTime();
+    while (!closed) {
+      long collecting = collectingMillis();
+      long before = System.nanoTime() - origin;
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      long now = System.nanoTime() - origin;
+      Duration late = Duration.ofNanos(now - before).minus(BETWEEN_LOOKS);
+      if (late.compareTo(PAUSE) >= 0) {
+        report(pause(late, collectingMillis() - collecting), now);
+        pulses.forEach(pulse -> pulse.restart(now));
+      } else if (!closed) {
+        look(now);
+      }
+    }
+  }
+
+  /** All are examined before any is reported, since a stack may be slow to come. */
+  private void look(long now) {
+    List<Stall> stalls = pulses.stream().flatMap(pulse -> pulse.look(now).stream()).toList();
+    stalls.forEach(stall -> report(stall, now));
+  }
+
+  private void report(Stall stall, long now) {
+    counts.incrementAndGet(stall.cause().ordinal());
+    if (now >= nextWarning.getOrDefault(stall.subject(), 0L)) {
+      nextWarning.put(stall.subject(), now + BETWEEN_WARNINGS.toNanos());
+      LOG.warn(stall.account().get());
+    }
+  }
+
+  private static Stall pause(Duration time, long collectingMillis) {
+    String text =
+        "This JVM has stalled for %d ms or more, or at least its watching thread has. The collector took %d ms";
+    return new Stall("JVM", Cause.PAUSED, () -> text.formatted(time.toMillis(), collectingMillis));
+  }
+
+  private static long collectingMillis() {
+    return STOPPING_COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+  }
+}
