@@ -37,7 +37,7 @@ public final class Grants {
 
   private final Site site;
   private final Tenant nobody;
-  private final NameTable<Grant> table = new NameTable<>();
+  private final NameTable<Grant> table;
 
   /** The newest group that a holder has spoken for. */
   private long since;
@@ -45,6 +45,7 @@ public final class Grants {
   Grants(Site site) {
     this.site = site;
     nobody = new Tenant(site.self(), 0, 0);
+    table = new NameTable<>(site.random().nextLong());
   }
 
   /** The orphans, by the lease that left them. */

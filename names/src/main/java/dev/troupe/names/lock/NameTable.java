@@ -21,6 +21,7 @@ final class NameTable<V> {
   private static final int LENGTH_BYTES = 2;
   private static final int LEAST_SLOTS = 8;
 
+  private final long secret;
   private byte[] texts = new byte[0];
   private int textsEnd;
   private int[] offsets = new int[LEAST_SLOTS];
@@ -29,6 +30,11 @@ final class NameTable<V> {
 
   /** Removed names keep their slot and their text until the next rebuild. */
   private int occupied;
+
+  /** Clients choose names. Without the secret, they cannot choose ones that collide. */
+  NameTable(long secret) {
+    this.secret = secret;
+  }
 
   int size() {
     return size;
@@ -175,11 +181,12 @@ final class NameTable<V> {
     return (texts[offset - 2] & 0xff) << 8 | (texts[offset - 1] & 0xff);
   }
 
-  private static int hash(byte[] source, int from, int to) {
-    long hash = 0;
+  private int hash(byte[] source, int from, int to) {
+    long hash = secret;
     for (int i = from; i < to; i++) {
-      hash = (hash + source[i] + 1) * 0x9e3779b97f4a7c15L;
+      // Without the rotation, some texts would collide whatever the secret.
+      hash = Long.rotateLeft((hash ^ source[i]) * 0x9e3779b97f4a7c15L, Integer.SIZE);
     }
-    return (int) (hash >>> 32);
+    return (int) hash;
   }
 }

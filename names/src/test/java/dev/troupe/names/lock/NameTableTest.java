@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.names.wire.Spelling;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,7 +18,7 @@ class NameTableTest {
   @ValueSource(ints = {1, 7, 100, 5_000})
   void behavesLikeAMapWhileItGrowsAndShrinks(int names) {
     var random = new Random(names);
-    var table = new NameTable<Integer>();
+    var table = new NameTable<Integer>(random.nextLong());
     Map<String, Integer> model = new HashMap<>();
 
     for (int step = 0; step < 100_000; step++) {
@@ -42,5 +45,22 @@ class NameTableTest {
       assertThat(table.get(Spelling.of(other))).isEqualTo(model.get(other));
       assertThat(table.size()).isEqualTo(model.size());
     }
+  }
+
+  @Test
+  void namesThatLieTogetherInOneTableLieApartInAnother() {
+    List<String> together = inOrderOfSlots(1).subList(0, 100);
+    List<String> other = inOrderOfSlots(2);
+
+    int[] places = together.stream().mapToInt(other::indexOf).sorted().toArray();
+
+    assertThat(IntStream.range(1, places.length).filter(i -> places[i] - places[i - 1] < 4))
+        .hasSizeLessThan(15);
+  }
+
+  private static List<String> inOrderOfSlots(long secret) {
+    var table = new NameTable<Boolean>(secret);
+    IntStream.range(0, 20_000).forEach(number -> table.put(Spelling.of("user/" + number), true));
+    return table.namesWhere(_ -> true);
   }
 }

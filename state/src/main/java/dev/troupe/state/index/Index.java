@@ -1,23 +1,35 @@
 package dev.troupe.state.index;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map whose values know their own keys. It takes about 8 bytes for each, where a {@link
- * java.util.HashMap} takes 30 to 50. A value's key must not change while it is here.
+ * A map whose values know their own keys. It takes about 8 bytes for each, where a {@link HashMap}
+ * takes 30 to 50. A value's key must not change while it is here.
+ *
+ * <p>Clients choose keys, and can make their hashes collide. So no search goes far: what finds no
+ * room near its home goes into a {@link HashMap}, which survives that if keys are {@link
+ * Comparable}.
  */
 public final class Index<K, V> {
   private static final int LEAST_SLOTS = 4;
+
+  /** How far a value may lie from its home. By chance, hardly any would lie further. */
+  private static final int REACH = 64;
+
+  private static final int NO_ROOM = -1;
 
   private final Function<V, K> keyOf;
 
   /** Open addressing with linear probing, at most two thirds full. */
   private @Nullable Object[] slots = new Object[LEAST_SLOTS];
 
+  private final Map<K, V> crowdedOut = new HashMap<>();
   private int size;
 
   /** An empty one. */
@@ -32,53 +44,85 @@ public final class Index<K, V> {
 
   /** The value with this key, if any. */
   public @Nullable V get(K key) {
-    return cast(slots[find(key)]);
+    V value = valueAt(find(key));
+    return value != null || crowdedOut.isEmpty() ? value : crowdedOut.get(key);
   }
 
   /** Adds a value, in place of any with the same key. */
   public void put(V value) {
-    int slot = find(keyOf.apply(value));
-    size += slots[slot] == null ? 1 : 0;
-    slots[slot] = value;
-    if (size * 3L > slots.length * 2L) {
-      resize(slots.length * 2);
+    K key = keyOf.apply(value);
+    int slot = find(key);
+    if (valueAt(slot) != null) {
+      slots[slot] = value;
+    } else if (crowdedOut.isEmpty() || crowdedOut.replace(key, value) == null) {
+      place(value, slot);
+      if (++size * 3L > slots.length * 2L) {
+        resize(slots.length * 2);
+      }
     }
   }
 
   /** Takes out the value with this key, if any. */
   public @Nullable V remove(K key) {
     int slot = find(key);
-    V removed = cast(slots[slot]);
+    V removed = valueAt(slot);
     if (removed != null) {
       closeGap(slot);
-      if (--size < slots.length / 8) {
-        resize(slots.length / 2);
-      }
+    } else if (!crowdedOut.isEmpty()) {
+      removed = crowdedOut.remove(key);
+    }
+    if (removed != null && --size < slots.length / 8) {
+      resize(slots.length / 2);
     }
     return removed;
   }
 
   /** The values. The index must not change until the stream has ended. */
   public Stream<V> values() {
-    return Arrays.stream(slots).map(this::cast).filter(Objects::nonNull);
+    return Stream.concat(
+        Arrays.stream(slots).map(this::cast).filter(Objects::nonNull),
+        crowdedOut.values().stream());
   }
 
-  /** The slot of the key's value, or else the free one in which it would go. */
+  /** The slot of the key's value, or else the free one in which it would go, or else NO_ROOM. */
   private int find(K key) {
     int slot = home(key);
-    for (V value; (value = cast(slots[slot])) != null && !key.equals(keyOf.apply(value)); ) {
-      slot = next(slot);
+    for (int tried = 0; tried < REACH; tried++, slot = next(slot)) {
+      V value = valueAt(slot);
+      if (value == null || key.equals(keyOf.apply(value))) {
+        return slot;
+      }
     }
-    return slot;
+    return NO_ROOM;
+  }
+
+  /** As {@link #find}, for a key that is not here, so that no other need be looked at. */
+  private int findRoom(K key) {
+    int slot = home(key);
+    for (int tried = 0; tried < REACH; tried++, slot = next(slot)) {
+      if (slots[slot] == null) {
+        return slot;
+      }
+    }
+    return NO_ROOM;
+  }
+
+  private void place(V value, int slot) {
+    if (slot == NO_ROOM) {
+      crowdedOut.put(keyOf.apply(value), value);
+    } else {
+      slots[slot] = value;
+    }
   }
 
   /** Moves up each value that the gap would part from its home. */
   private void closeGap(int emptied) {
-    int mask = slots.length - 1;
     int gap = emptied;
     V value;
-    for (int slot = next(gap); (value = cast(slots[slot])) != null; slot = next(slot)) {
-      if (((slot - home(keyOf.apply(value))) & mask) >= ((slot - gap) & mask)) {
+    for (int slot = next(gap);
+        distance(gap, slot) < REACH && (value = valueAt(slot)) != null;
+        slot = next(slot)) {
+      if (distance(home(keyOf.apply(value)), slot) >= distance(gap, slot)) {
         slots[gap] = value;
         gap = slot;
       }
@@ -92,11 +136,7 @@ public final class Index<K, V> {
     for (Object each : old) {
       V value = cast(each);
       if (value != null) {
-        int slot = home(keyOf.apply(value));
-        while (slots[slot] != null) {
-          slot = next(slot);
-        }
-        slots[slot] = value;
+        place(value, findRoom(keyOf.apply(value)));
       }
     }
   }
@@ -111,6 +151,14 @@ public final class Index<K, V> {
 
   private int next(int slot) {
     return (slot + 1) & (slots.length - 1);
+  }
+
+  private int distance(int from, int to) {
+    return (to - from) & (slots.length - 1);
+  }
+
+  private @Nullable V valueAt(int slot) {
+    return slot == NO_ROOM ? null : cast(slots[slot]);
   }
 
   @SuppressWarnings("unchecked") // Only values are put into slots.

@@ -1,6 +1,7 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,4 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replica the only node to take them from, if any
  */
-public record Subject(String key, Bytes scope, @Nullable String replica) {}
+public record Subject(String key, Bytes scope, @Nullable String replica)
+    implements Comparable<Subject> {
+  private static final Comparator<Subject> ORDER =
+      Comparator.comparing(Subject::key)
+          .thenComparing(Subject::scope)
+          .thenComparing(Subject::replica, Comparator.nullsFirst(Comparator.naturalOrder()));
+
+  /** Any order would do. It lets hash tables bear keys that were made to collide. */
+  @Override
+  public int compareTo(Subject other) {
+    return ORDER.compare(this, other);
+  }
+}
