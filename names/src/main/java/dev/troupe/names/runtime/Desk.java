@@ -1,15 +1,13 @@
 package dev.troupe.names.runtime;
 
+import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Engine;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -19,7 +17,6 @@ import java.util.function.Consumer;
  * thread.
  */
 final class Desk {
-  private static final int TASKS_PER_STEP = 128;
   private static final int MOST_OPEN_REQUESTS = 1_000_000;
 
   /** One request, to be ended once. */
@@ -47,8 +44,7 @@ final class Desk {
   /** Its parts may be used only inside a task, unless they say that they are thread-safe. */
   final NamesProtocol protocol;
 
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean stepDue = new AtomicBoolean();
+  private final Intake intake;
   private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
   private volatile boolean closed;
@@ -56,6 +52,7 @@ final class Desk {
   Desk(Engine engine, NamesProtocol protocol) {
     this.engine = engine;
     this.protocol = protocol;
+    intake = new Intake(protocol.site::soon);
   }
 
   /**
@@ -64,8 +61,7 @@ final class Desk {
    */
   void post(Runnable task) {
     if (!isClosed()) {
-      tasks.add(task);
-      stepSoon();
+      intake.add(task);
     }
   }
 
@@ -104,20 +100,5 @@ final class Desk {
 
   private void refuse(Request<?> request) {
     request.fail("Node " + engine.id() + " has been closed", Reason.SHUTDOWN);
-  }
-
-  private void stepSoon() {
-    if (!tasks.isEmpty() && stepDue.compareAndSet(false, true)) {
-      protocol.site.soon(this::step);
-    }
-  }
-
-  private void step() {
-    Runnable task;
-    for (int i = 0; i < TASKS_PER_STEP && (task = tasks.poll()) != null; i++) {
-      task.run();
-    }
-    stepDue.set(false);
-    stepSoon();
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.state.gateway;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
@@ -65,7 +66,7 @@ public final class Gateway {
   /** Makes the protocol too; see {@link StateProtocol}. */
   public Gateway(Host<StateMessage> host, Storage storage, int copies, ProcessPort processes) {
     this.host = host;
-    intake = new Intake(host);
+    intake = new Intake(host::execute);
     this.processes = processes;
     protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
   }

@@ -1,8 +1,8 @@
-package dev.troupe.state.gateway;
+package dev.troupe.cluster.protocol;
 
-import dev.troupe.cluster.protocol.Host;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -10,19 +10,21 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * messages of other nodes never wait behind a burst of them, and nobody is taken for silent on that
  * account. Thread-safe; callers bound their use.
  */
-final class Intake {
+public final class Intake {
   private static final int PER_STEP = 128;
 
-  private final Host<?> host;
+  private final Executor steps;
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDue = new AtomicBoolean();
   private final Runnable step = this::step;
 
-  Intake(Host<?> host) {
-    this.host = host;
+  /** {@code steps} runs a task as a later step of the protocol, as {@link Host#execute} does. */
+  public Intake(Executor steps) {
+    this.steps = steps;
   }
 
-  void add(Runnable request) {
+  /** Runs a request after those that are waiting. */
+  public void add(Runnable request) {
     waiting.add(request);
     ensureDue();
   }
@@ -40,7 +42,7 @@ final class Intake {
 
   private void ensureDue() {
     if (!isDue.get() && isDue.compareAndSet(false, true)) {
-      host.execute(step);
+      steps.execute(step);
     }
   }
 }
