@@ -21,7 +21,8 @@ module dev.troupe.process {
       dev.troupe.testkit;
   exports dev.troupe.process.schedule to
       dev.troupe.cluster,
-      dev.troupe.names;
+      dev.troupe.names,
+      dev.troupe.node;
   exports dev.troupe.process.time to
       dev.troupe.cluster,
       dev.troupe.state,

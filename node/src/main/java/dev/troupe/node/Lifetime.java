@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.OwnThreads;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.Optional;
@@ -57,7 +58,7 @@ final class Lifetime {
     Thread.ofPlatform()
         .name("troupe-node-" + name)
         .daemon(false)
-        .start(() -> stopWhenAsked(hook, onFailure));
+        .start(OwnThreads.marked(() -> stopWhenAsked(hook, onFailure)));
   }
 
   void fail(String why, @Nullable Throwable cause) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Loop;
+import dev.troupe.process.schedule.OwnThreads;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.NavigableSet;
@@ -44,7 +45,7 @@ final class ProtocolThread {
 
   ProtocolThread(String name, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
-    thread = Thread.ofPlatform().daemon().name(name).unstarted(this::loop);
+    thread = Thread.ofPlatform().daemon().name(name).unstarted(OwnThreads.marked(this::loop));
     // Platform threads, since storage blocks in native code. The protocol bounds the queue.
     helpers =
         new ThreadPoolExecutor(

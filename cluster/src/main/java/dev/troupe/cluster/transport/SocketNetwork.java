@@ -7,6 +7,7 @@ import dev.troupe.cluster.stream.Complaints;
 import dev.troupe.cluster.stream.Connection;
 import dev.troupe.cluster.stream.Network;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.process.schedule.OwnThreads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -32,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +62,12 @@ final class SocketNetwork implements Network {
   SocketNetwork(String node, InetAddress local, @Nullable Tls tls, Resolver.Lookup lookup) {
     this.local = local;
     this.tls = tls;
+    ThreadFactory threads = new DefaultThreadFactory("troupe-network-" + node, true);
+    ThreadFactory ownThreads = body -> threads.newThread(OwnThreads.marked(body));
     loop =
         new SingleThreadIoEventLoop(
             null,
-            new DefaultThreadFactory("troupe-network-" + node, true),
+            ownThreads,
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),

@@ -1,6 +1,6 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.OwnThreads;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -11,13 +11,9 @@ public final class Outsiders {
 
   Outsiders() {}
 
-  /**
-   * The calling thread, unless it is one of Troupe's. Those run the callbacks of many unrelated
-   * futures, and must never be held up.
-   */
+  /** The calling thread, unless it is one of Troupe's. */
   public static @Nullable Thread current() {
-    Thread thread = Thread.currentThread();
-    return Worker.current() != null || thread.getName().startsWith("troupe-") ? null : thread;
+    return OwnThreads.includeCaller() ? null : Thread.currentThread();
   }
 
   /** It is asked before each of the thread's sends, and about nothing else. */

@@ -1,5 +1,6 @@
 package dev.troupe.process.time;
 
+import dev.troupe.process.schedule.OwnThreads;
 import java.util.concurrent.locks.LockSupport;
 
 /** Real time, with one thread that sleeps until the next deadline. */
@@ -13,7 +14,7 @@ public final class SystemClock extends Clock {
   /** Starts a thread called {@code name}. */
   public SystemClock(String name) {
     super(STRIPES);
-    thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    thread = Thread.ofPlatform().name(name).daemon().unstarted(OwnThreads.marked(this::run));
     thread.start();
   }
 
