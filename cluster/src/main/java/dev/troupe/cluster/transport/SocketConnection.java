@@ -131,7 +131,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private void onTlsFailure(SSLException failure) {
     if (!closed) {
       closed = true; // Netty closes it, once the alert is out.
-      network.complain("No TLS session with " + remote, Tls.explain(failure));
+      if (Tls.isAbandonment(failure)) {
+        LOG.debug("{} gave up the handshake: {}", remote, failure.toString());
+      } else {
+        network.complain("No TLS session with " + remote, Tls.explain(failure));
+      }
     }
   }
 

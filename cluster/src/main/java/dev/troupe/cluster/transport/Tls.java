@@ -93,6 +93,22 @@ final class Tls {
     return handler;
   }
 
+  /**
+   * Whether the other side merely gave up during the handshake, as a dialer does after a pause or
+   * once another connection has won. Then either the socket broke, or it said goodbye. The JDK
+   * takes a goodbye from a side that has no keys yet for an "unexpected exception".
+   */
+  static boolean isAbandonment(SSLException failure) {
+    Throwable cause = failure.getCause();
+    if (cause instanceof SSLException inner) {
+      return isAbandonment(inner);
+    }
+    String words = failure.getMessage() + " " + cause;
+    return cause instanceof IOException
+        || words.contains("user_canceled")
+        || words.contains("close_notify");
+  }
+
   /** Says what went wrong in an operator's words. */
   static String explain(SSLException failure) {
     if (failure instanceof NotSslRecordException) {

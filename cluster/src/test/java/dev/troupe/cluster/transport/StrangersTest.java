@@ -13,8 +13,13 @@ import dev.troupe.cluster.transport.SocketNodes.Node;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +102,24 @@ class StrangersTest {
   }
 
   @Test
+  void aDialerThatGivesUpDuringTheHandshakeIsNotWorthALine() throws Exception {
+    Node a = nodes.start("a");
+    SSLEngine dialer = SSLContext.getDefault().createSSLEngine();
+    dialer.setUseClientMode(true);
+    try (var socket = new Socket(a.address().host(), a.address().port())) {
+      socket.setSoTimeout(8_000);
+      socket.getOutputStream().write(nextRecords(dialer));
+      assertThat(socket.getInputStream().read()).as("the node's hello").isNotNegative();
+      dialer.closeOutbound();
+      socket.getOutputStream().write(nextRecords(dialer));
+      socket.getInputStream().readAllBytes();
+    }
+
+    sendAndAwaitClose(a, "GET / HTTP/1.1\r\n\r\n");
+    assertOneLineThenServes(a, nodes.tls(), "it does not speak TLS");
+  }
+
+  @Test
   void anOversizedRecordIsRefusedBeforeItsBody() throws IOException {
     Node a = nodes.start("a", PLAINTEXT);
     sendAndAwaitClose(a, "TROUPE\r\n\2\177\177\177\177");
@@ -143,6 +166,12 @@ class StrangersTest {
     assertThatThrownBy(() -> nodes.start("a", swapped)).hasMessageContaining("no certificate");
     assertThatThrownBy(() -> nodes.start("a", missing))
         .hasMessageContaining("none.key does not exist");
+  }
+
+  private static byte[] nextRecords(SSLEngine engine) throws SSLException {
+    ByteBuffer records = ByteBuffer.allocate(1 << 17);
+    engine.wrap(ByteBuffer.allocate(0), records);
+    return Arrays.copyOf(records.array(), records.position());
   }
 
   private static void sendAndAwaitClose(Node node, String text) throws IOException {
