@@ -42,6 +42,7 @@ final class Candidacies {
   }
 
   void onClaiming(Candidacy candidacy) {
+    allowFullPatience(candidacy);
     candidacy.claiming = true;
     undecided++;
   }
@@ -94,7 +95,6 @@ final class Candidacies {
       Candidacy next = (urgent.isEmpty() ? ordinary : urgent).remove();
       if (next.queued && !next.isOver()) {
         next.queued = false;
-        allowFullPatience(next);
         next.claim();
       }
     }
