@@ -69,6 +69,10 @@ public interface Node extends Processes, Names, AutoCloseable {
    * has not stopped since. By then it is connected to every member that it can reach, and has
    * copied its share of the state from them. Only then may a rolling restart take down the next
    * node.
+   *
+   * <p>It does not say that the cluster is well. If all three homes of a key have restarted and
+   * another node of its group is away, reads of that key fail though every node in reach is ready.
+   * {@code bin/troupe status} then names the node that they wait for.
    */
   boolean isReady();
 

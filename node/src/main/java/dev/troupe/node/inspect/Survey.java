@@ -162,7 +162,11 @@ public final class Survey {
     if (!vitals.diskHealthy()) {
       ailments.add(" cannot use its disk");
     }
-    if (vitals.catchingUp() > 0) {
+    if (!vitals.awaited().isEmpty()) {
+      ailments.add(
+          " answers no reads of %d shards until %s are back, or declared down"
+              .formatted(vitals.catchingUp(), vitals.awaited()));
+    } else if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
     return ailments;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param view the number of the newest that it has heard of
  * @param waitingFor why it is no member, or has no leader
  * @param catchingUp shards that it is a home of, and cannot answer for yet
+ * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
  */
 public record Vitals(
@@ -23,6 +24,7 @@ public record Vitals(
     List<String> reaches,
     @Nullable String waitingFor,
     int catchingUp,
+    List<String> awaited,
     int handingOver,
     boolean diskHealthy,
     @Nullable Instant certificateExpiry) {
@@ -39,6 +41,7 @@ public record Vitals(
         subject.cluster().reachable().stream().map(Member::name).toList(),
         membership.waitingFor().orElse(null),
         state.shardsCatchingUp(),
+        subject.state().awaited(),
         state.shardsToHandOver(),
         state.diskHealthy(),
         subject.certificateExpiry().orElse(null));

@@ -88,9 +88,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
   private volatile long settledView;
-  private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true);
+  private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true, List.of());
 
-  /** See {@link dev.troupe.state.StateMetrics}. */
+  /** See {@link dev.troupe.state.StateMetrics} and {@link CatchUp#awaited}. */
   public record Condition(
       long writtenBytes,
       long rows,
@@ -98,7 +98,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
       int shardsShortOfCopies,
       int shardsToHandOver,
       int subscribedValues,
-      boolean diskHealthy) {}
+      boolean diskHealthy,
+      List<String> awaited) {}
 
   /**
    * Makes the protocol.
@@ -301,7 +302,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
             shortOfCopies,
             offerer.shardsToHandOver(),
             mirrors.size(),
-            !queue.isFailing());
+            !queue.isFailing(),
+            catchUp.awaited());
     review.set();
   }
 

@@ -13,7 +13,6 @@ import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,6 +86,18 @@ public final class CatchUp {
   /** Whether it has copied all that the members in reach hold of its shards. */
   public boolean hasAllThereIs() {
     return open && pending.values().stream().allMatch(this::hasAllInReach);
+  }
+
+  /** The seats that cannot answer, and that may have the only current copy of a shard. */
+  public List<String> awaited() {
+    return pending.entrySet().stream()
+        .filter(shard -> !shard.getValue().absorbedCaughtUpHome)
+        .flatMap(shard -> missingSeats(shard.getKey(), shard.getValue()))
+        .filter(seat -> !canAnswer(seat))
+        .map(NodeId::name)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The store has been opened, or has failed. Either way, what was known no longer holds. */
@@ -189,10 +200,7 @@ public final class CatchUp {
   }
 
   private void complain() {
-    var awaited = new LinkedHashSet<NodeId>();
-    pending.forEach(
-        (shard, progress) ->
-            missingSeats(shard, progress).filter(seat -> !canAnswer(seat)).forEach(awaited::add));
+    List<String> awaited = awaited();
     if (!awaited.isEmpty()) {
       LOG.warn(
           "{} shards cannot be read here, as their only current copy may be on {}. Bring those"

@@ -16,6 +16,7 @@ import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Scan;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
@@ -79,6 +80,11 @@ public final class StateService implements AutoCloseable {
   /** See {@link StateProtocol#whenReady}. */
   public CompletableFuture<Boolean> whenReady() {
     return gateway.protocol().whenReady();
+  }
+
+  /** The nodes without which some of this node's shards cannot be read, as of a moment ago. */
+  public List<String> awaited() {
+    return gateway.protocol().condition().awaited();
   }
 
   /** Fails what is still in flight and closes the disk. Stop the hosts first. */

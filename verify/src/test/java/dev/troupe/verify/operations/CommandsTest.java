@@ -187,6 +187,24 @@ class CommandsTest {
 
   @Test
   @Order(LATE + 3)
+  void nodesBecomeReadyWithoutAnAbsentOneAndSayThatReadsWaitForIt() throws Exception {
+    eventually(() -> operator.run("status").status() == 0 && nonVoters().size() == 1);
+    String absent = nonVoters().getFirst();
+    List<RealNode> all = cluster.living();
+    List<RealNode> voters = all.stream().filter(node -> !node.name().equals(absent)).toList();
+
+    all.forEach(node -> node.machine().kill());
+    voters.forEach(node -> node.restart(Disk.KEPT));
+    voters.forEach(RealNode::awaitReady);
+
+    var there = new Operator(cluster, voters.getFirst());
+    eventually(() -> there.run("status").out().contains("shards until [" + absent + "] are back"));
+    all.stream().filter(node -> !voters.contains(node)).forEach(node -> node.restart(Disk.KEPT));
+    eventually(() -> there.run("status").status() == 0);
+  }
+
+  @Test
+  @Order(LATE + 4)
   void aDrainedNodeLeavesAndStopsButTheLastThreeStay() throws Exception {
     assertThat(operator.run("drain", "n3").succeeded()).contains("n3 has left");
     eventually(() -> operator.run("status", "--json").json().path("members").size() == 3);
@@ -199,7 +217,7 @@ class CommandsTest {
   }
 
   @Test
-  @Order(LATE + 4)
+  @Order(LATE + 5)
   void aBackupOfAllRunningNodesCanBeRestored() throws Exception {
     List<RealNode> nodes = cluster.living();
     nodes.forEach(node -> node.machine().backUpDisk());
@@ -213,7 +231,7 @@ class CommandsTest {
   }
 
   @Test
-  @Order(LATE + 5)
+  @Order(LATE + 6)
   void downEndsTheWaitOfARestartedClusterForAVoterThatIsGone() throws Exception {
     cluster.living().forEach(node -> node.machine().kill());
     cluster.node(0).restart(Disk.KEPT);
@@ -224,6 +242,17 @@ class CommandsTest {
     assertThat(down.err()).contains("cannot tell what data");
     assertThat(down.succeeded()).contains("Removed");
     assertThat(cluster.node(0).awaitReady().ask("members")).isEqualTo("n0 n1");
+  }
+
+  private List<String> nonVoters() throws Exception {
+    return operator
+        .run("status", "--json")
+        .json()
+        .path("members")
+        .valueStream()
+        .filter(member -> !member.path("voter").asBoolean())
+        .map(member -> member.path("name").asString())
+        .toList();
   }
 
   private String get(String key) throws Exception {
