@@ -24,6 +24,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
+- [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.
 - [Keeping a process stopped](keeping-a-process-stopped.md): ordering what is late instead of clearing it away.
 
 **Shared state**
