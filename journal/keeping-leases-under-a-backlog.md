@@ -45,3 +45,10 @@ holders count a seat for one start only and not by its name. Without that `LockS
 ## Heap
 By the histogram a named process costs its node about 230 bytes, each route to it 130, and each of five replicas 27 beside the text. A table of residents
 without entry objects would save 8 bytes a Tidewire process, and let chosen ids that collide make it slow. We left it.
+
+## A story that passed by luck
+The simulated story of a node that is ten seconds behind failed when an unrelated change drew one more random number. On the code before that change
+it lost the name with 25 seeds of 60; its one seed had been lucky. It stood for slow work by pausing the whole node for 100 ms in every step, and
+between two pauses the network's thread ran only if it won a race of microseconds, so it could stand still for a second at a time. We first blamed the 100 ms that
+a renewal may wait to share a packet, but sending each at once changed nothing: 84 of 200 against 80. The pauses stay, and the network's thread now gets one
+turn between them. So the story runs 40 seeds; 400 lost no name, and all 40 lose it if renewals wait in the agenda.

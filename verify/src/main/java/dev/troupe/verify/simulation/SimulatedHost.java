@@ -28,7 +28,7 @@ final class SimulatedHost<M> implements Host<M> {
   private final String name;
   private final String label;
   private final Class<M> messages;
-  private final SimulatedThread thread;
+  final SimulatedThread thread;
   private final RandomGenerator random;
   private final Map<NodeId, Stream> streams = new HashMap<>();
   private @Nullable Protocol<M> protocol;

@@ -133,6 +133,11 @@ public final class SimulatedNode implements Hosts {
     pausedUntil = Math.max(pausedUntil, simulation.now() + duration.toNanos());
   }
 
+  /** Runs none of one protocol's steps for a while, as if the last had taken so long. */
+  public void holdUp(String protocol, Duration duration) {
+    Objects.requireNonNull(hosts.get(protocol)).thread.holdUp(duration);
+  }
+
   long pauseLeft() {
     return Math.max(0, pausedUntil - simulation.now());
   }

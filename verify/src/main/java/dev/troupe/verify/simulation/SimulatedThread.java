@@ -1,5 +1,6 @@
 package dev.troupe.verify.simulation;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 
 /**
@@ -14,6 +15,7 @@ final class SimulatedThread {
   private final SimulatedNode node;
   private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
   private boolean due;
+  private long heldUntil;
 
   SimulatedThread(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
@@ -31,16 +33,24 @@ final class SimulatedThread {
     }
   }
 
+  void holdUp(Duration duration) {
+    heldUntil = simulation.now() + duration.toNanos();
+  }
+
+  private long standstillLeft() {
+    return Math.max(node.pauseLeft(), heldUntil - simulation.now());
+  }
+
   private void wake() {
     var random = simulation.random();
     int delay = random.nextInt(random.nextInt(100) == 0 ? RARE_DELAY_NANOS : USUAL_DELAY_NANOS);
-    simulation.timeline.after(node.pauseLeft() + delay, this::runNext);
+    simulation.timeline.after(standstillLeft() + delay, this::runNext);
   }
 
   private void runNext() {
     if (!node.isRunning()) {
       steps.clear();
-    } else if (node.isPaused()) {
+    } else if (standstillLeft() > 0) {
       wake();
     } else {
       steps.remove().run();

@@ -92,7 +92,11 @@ class NamesStoriesTest {
 
   @Test
   void aNodeThatIsTenSecondsBehindWithItsWorkKeepsItsNames() {
-    var simulation = new Simulation(1);
+    LongStream.rangeClosed(1, 40).parallel().forEach(NamesStoriesTest::fallTenSecondsBehind);
+  }
+
+  private static void fallTenSecondsBehind(long seed) {
+    var simulation = new Simulation(seed);
     var scenario = new NamesScenario(simulation);
     simulation.start(scenario, 5);
     simulation.runFor(Duration.ofSeconds(6));
@@ -109,13 +113,16 @@ class NamesStoriesTest {
           () -> {
             left[0]--;
             starved.pause(Duration.ofMillis(100));
+            // The network's thread gets one turn between pauses, or no renewal could be sure to
+            // leave.
+            starved.holdUp(NamesProtocol.NAME, Duration.ofMillis(101));
           });
     }
     simulation.runUntil(Duration.ofSeconds(60), () -> left[0] == 0);
 
     assertThat(Duration.ofNanos(simulation.now() - start)).isGreaterThan(Duration.ofSeconds(10));
     simulation.runFor(Duration.ofSeconds(5));
-    assertThat(count(simulation, "names lost")).isZero();
+    assertThat(count(simulation, "names lost")).as("seed %d", seed).isZero();
     assertThat(count(simulation, "kept processes spawned")).isOne();
   }
 
