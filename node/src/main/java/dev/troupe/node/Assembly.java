@@ -66,7 +66,7 @@ final class Assembly {
     boolean keepsNothing = network == null && settings.dataFolder().isEmpty();
     names =
         lifetime.own(
-            new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.state()));
+            new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.ownState()));
     admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     stalls = new StallWatch(settings.name());

@@ -30,10 +30,14 @@ public interface State {
   /** The most that one write may take when encoded. */
   int MAX_WRITE_BYTES = 1 << 20;
 
+  /** Keys that start with this are Troupe's own. They are not listed, and cannot be used. */
+  String RESERVED_PREFIX = "troupe/";
+
   /**
    * The value of any kind under {@code key}.
    *
-   * @throws IllegalArgumentException if the key is empty, is too long or holds a NUL
+   * @throws IllegalArgumentException if the key is empty, is too long, holds a NUL or is
+   *     {@linkplain #RESERVED_PREFIX reserved}
    */
   <H> H at(String key, Kind<H, ?> kind);
 

@@ -164,11 +164,11 @@ public final class StateLedger implements Ledger {
   }
 
   private String startsKey(int shard) {
-    return startsKeys.computeIfAbsent(shard, _ -> keyIn(shard, "troupe/kept/"));
+    return startsKeys.computeIfAbsent(shard, _ -> keyIn(shard, State.RESERVED_PREFIX + "kept/"));
   }
 
   private String stopsKey(int shard) {
-    return stopsKeys.computeIfAbsent(shard, _ -> keyIn(shard, "troupe/stopped/"));
+    return stopsKeys.computeIfAbsent(shard, _ -> keyIn(shard, State.RESERVED_PREFIX + "stopped/"));
   }
 
   private String keyIn(int shard, String prefix) {

@@ -121,6 +121,17 @@ public final class Dots {
     return both;
   }
 
+  /** Whether one dot is among these. */
+  public boolean contains(long writer, int counter) {
+    RoaringBitmap counters = byWriter.get(writer);
+    return counters != null && counters.contains(counter);
+  }
+
+  /** Whether all of {@code other} are among these. */
+  public boolean containsAll(Dots other) {
+    return intersection(other).size() == other.size();
+  }
+
   /** Keeps each run of consecutive dots in a few bytes of memory. */
   public void compact() {
     byWriter.values().forEach(RoaringBitmap::runOptimize);

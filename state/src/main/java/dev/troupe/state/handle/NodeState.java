@@ -26,23 +26,31 @@ public final class NodeState implements State {
   private final Gateway gateway;
   private final Codec codec;
   private final @Nullable String replica;
+  private final boolean isTroupesOwn;
   private final Map<Location, Audience<?>> audiences;
   private final Map<Kind<?, ?>, Bytes> roots = new ConcurrentHashMap<>();
 
   /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
   public NodeState(Gateway gateway, Codec codec) {
-    this(gateway, codec, null, new ConcurrentHashMap<>());
+    this(gateway, codec, null, false, new ConcurrentHashMap<>());
   }
 
   private NodeState(
       Gateway gateway,
       Codec codec,
       @Nullable String replica,
+      boolean isTroupesOwn,
       Map<Location, Audience<?>> audiences) {
     this.gateway = gateway;
     this.codec = codec;
     this.replica = replica;
+    this.isTroupesOwn = isTroupesOwn;
     this.audiences = audiences;
+  }
+
+  /** This state, in which the {@linkplain #RESERVED_PREFIX reserved} keys may be used too. */
+  public State withReservedKeys() {
+    return new NodeState(gateway, codec, replica, true, audiences);
   }
 
   @Override
@@ -66,7 +74,7 @@ public final class NodeState implements State {
 
   @Override
   public Write delete(String key) {
-    return gateway.write(new Mutation.Remove(checked(key), Bytes.EMPTY, false));
+    return gateway.write(new Mutation.Remove(usable(key), Bytes.EMPTY, false));
   }
 
   @Override
@@ -87,7 +95,7 @@ public final class NodeState implements State {
 
   @Override
   public State replica(String name) {
-    return new NodeState(gateway, codec, name, audiences);
+    return new NodeState(gateway, codec, name, isTroupesOwn, audiences);
   }
 
   @Override
@@ -96,7 +104,7 @@ public final class NodeState implements State {
   }
 
   private Location location(String key, Bytes root) {
-    return new Location(gateway, codec, replica, checked(key), root);
+    return new Location(gateway, codec, replica, usable(key), root);
   }
 
   private String type(Kind<?, ?> kind) {
@@ -116,6 +124,15 @@ public final class NodeState implements State {
     }
     codec.register(type);
     return type.getSimpleName();
+  }
+
+  private String usable(String key) {
+    if (key.startsWith(RESERVED_PREFIX) && !isTroupesOwn) {
+      throw new IllegalArgumentException(
+          "'%s' is reserved: Troupe keeps its own records under '%s'. Choose another key"
+              .formatted(key, RESERVED_PREFIX));
+    }
+    return checked(key);
   }
 
   private static String checked(String key) {

@@ -2,16 +2,21 @@ package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Answers a {@link Query}.
  *
+ * @param traces of the removals that may have taken rows out of the slice, each once
  * @param removed encoded dots: those of the probe that are removed
  * @param unseen encoded dots: those expected that the node knows nothing of
  */
-public record Answer(long id, Standing standing, Slice slice, Bytes removed, Bytes unseen) {
+public record Answer(
+    long id, Standing standing, Slice slice, List<Row> traces, Bytes removed, Bytes unseen) {
   /** How much an answer is worth, from least to most. */
   public enum Standing {
     /** The node cannot answer now. */
@@ -24,7 +29,7 @@ public record Answer(long id, Standing standing, Slice slice, Bytes removed, Byt
 
   /** From a node that cannot answer now. */
   public static Answer declined(long id) {
-    return new Answer(id, Standing.DECLINED, Slice.EMPTY, Bytes.EMPTY, Bytes.EMPTY);
+    return new Answer(id, Standing.DECLINED, Slice.EMPTY, List.of(), Bytes.EMPTY, Bytes.EMPTY);
   }
 
   /** Whether it will do as a read. */
@@ -52,8 +57,16 @@ public record Answer(long id, Standing standing, Slice slice, Bytes removed, Byt
             rows,
             (endsFirst ? slice : other.slice).next(),
             (learnsType ? other.slice : slice).otherType()),
+        withTraces(other.traces),
         removed.length() > 0 ? removed : other.removed,
         standing == Standing.DECLINED ? other.unseen : unseenByBoth(other));
+  }
+
+  /** Its traces and some more, each once. */
+  public List<Row> withTraces(List<Row> more) {
+    return traces.equals(more)
+        ? traces
+        : Stream.concat(traces.stream(), more.stream()).distinct().toList();
   }
 
   private Bytes unseenByBoth(Answer other) {

@@ -5,8 +5,6 @@ import dev.troupe.process.Bytes;
 /**
  * Asks for a slice of the rows within {@code scope}.
  *
- * @param observing whether a write is finding out what it replaces, for which it needs no values,
- *     and for which any node's rows are of use
  * @param probe encoded dots, to learn which of them are removed
  * @param expected encoded dots, to learn which of them have not been seen
  */
@@ -16,10 +14,25 @@ public record Query(
     Bytes scope,
     Bytes from,
     int limit,
-    boolean observing,
+    Purpose purpose,
     Bytes probe,
     Bytes expected) {
   private static final int ROWS_PER_WEIGHT = 64;
+
+  /** Who asks. */
+  public enum Purpose {
+    /** A reader, whom only a home that has caught up may answer. */
+    READ,
+    /** A write that takes away only its own node's rows. */
+    ADD,
+    /** A write that takes away what it finds, and so needs the traces too. */
+    REMOVE
+  }
+
+  /** Whether a write asks, which needs no values, and for which any node's rows are of use. */
+  public boolean observing() {
+    return purpose != Purpose.READ;
+  }
 
   /** The work of answering, in the same measure as that of storing. */
   public static int weight(int limit) {
@@ -28,6 +41,6 @@ public record Query(
 
   /** The same question under another number. */
   public Query withId(long newId) {
-    return new Query(newId, key, scope, from, limit, observing, probe, expected);
+    return new Query(newId, key, scope, from, limit, purpose, probe, expected);
   }
 }

@@ -34,6 +34,7 @@ import dev.troupe.state.read.Reader;
 import dev.troupe.state.repair.CatchUp;
 import dev.troupe.state.repair.Donor;
 import dev.troupe.state.repair.Offerer;
+import dev.troupe.state.repair.Orphans;
 import dev.troupe.state.repair.Puller;
 import dev.troupe.state.repair.Traffic;
 import dev.troupe.state.replica.Feeds;
@@ -71,6 +72,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Feeds feeds;
   private final Sweeper sweeper;
   private final Settler settler;
+  private final Orphans orphans;
   private final Traffic traffic;
   private final CatchUp catchUp;
   private final Offerer offerer;
@@ -122,6 +124,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
     disturbances = new Disturbances(host);
     reader = new Reader(host, peers, disturbances);
+    orphans = new Orphans(host, peers, queue, reader, copies);
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
     writer = new Writer(host, peers, copies);
@@ -221,6 +224,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     offerer.round();
     sweeper.start();
     settler.start();
+    orphans.start();
     review.set();
   }
 

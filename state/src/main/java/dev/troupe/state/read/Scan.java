@@ -1,9 +1,11 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
+import dev.troupe.state.message.Query.Purpose;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +29,13 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
 
   /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
   public void read(Reader reader, @Nullable String replica, Consumer<Answer> done) {
-    new Walk(this, reader, replica, false, Bytes.EMPTY, Bytes.EMPTY, done).fetch(from, FIRST_SLICE);
+    new Walk(this, reader, replica, Purpose.READ, Bytes.EMPTY, Bytes.EMPTY, done).start();
+  }
+
+  /** Learns which of some dots the home {@code replica} has removed; none, if it does not say. */
+  public void probe(Reader reader, String replica, Dots dots, Consumer<Dots> done) {
+    Consumer<Answer> answered = answer -> done.accept(Dots.decode(answer.removed()));
+    new Walk(this, reader, replica, Purpose.READ, dots.encode(), Bytes.EMPTY, answered).start();
   }
 
   /**
@@ -36,51 +44,59 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
    * @param probe at most one encoded dot, to learn whether any of them knows it to be removed
    * @param expected encoded dots that must not be overlooked; see {@link Answer#hasSeenAll}
    */
-  public void observe(Reader reader, Bytes probe, Bytes expected, Consumer<Answer> done) {
-    new Walk(this, reader, null, true, probe, expected, done).fetch(from, FIRST_SLICE);
+  public void observe(
+      Reader reader, Purpose purpose, Bytes probe, Bytes expected, Consumer<Answer> done) {
+    new Walk(this, reader, null, purpose, probe, expected, done).start();
   }
 
   private static final class Walk {
     private final Scan scan;
     private final Reader reader;
     private final @Nullable String replica;
-    private final boolean observing;
+    private final Purpose purpose;
     private final Bytes probe;
     private final Bytes expected;
     private final Consumer<Answer> done;
     private final List<Row> rows = new ArrayList<>();
+    private List<Row> traces = List.of();
 
     Walk(
         Scan scan,
         Reader reader,
         @Nullable String replica,
-        boolean observing,
+        Purpose purpose,
         Bytes probe,
         Bytes expected,
         Consumer<Answer> done) {
       this.scan = scan;
       this.reader = reader;
       this.replica = replica;
-      this.observing = observing;
+      this.purpose = purpose;
       this.probe = probe;
       this.expected = expected;
       this.done = done;
     }
 
-    void fetch(Bytes from, int slice) {
+    void start() {
+      fetch(scan.from, FIRST_SLICE);
+    }
+
+    private void fetch(Bytes from, int slice) {
       int limit = Math.min(slice, scan.limit - rows.size());
-      var query = new Query(0, scan.key, scan.scope, from, limit, observing, probe, expected);
+      var query = new Query(0, scan.key, scan.scope, from, limit, purpose, probe, expected);
       reader.fetch(query, replica, this::fetched);
     }
 
     private void fetched(Answer answer) {
       Slice slice = answer.slice();
       rows.addAll(slice.rows());
+      traces = answer.withTraces(traces);
       if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && rows.size() < scan.limit) {
         fetch(slice.next(), LATER_SLICES);
       } else {
         var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");
-        done.accept(new Answer(0, answer.standing(), all, answer.removed(), answer.unseen()));
+        done.accept(
+            new Answer(0, answer.standing(), all, traces, answer.removed(), answer.unseen()));
       }
     }
   }

@@ -113,13 +113,23 @@ public final class Replica {
               if (host.backlog(from, Lane.LIVE) > MAX_BACKLOG) {
                 decline.run();
               } else {
-                answers.add(from, answer, Delta.weight(1, Row.bytes(answer.slice().rows())));
+                answers.add(
+                    from,
+                    answer,
+                    Delta.weight(1, Row.bytes(answer.slice().rows()) + Row.bytes(answer.traces())));
               }
             },
             decline);
   }
 
   private static Answer answer(Store store, int shard, Query query, boolean isRead) {
+    Optional<List<Row>> traces =
+        query.purpose() == Query.Purpose.REMOVE
+            ? store.rows().tracesAround(shard, query.key(), query.scope())
+            : Optional.of(List.of());
+    if (traces.isEmpty()) {
+      return Answer.declined(query.id());
+    }
     Slice slice =
         store
             .rows()
@@ -130,6 +140,7 @@ public final class Replica {
         query.id(),
         isRead ? Answer.Standing.CAUGHT_UP : Answer.Standing.PARTIAL,
         slice,
+        traces.get(),
         select(query.probe(), ledger::removedAmong),
         select(query.expected(), ledger::unseenAmong));
   }

@@ -26,7 +26,7 @@ public final class StateService implements AutoCloseable {
 
   private final Storage storage;
   private final Gateway gateway;
-  private final State state;
+  private final NodeState state;
   private final Codec codec;
 
   /**
@@ -65,9 +65,14 @@ public final class StateService implements AutoCloseable {
     return state;
   }
 
+  /** What Troupe uses for its own records, under {@link State#RESERVED_PREFIX}. */
+  public State ownState() {
+    return state.withReservedKeys();
+  }
+
   /** Reads up to {@code limit} entries of a key of any type. */
   public CompletableFuture<Glimpse> glimpse(String key, int limit) {
-    var _ = state.flag(key); // Checks the key.
+    var _ = ownState().flag(key); // Checks the key.
     var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS);
     return gateway.read(scan, null, slice -> Glimpse.of(slice, limit, codec));
   }

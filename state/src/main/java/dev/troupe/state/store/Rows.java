@@ -1,15 +1,19 @@
 package dev.troupe.state.store;
 
+import static dev.troupe.state.State.RESERVED_PREFIX;
+
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Trace;
 import dev.troupe.state.memory.RowTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
   /** A slice ends early once its values average more than this. */
   private static final int BYTES_PER_ROW = 128;
+
+  /** About as many removals as four nodes can have in flight. */
+  private static final int MAX_TRACES = 8192;
 
   private final Table table;
   private final Map<Integer, Shard> shards;
@@ -70,16 +77,43 @@ public final class Rows {
     if (held == null) {
       return Slice.EMPTY;
     }
+    var found = new Gatherer(limit, withValues);
+    gather(held, key, scope, from, found);
+    boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
+    return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
+  }
+
+  /** The traces of all removals that may have touched a scope, unless they are too many to send. */
+  public Optional<List<Row>> tracesAround(int shard, String key, Bytes scope) {
+    Shard held = shards.get(shard);
+    var found = new Gatherer(MAX_TRACES, true);
+    if (held != null) {
+      String traceKey = Trace.keyFor(key);
+      Trace.around(scope).forEach(place -> gather(held, traceKey, place, Bytes.EMPTY, found));
+    }
+    return found.isFull() ? Optional.empty() : Optional.of(List.copyOf(found.rows));
+  }
+
+  /** Up to {@code limit} traces of the wanted keys. */
+  public List<Row> traces(Predicate<String> wanted, int limit) {
+    var found = new Gatherer(limit, true);
+    BiPredicate<byte[], byte[]> visitor =
+        (entry, value) ->
+            !wanted.test(Trace.subject(Layout.keyOf(entry))) || found.test(entry, value);
+    byte[] from = Layout.rowsOfKeys(Trace.KEYS);
+    table.scan(from, Places.after(from), visitor);
+    shards.values().forEach(shard -> shard.recent.scan(from, Places.after(from), visitor));
+    return List.copyOf(found.rows);
+  }
+
+  private void gather(Shard held, String key, Bytes scope, Bytes from, Gatherer found) {
     byte[] prefix = Layout.row(key, scope);
     byte[] start = from.length() == 0 ? prefix : Layout.row(key, from);
-    var found = new Gatherer(limit, withValues);
     if (held.settled.isEmpty() || table.get(Layout.key(key)) == null) {
       held.recent.scan(start, Places.after(prefix), found);
     } else {
       scanBoth(held.recent, start, Places.after(prefix), found);
     }
-    boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
-    return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
   }
 
   /** Before each settled row come the recent ones that lie between it and the last. */
@@ -106,6 +140,7 @@ public final class Rows {
 
   /**
    * Up to {@code limit} of the wanted keys that start with {@code prefix} and follow {@code after}.
+   * Reserved ones are left out.
    *
    * @param wanted must be the same for all keys of a shard
    */
@@ -116,7 +151,8 @@ public final class Rows {
         start,
         Places.after(Layout.key(prefix)),
         (entry, _) -> {
-          if (wanted.test(Layout.decodeKey(entry))) {
+          String key = Layout.decodeKey(entry);
+          if (!key.startsWith(RESERVED_PREFIX) && wanted.test(key)) {
             keys.add(entry);
           }
           return keys.size() < limit;
@@ -137,6 +173,10 @@ public final class Rows {
       int limit) {
     for (byte[] row = recent.first(from, to); row != null; ) {
       String key = Layout.keyOf(row);
+      if (key.startsWith(RESERVED_PREFIX)) {
+        row = recent.first(Places.after(Layout.rowsOfKeys(RESERVED_PREFIX)), to);
+        continue;
+      }
       byte[] entry = Layout.key(key);
       if (!wanted.test(key)) {
         return;

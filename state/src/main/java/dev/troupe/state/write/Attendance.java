@@ -11,11 +11,11 @@ import dev.troupe.state.index.Index;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: every ephemeral dot of this node is either in the table here, under a process that
  * is being watched, or its removal is sent again and again until it is acknowledged.
+ *
+ * <p>A row that is being replaced stays in the table until its successor is acknowledged. To remove
+ * it without that would take a living process's entry away.
  */
 public final class Attendance {
   private static final Duration BEFORE_SENDING_AGAIN = Duration.ofMillis(250);
@@ -52,7 +55,7 @@ public final class Attendance {
   private final Index<Pid<?>, Entry> entries = new Index<>(entry -> entry.process);
 
   private final Map<Integer, Dots> toRemove = new HashMap<>();
-  private final Set<Integer> removing = new HashSet<>();
+  private final Map<Integer, Dots> removing = new HashMap<>();
 
   /** {@code watch} is called once for each process, and must lead to {@link #onDeath}. */
   public Attendance(Host<?> host, Peers peers, Writer writer, Consumer<Pid<?>> watch) {
@@ -75,7 +78,7 @@ public final class Attendance {
   Delta track(int shard, Mutation.Track track) {
     Pid<?> process = track.process();
     long topic = topic(track.key(), track.root());
-    Bytes replaced = take(process, topic);
+    Bytes replaced = dots(process, topic).encode();
     long serial = mint.next(shard);
     Entry first = entries.get(process);
     Entry entry =
@@ -91,33 +94,56 @@ public final class Attendance {
     return new Delta(shard, List.of(mint.row(track.key(), place, serial, value)), replaced);
   }
 
-  Delta untrack(int shard, Mutation.Untrack untrack) {
-    return new Delta(
-        shard, List.of(), take(untrack.process(), topic(untrack.key(), untrack.root())));
+  void onTracked(Mutation.Track track, Delta delta, WriteOutcome outcome) {
+    if (outcome instanceof WriteOutcome.Refused) {
+      drop(track.process(), delta.shard(), Dots.of(delta.rows()));
+    } else if (outcome instanceof WriteOutcome.Acknowledged && delta.removed().length() > 0) {
+      drop(track.process(), delta.shard(), Dots.decode(delta.removed()));
+    }
   }
 
-  /** Sees to the removals in a delta of {@link #track} or {@link #untrack} that has failed. */
-  void onFailed(Delta delta) {
-    if (delta.removed().length() > 0) {
+  /** It names the shard's unfinished removals too, since one may be an earlier try at this. */
+  Delta untrack(int shard, Mutation.Untrack untrack) {
+    Dots dots = dots(untrack.process(), topic(untrack.key(), untrack.root()));
+    drop(untrack.process(), shard, dots);
+    Stream.of(toRemove.get(shard), removing.get(shard))
+        .filter(Objects::nonNull)
+        .forEach(dots::addAll);
+    return new Delta(shard, List.of(), dots.encode());
+  }
+
+  void onUntracked(Delta delta, WriteOutcome outcome) {
+    if (!(outcome instanceof WriteOutcome.Acknowledged) && delta.removed().length() > 0) {
       ensureRemoved(delta.shard(), Dots.decode(delta.removed()));
     }
   }
 
-  /** Takes an entry out of the table, and returns its encoded dot, or nothing. */
-  private Bytes take(Pid<?> process, long topic) {
-    Entry before = null;
-    for (Entry entry = entries.get(process); entry != null; before = entry, entry = entry.next) {
+  private Dots dots(Pid<?> process, long topic) {
+    var dots = new Dots();
+    for (Entry entry = entries.get(process); entry != null; entry = entry.next) {
       if (entry.topic == topic && entry.shardAndSerial != VACANT) {
-        Bytes taken = dot(entry.shardAndSerial).encode();
+        dots.addAll(dot(entry.shardAndSerial));
+      }
+    }
+    return dots;
+  }
+
+  /** Takes some of a process's entries out of the table. */
+  private void drop(Pid<?> process, int shard, Dots dots) {
+    Entry before = null;
+    for (Entry entry = entries.get(process); entry != null; entry = entry.next) {
+      // The shard of a vacant one is none.
+      if (entry.shardAndSerial >>> SERIAL_BITS == shard
+          && dots.containsAll(dot(entry.shardAndSerial))) {
         // The first stays even if it is vacant, to show that the process is watched.
         entry.shardAndSerial = VACANT;
         if (before != null) {
           before.next = entry.next;
+          continue;
         }
-        return taken;
       }
+      before = entry;
     }
-    return Bytes.EMPTY;
   }
 
   private Dots dot(long shardAndSerial) {
@@ -127,7 +153,7 @@ public final class Attendance {
   /** At most one delta a shard is in flight, so that a mass death costs few writes. */
   private void ensureRemoved(int shard, Dots dots) {
     toRemove.computeIfAbsent(shard, _ -> new Dots()).addAll(dots);
-    if (removing.add(shard)) {
+    if (!removing.containsKey(shard)) {
       sendRemovals(shard);
     }
   }
@@ -138,6 +164,7 @@ public final class Attendance {
       removing.remove(shard);
       return;
     }
+    removing.put(shard, dots);
     writer.writeUnhurried(
         new Delta(shard, List.of(), dots.encode()),
         false,

@@ -8,7 +8,6 @@ import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,7 @@ final class Delivery {
 
   final Delta delta;
   final long started;
-  final BiConsumer<WriteOutcome, Delta> done;
+  final BiConsumer<WriteOutcome, Dots> done;
   final List<Copy> copies = new ArrayList<>(Group.HOMES);
   boolean checked;
   boolean ended;
@@ -59,7 +58,7 @@ final class Delivery {
   /** Why it is refused, if every node declines it. */
   String clash = "";
 
-  Delivery(Delta delta, boolean checked, long started, BiConsumer<WriteOutcome, Delta> done) {
+  Delivery(Delta delta, boolean checked, long started, BiConsumer<WriteOutcome, Dots> done) {
     this.delta = delta;
     this.checked = checked;
     this.started = started;
@@ -84,17 +83,15 @@ final class Delivery {
     return count;
   }
 
-  /** The delta, with the removal of the earlier rows that it has displaced, if there are any. */
-  Optional<Delta> withDisplacedRemoved() {
-    Dots removed = null;
+  /** The earlier rows that the delta's have displaced on any node. */
+  Dots displaced() {
+    var dots = new Dots();
     for (Copy copy : copies) {
       if (copy.displaced.length() > 0) {
-        removed = removed == null ? Dots.decode(delta.removed()) : removed;
-        removed.addAll(Dots.decode(copy.displaced));
+        dots.addAll(Dots.decode(copy.displaced));
       }
     }
-    return Optional.ofNullable(removed)
-        .map(dots -> new Delta(delta.shard(), delta.rows(), dots.encode()));
+    return dots;
   }
 
   int hopeful() {

@@ -37,6 +37,11 @@ final class Mint {
     return new Row(key, place, writer(serial), counter(serial), value);
   }
 
+  /** Whether a writer is this one, under its first id or a later. */
+  boolean isOwn(long writer) {
+    return (writer - firstWriter) >>> (Long.SIZE - COUNTER_BITS) == 0;
+  }
+
   Dots dot(long serial) {
     return Dots.of(writer(serial), counter(serial));
   }

@@ -6,7 +6,9 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.Query.Purpose;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
@@ -25,6 +27,10 @@ import java.util.function.Consumer;
  *
  * <p>Invariant: a removal is made only if a home that has caught up was observed, and the nodes
  * observed have between them seen every row of the shard that was acknowledged to this node.
+ *
+ * <p>Invariant: a removal names each row that the nodes observed have ever had in its scope, unless
+ * that is removed on three disks already. So every delta that takes a row away has a {@link Trace},
+ * except those of {@link Attendance}, which are sent until they are acknowledged.
  */
 public final class Mutator {
   /** A larger removal is made in several deltas, so that no replica stalls on it. */
@@ -37,8 +43,8 @@ public final class Mutator {
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
-  private final OwnWrites ownWrites = new OwnWrites();
-  private final UnfinishedRemovals unfinished = new UnfinishedRemovals();
+  private final Traces traces;
+  private final OwnWrites ownWrites;
   private long writtenBytes;
 
   /** With fewer than {@code copies} members in reach, mutations are refused. */
@@ -50,7 +56,9 @@ public final class Mutator {
     this.attendance = attendance;
     this.copies = copies;
     mint = new Mint(host.random(), false);
-    tallies = new Tallies(mint);
+    traces = new Traces(host, writer, mint);
+    tallies = new Tallies(mint, traces);
+    ownWrites = new OwnWrites(mint);
   }
 
   /** The size of all deltas so far, each counted once. */
@@ -69,9 +77,9 @@ public final class Mutator {
       case Replace replace -> replace(shard, replace, done);
       case Remove remove -> remove(shard, remove, done);
       case Increment increment -> increment(shard, increment, done);
-      case Track track -> attend(track, attendance.track(shard, track), done);
-      case Untrack untrack -> attend(untrack, attendance.untrack(shard, untrack), done);
-      case Resend resend -> send(resend, _ -> {}, done);
+      case Track track -> track(shard, track, done);
+      case Untrack untrack -> untrack(shard, untrack, done);
+      case Resend resend -> send(resend, done);
     }
   }
 
@@ -99,9 +107,11 @@ public final class Mutator {
         done,
         seen -> {
           Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
+          Delta delta = traces.completing(shard, List.of(row), seen.traces());
+          Dots replaced = Dots.of(seen.slice().rows());
           write(
               replace,
-              new Delta(shard, List.of(row), Dots.of(seen.slice().rows()).encode()),
+              traces.removing(delta, replace.key(), replace.place(), replaced),
               false,
               done);
         });
@@ -116,21 +126,20 @@ public final class Mutator {
         done,
         seen -> {
           if (seen.caughtUp() && seen.hasSeenAll()) {
-            removeObserved(shard, remove, seen.slice(), done);
+            removeObserved(shard, remove, seen, done);
           } else {
             done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen)));
           }
         });
   }
 
-  private void removeObserved(int shard, Remove remove, Slice seen, Consumer<Ending> done) {
-    var delta = new Delta(shard, List.of(), unfinished.complete(remove, Dots.of(seen.rows())));
-    var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), seen.next());
+  private void removeObserved(int shard, Remove remove, Answer seen, Consumer<Ending> done) {
+    Slice slice = seen.slice();
+    Delta completing = traces.completing(shard, List.of(), seen.traces());
+    Delta delta = traces.removing(completing, remove.key(), remove.scope(), Dots.of(slice.rows()));
+    var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), slice.next());
     writtenBytes += delta.bytes();
-    send(
-        new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> seen.hasMore())),
-        isAcknowledged -> unfinished.onEnded(remove, delta.removed(), isAcknowledged),
-        done);
+    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), done);
   }
 
   private static String doubt(Remove remove, Answer seen) {
@@ -164,15 +173,26 @@ public final class Mutator {
         });
   }
 
-  private void attend(Mutation mutation, Delta delta, Consumer<Ending> done) {
+  private void track(int shard, Track track, Consumer<Ending> done) {
+    Delta delta = attendance.track(shard, track);
     write(
-        mutation,
+        track,
         delta,
-        !delta.rows().isEmpty(),
+        true,
         ending -> {
-          if (!(ending.outcome() instanceof WriteOutcome.Acknowledged)) {
-            attendance.onFailed(delta);
-          }
+          attendance.onTracked(track, delta, ending.outcome());
+          done.accept(ending);
+        });
+  }
+
+  private void untrack(int shard, Untrack untrack, Consumer<Ending> done) {
+    Delta delta = attendance.untrack(shard, untrack);
+    write(
+        untrack,
+        delta,
+        false,
+        ending -> {
+          attendance.onUntracked(delta, ending.outcome());
           done.accept(ending);
         });
   }
@@ -186,6 +206,7 @@ public final class Mutator {
       Consumer<Answer> then) {
     scan.observe(
         reader,
+        mutation instanceof Increment ? Purpose.ADD : Purpose.REMOVE,
         probe,
         expected,
         seen -> {
@@ -213,17 +234,12 @@ public final class Mutator {
                 }));
   }
 
-  /**
-   * {@code delivered} is told whether the delta itself was acknowledged, before any rest begins.
-   */
-  private void send(Resend resend, Consumer<Boolean> delivered, Consumer<Ending> done) {
+  private void send(Resend resend, Consumer<Ending> done) {
     deliver(
         resend.delta(),
         false,
         (outcome, sent) -> {
-          boolean isAcknowledged = outcome instanceof WriteOutcome.Acknowledged;
-          delivered.accept(isAcknowledged);
-          if (!isAcknowledged) {
+          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             done.accept(new Ending(outcome, new Resend(resend.key(), sent, resend.rest())));
           } else if (resend.rest().isPresent()) {
             apply(resend.rest().get(), done);
@@ -233,18 +249,35 @@ public final class Mutator {
         });
   }
 
+  /**
+   * The rows that a repeated add has displaced may go only once it is on three disks. When one node
+   * has removed them no remove will observe them there, so that must get to three disks too.
+   *
+   * @param done is also told the delta that a retry must send, which may remove more than this one
+   */
   private void deliver(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
-    BiConsumer<WriteOutcome, Delta> ended =
-        (outcome, sent) -> {
-          if (outcome instanceof WriteOutcome.Acknowledged) {
+    BiConsumer<WriteOutcome, Dots> ended =
+        (outcome, displaced) -> {
+          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
+            done.accept(outcome, delta);
+          } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
+            traces.onAcknowledged(delta);
+            done.accept(outcome, delta);
+          } else {
+            deliver(withoutDisplaced(delta, displaced), false, done);
           }
-          done.accept(outcome, sent);
         };
     if (!delta.rows().isEmpty() && Row.isEphemeral(delta.rows().getFirst().writer())) {
       writer.writeUnhurried(delta, checked, ended);
     } else {
       writer.write(delta, checked, ended);
     }
+  }
+
+  private Delta withoutDisplaced(Delta delta, Dots displaced) {
+    Row row = delta.rows().getFirst();
+    boolean isOnlyRow = delta.rows().stream().filter(each -> !Trace.is(each)).count() == 1;
+    return traces.removing(delta, row.key(), isOnlyRow ? row.place() : Bytes.EMPTY, displaced);
   }
 }

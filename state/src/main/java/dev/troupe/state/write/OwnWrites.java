@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Trace;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -14,10 +15,18 @@ import java.util.Map;
 final class OwnWrites {
   private static final int ROWS_BETWEEN_COMPACTIONS = 64;
 
+  private final Mint mint;
   private final Map<Integer, Dots> byShard = new HashMap<>();
+
+  OwnWrites(Mint mint) {
+    this.mint = mint;
+  }
 
   void onAcknowledged(Delta delta) {
     for (Row row : delta.rows()) {
+      if (Trace.is(row) && !mint.isOwn(row.writer())) {
+        continue;
+      }
       Dots dots = byShard.computeIfAbsent(delta.shard(), _ -> new Dots());
       dots.add(row.writer(), row.counter());
       if (row.counter() % ROWS_BETWEEN_COMPACTIONS == 0) {

@@ -17,14 +17,20 @@ import java.util.List;
 final class Tallies {
   private static final int REMEMBERED = 100_000;
 
-  private record Counter(String key, Bytes place) {}
+  /** Comparable, so that keys whose hashes were made to collide cost a hash map little. */
+  private record Counter(String key, Bytes place) implements Comparable<Counter> {
+    @Override
+    public int compareTo(Counter other) {
+      return key.equals(other.key) ? place.compareTo(other.place) : key.compareTo(other.key);
+    }
+  }
 
   private static final class Share {
     final long first;
     long latest;
     long total;
 
-    /** Rows of the run that are not yet known to be removed on three disks. */
+    /** Rows of the run, and their traces, that are not yet known to be removed on three disks. */
     final Dots standing = new Dots();
 
     Share(long first) {
@@ -33,10 +39,12 @@ final class Tallies {
   }
 
   private final Mint mint;
+  private final Traces traces;
   private final LinkedHashMap<Counter, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
 
-  Tallies(Mint mint) {
+  Tallies(Mint mint, Traces traces) {
     this.mint = mint;
+    this.traces = traces;
   }
 
   /** The dot of the newest total, encoded; or nothing. */
@@ -63,13 +71,18 @@ final class Tallies {
         shares.pollFirstEntry();
       }
     }
-    Bytes replaced = share.standing.encode();
-    share.standing.addAll(mint.dot(serial));
     share.latest = serial;
     share.total += increment.amount();
     Bytes place = Places.withNumber(increment.place(), share.first);
     Row row = mint.row(increment.key(), place, serial, Places.withNumber(Bytes.EMPTY, share.total));
-    return new Delta(shard, List.of(row), replaced);
+    Delta delta =
+        traces.removing(
+            new Delta(shard, List.of(row), Bytes.EMPTY),
+            increment.key(),
+            increment.place(),
+            share.standing);
+    share.standing.addAll(Dots.of(delta.rows()));
+    return delta;
   }
 
   void onAcknowledged(Mutation.Increment increment, Delta delta) {

@@ -6,6 +6,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.NotStored;
@@ -79,9 +80,9 @@ public final class Writer {
   /**
    * Starts a delivery, which ends in a later step. Callers bound their number.
    *
-   * @param done is also told the delta that a retry must send, which may remove more than this one
+   * @param done is also told the earlier rows that the delta's have displaced
    */
-  void write(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
+  void write(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
     start(new Delivery(delta, checked, host.nanoTime(), done));
   }
 
@@ -90,7 +91,7 @@ public final class Writer {
    * in a trickle of writes: one that is alone would wait for nothing, and many make their own
    * batches.
    */
-  void writeUnhurried(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
+  void writeUnhurried(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
     var delivery = new Delivery(delta, checked, host.nanoTime(), done);
     delivery.unhurried = !deliveries.isEmpty() && deliveries.size() < MANY;
     start(delivery);
@@ -157,7 +158,7 @@ public final class Writer {
       return;
     }
     if (delivery.count(Status.STORED) >= copies) {
-      acknowledge(delivery);
+      end(delivery, Ending.ACKNOWLEDGED.outcome());
     } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
       if (delivery.copies.stream().allMatch(copy -> copy.status == Status.CLASHED)) {
         Row row = delivery.delta.rows().getFirst();
@@ -168,21 +169,6 @@ public final class Writer {
       if (delivery.hopeful() < copies) {
         spread(delivery);
       }
-    }
-  }
-
-  /**
-   * The rows that a repeated add has displaced may go only now that it is on three disks. Once one
-   * node has removed them no remove will observe them there, so that must get to three disks too.
-   */
-  private void acknowledge(Delivery delivery) {
-    Optional<Delta> removals = delivery.withDisplacedRemoved();
-    if (removals.isEmpty()) {
-      end(delivery, Ending.ACKNOWLEDGED.outcome());
-    } else {
-      delivery.ended = true;
-      deliveries.remove(delivery);
-      write(removals.get(), false, delivery.done);
     }
   }
 
@@ -301,6 +287,6 @@ public final class Writer {
   private void end(Delivery delivery, WriteOutcome outcome) {
     delivery.ended = true;
     deliveries.remove(delivery);
-    delivery.done.accept(outcome, delivery.delta);
+    delivery.done.accept(outcome, delivery.displaced());
   }
 }

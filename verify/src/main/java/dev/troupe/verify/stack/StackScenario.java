@@ -49,7 +49,9 @@ public final class StackScenario implements Scenario {
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
     state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
     var names =
-        new NamesLoad(simulation, node -> new StateLedger(StateScenario.state(node), () -> SHARDS));
+        new NamesLoad(
+            simulation,
+            node -> new StateLedger(node.part(StateService.class).ownState(), () -> SHARDS));
     layers = Stream.concat(Stream.of(state, names, membership), more.stream()).toList();
   }
 

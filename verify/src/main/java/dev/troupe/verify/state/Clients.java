@@ -27,7 +27,7 @@ final class Clients {
     long ended = Long.MAX_VALUE;
     WriteOutcome outcome = new WriteOutcome.Unknown("in flight");
 
-    private Attempt(NodeId node, long began) {
+    Attempt(NodeId node, long began) {
       this.node = node;
       this.began = began;
     }
@@ -38,6 +38,10 @@ final class Clients {
 
     boolean isRefused() {
       return outcome instanceof WriteOutcome.Refused;
+    }
+
+    boolean hasFailed() {
+      return ended < Long.MAX_VALUE && !isAcknowledged();
     }
 
     @Override

@@ -77,6 +77,8 @@ final class PresenceWorkload implements Workload {
     entries.keySet().forEach(pid -> check(living.containsKey(pid), "%s is a ghost", pid));
     living.forEach(
         (pid, tracks) -> {
+          boolean wasTracked = tracks.stream().anyMatch(Attempt::isAcknowledged);
+          check(!wasTracked || entries.containsKey(pid), "%s is missing after %s", pid, tracks);
           Attempt last = tracks.getLast();
           boolean inOrder = tracks.stream().allMatch(t -> t == last || t.ended <= last.began);
           if (last.isAcknowledged() && inOrder) {

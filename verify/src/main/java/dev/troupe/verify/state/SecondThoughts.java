@@ -31,7 +31,7 @@ final class SecondThoughts implements Workload {
     }
 
     boolean hasFailed() {
-      return adds.stream().anyMatch(one -> one.ended < Long.MAX_VALUE && !one.isAcknowledged());
+      return adds.stream().anyMatch(Attempt::hasFailed);
     }
   }
 

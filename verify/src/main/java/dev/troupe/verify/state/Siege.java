@@ -41,6 +41,10 @@ final class Siege {
     return underWay;
   }
 
+  boolean isLifted() {
+    return lifted;
+  }
+
   /** A set in the shard under siege. */
   String key() {
     return key;
@@ -76,9 +80,17 @@ final class Siege {
     Group group = group();
     List<String> targets = random.nextInt(4) == 0 ? group.seats() : group.homes();
     Machine target = simulation.machine(simulation.pick(targets));
-    if (!target.isRetired()) {
+    if (target.isRetired()) {
+      goOn(group);
+    } else if (random.nextInt(8) == 0) {
+      strand(target);
+    } else {
       strike(target);
+      goOn(group);
     }
+  }
+
+  private void goOn(Group group) {
     if (--blowsLeft == 0) {
       simulation.after(upTo(8_000), this::end);
     } else if (random.nextInt(4) == 0) {
@@ -152,6 +164,40 @@ final class Siege {
     int at = (all.size() + random.nextInt(2)) / 2;
     var sides = List.of(all.subList(0, at), all.subList(at, all.size()));
     forAWhile(simulation.network().cut(sides)::heal);
+  }
+
+  /**
+   * First it is alone. Then it is with all but the other homes, as their only witness, and then it
+   * may lose its disk. The next blow waits for that.
+   */
+  private void strand(Machine target) {
+    Runnable rejoin = simulation.network().isolate(target)::heal;
+    remedies.add(rejoin);
+    afterUpTo(
+        8_000,
+        () -> {
+          group().homes().stream()
+              .map(simulation::machine)
+              .filter(home -> home != target)
+              .forEach(home -> remedies.add(simulation.network().isolate(home)::heal));
+          apply(rejoin);
+          afterUpTo(
+              6_000,
+              () -> {
+                replaceDisk(target);
+                goOn(group());
+              });
+        });
+  }
+
+  private void afterUpTo(int millis, Runnable step) {
+    simulation.after(
+        upTo(millis),
+        () -> {
+          if (!lifted) {
+            step.run();
+          }
+        });
   }
 
   private void harmDisk(Machine target) {

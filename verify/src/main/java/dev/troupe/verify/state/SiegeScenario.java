@@ -16,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 public final class SiegeScenario extends StateScenario {
   private final Siege siege;
   private final SecondThoughts secondThoughts;
+  private final SecondHands secondHands;
 
   /** A scenario for one simulation. */
   public SiegeScenario(Simulation simulation) {
     super(simulation);
     siege = new Siege(simulation, seats, this::mayLoseDisk);
     secondThoughts = new SecondThoughts(clients);
+    secondHands = new SecondHands(clients, siege);
   }
 
   @Override
@@ -34,6 +36,7 @@ public final class SiegeScenario extends StateScenario {
     super.startLoad();
     simulation.every(Duration.ofMillis(300), () -> siege.beginIfCalmSince(clients.calmSince));
     simulation.every(Duration.ofMillis(60), this::act);
+    simulation.every(Duration.ofMillis(60), this::lendAHand);
     simulation.every(Duration.ofMillis(300), this::askEachReplica);
   }
 
@@ -41,6 +44,13 @@ public final class SiegeScenario extends StateScenario {
     if (siege.isUnderWay() && !simulation.nodes().isEmpty()) {
       var node = simulation.pick(simulation.nodes());
       node.execute(() -> secondThoughts.act(node));
+    }
+  }
+
+  private void lendAHand() {
+    if (!siege.isLifted() && !simulation.nodes().isEmpty()) {
+      var node = simulation.pick(simulation.nodes());
+      node.execute(() -> secondHands.act(node));
     }
   }
 
@@ -70,6 +80,7 @@ public final class SiegeScenario extends StateScenario {
 
   @Override
   CompletableFuture<?> startSurvey() {
-    return CompletableFuture.allOf(super.startSurvey(), secondThoughts.survey());
+    return CompletableFuture.allOf(
+        super.startSurvey(), secondThoughts.survey(), secondHands.survey());
   }
 }

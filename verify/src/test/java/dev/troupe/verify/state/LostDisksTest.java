@@ -30,10 +30,7 @@ class LostDisksTest {
     story.await(set.add("e"));
     story.await(set.remove("e"));
 
-    homes.subList(0, 2).forEach(Machine::crash);
-    homes.subList(0, 2).forEach(LostDisksTest::startEmpty);
-    cut.heal();
-    story.awaitRest();
+    story.loseDisksAndHeal(homes.subList(0, 2), cut);
 
     assertThat(story.await(set.read())).isEmpty();
   }
@@ -53,10 +50,7 @@ class LostDisksTest {
     story.pass(4_000);
     story.await(set.remove("e"));
 
-    homes.getFirst().crash();
-    startEmpty(homes.getFirst());
-    second.heal();
-    story.awaitRest();
+    story.loseDisksAndHeal(homes.subList(0, 1), second);
 
     assertThat(story.await(set.read())).isEmpty();
   }
@@ -77,10 +71,7 @@ class LostDisksTest {
     story.pass(4_000);
     story.await(set.remove("e"));
 
-    homes.getFirst().crash();
-    startEmpty(homes.getFirst());
-    second.heal();
-    story.awaitRest();
+    story.loseDisksAndHeal(homes.subList(0, 1), second);
 
     assertThat(story.await(set.read())).isEmpty();
   }

@@ -54,6 +54,15 @@ final class Story {
     return simulation.network().isolate(side.toArray(Machine[]::new));
   }
 
+  /** Those machines lose their disks all at once, and then the cut ends. */
+  void loseDisksAndHeal(List<Machine> machines, Damage cut) {
+    machines.forEach(Machine::crash);
+    machines.forEach(Machine::emptyDisk);
+    machines.forEach(Machine::start);
+    cut.heal();
+    awaitRest();
+  }
+
   <T> T await(CompletableFuture<T> future) {
     simulation.runUntil(Duration.ofSeconds(60), future::isDone);
     return future.join();

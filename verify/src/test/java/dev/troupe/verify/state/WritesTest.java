@@ -15,6 +15,7 @@ import dev.troupe.state.WriteOutcome.Unknown;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.disk.MemoryStorage.Condition;
+import dev.troupe.state.service.StateService;
 import dev.troupe.verify.simulation.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -261,6 +262,22 @@ class WritesTest {
         .isInstanceOf(InvalidMessageException.class);
     story.await(state.register(KEY, String.class).set(large.substring(1_000)));
     assertThat(story.await(state.register(KEY, String.class).read())).hasSize(1);
+  }
+
+  @Test
+  void troupesOwnKeysCanBeNeitherUsedNorListed() {
+    var story = new Story(8, 3);
+    State state = story.on(0);
+    State own = story.simulation.machine(0).node().part(StateService.class).ownState();
+    story.await(own.set("troupe/kept/1", String.class).add("room"));
+    List<String> neighbours = IntStream.range(0, 20).mapToObj(n -> "troupe" + n).sorted().toList();
+    neighbours.forEach(key -> story.await(state.flag(key).enable()));
+
+    assertThatThrownBy(() -> state.set("troupe/kept/1", String.class))
+        .hasMessageContaining("reserved");
+    assertThatThrownBy(() -> state.replica("n1").delete("troupe/kept/1"))
+        .hasMessageContaining("reserved");
+    assertThat(story.await(state.keys("", 100)).items()).isEqualTo(neighbours);
   }
 
   @Test

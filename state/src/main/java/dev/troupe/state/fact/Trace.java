@@ -1,0 +1,79 @@
+package dev.troupe.state.fact;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.State;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A row that says which dots a delta has removed within a scope. Once a row is gone nothing else
+ * tells where it was, so a later removal there could not name it, and would rest on the few disks
+ * that the first may have reached. As a row, a trace survives restarts and travels by repair, ahead
+ * of the removal that it tells of. It lies in its key's shard, under a key that no reader asks for.
+ *
+ * <p>Invariant: a trace is removed only when its dots are removed on three disks, or by a delta
+ * with another trace of the same scope that names them.
+ */
+public final class Trace {
+  /** What the keys of all traces start with. */
+  public static final String KEYS = State.RESERVED_PREFIX + "trace/";
+
+  /** The place within which all traces of a key lie. */
+  public static final Bytes ROOT = Places.root("trace");
+
+  private Trace() {}
+
+  /** The key under which the traces of {@code key} lie. */
+  public static String keyFor(String key) {
+    return KEYS + key;
+  }
+
+  /** Whether a row is one. */
+  public static boolean is(Row row) {
+    return row.key().startsWith(KEYS);
+  }
+
+  /** The key whose traces lie under {@code traceKey}. */
+  public static String subject(String traceKey) {
+    return traceKey.substring(KEYS.length());
+  }
+
+  /** The dots that a trace names. */
+  public static Dots dots(Row trace) {
+    return Dots.decode(trace.value());
+  }
+
+  /** The place of a trace. Its writer's {@code serial} keeps it from displacing another. */
+  public static Bytes place(Bytes scope, long serial) {
+    return Places.withNumber(exactly(scope), serial);
+  }
+
+  /**
+   * The places that hold the traces of all removals that may have touched {@code scope}: those of
+   * each scope above it, and those within it.
+   */
+  public static List<Bytes> around(Bytes scope) {
+    var places = new ArrayList<Bytes>();
+    for (Bytes above = Bytes.EMPTY; above.length() < scope.length(); ) {
+      places.add(exactly(above));
+      above =
+          above.length() == 0
+              ? Places.root(Places.type(scope))
+              : Places.childToward(scope, above.length());
+    }
+    places.add(Bytes.copyOf(rooted(scope, 0)));
+    return places;
+  }
+
+  /** Neither a type nor a segment is empty, so no place below a scope goes on with a zero. */
+  private static Bytes exactly(Bytes scope) {
+    return Bytes.copyOf(rooted(scope, 1));
+  }
+
+  private static byte[] rooted(Bytes scope, int zeros) {
+    byte[] place = Arrays.copyOf(ROOT.toArray(), ROOT.length() + scope.length() + zeros);
+    scope.copyTo(place, ROOT.length());
+    return place;
+  }
+}

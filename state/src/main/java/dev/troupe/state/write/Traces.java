@@ -1,0 +1,84 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Trace;
+import dev.troupe.state.peer.Alarm;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Gives this node's removals their {@linkplain Trace traces}, and takes those away once they are
+ * acknowledged: along with the next removal in the shard, or else soon. If that fails, or this node
+ * dies first, the homes see to it.
+ */
+final class Traces {
+  private static final Duration BEFORE_ERASING = Duration.ofSeconds(1);
+
+  private final Writer writer;
+  private final Mint mint;
+  private final Alarm nextErasure;
+  private final Map<Integer, Dots> spent = new TreeMap<>();
+
+  Traces(Host<?> host, Writer writer, Mint mint) {
+    this.writer = writer;
+    this.mint = mint;
+    nextErasure = new Alarm(host, BEFORE_ERASING, this::erase);
+  }
+
+  /** The delta that also removes {@code dots}, all of which lie within a scope, and says so. */
+  Delta removing(Delta delta, String key, Bytes scope, Dots dots) {
+    if (dots.isEmpty()) {
+      return delta;
+    }
+    var rows = new ArrayList<>(delta.rows());
+    long serial = mint.next(delta.shard());
+    rows.add(mint.row(Trace.keyFor(key), Trace.place(scope, serial), serial, dots.encode()));
+    Dots removed = Dots.decode(delta.removed());
+    removed.addAll(dots);
+    Dots erased = spent.remove(delta.shard());
+    if (erased != null) {
+      removed.addAll(erased);
+    }
+    return new Delta(delta.shard(), rows, removed.encode());
+  }
+
+  /**
+   * The delta that has these rows, and completes the removals whose traces were observed. It takes
+   * the traces along, since it may be left half done itself.
+   */
+  Delta completing(int shard, List<Row> rows, List<Row> observed) {
+    var all = new ArrayList<>(rows);
+    var removed = new Dots();
+    Dots done = spent.get(shard);
+    for (Row trace : observed) {
+      if (done == null || !done.contains(trace.writer(), trace.counter())) {
+        all.add(trace);
+        removed.addAll(Trace.dots(trace));
+      }
+    }
+    return new Delta(shard, all, removed.encode());
+  }
+
+  void onAcknowledged(Delta delta) {
+    for (Row row : delta.rows()) {
+      if (Trace.is(row)) {
+        spent.computeIfAbsent(delta.shard(), _ -> new Dots()).add(row.writer(), row.counter());
+        nextErasure.set();
+      }
+    }
+  }
+
+  private void erase() {
+    spent.forEach(
+        (shard, dots) ->
+            writer.writeUnhurried(new Delta(shard, List.of(), dots.encode()), false, (_, _) -> {}));
+    spent.clear();
+  }
+}
