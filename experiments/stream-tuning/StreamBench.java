@@ -153,7 +153,11 @@ public class StreamBench {
         }
         Stream to = kind.equals("paced") ? streams.get(random.nextInt(PEERS)) : stream;
         to.send(id == 1000 ? Lane.URGENT : Lane.LIVE, Channel.PROCESSES, frame.array(), 0, 120);
-        if (id != 1000 && stream.isCongested(Lane.LIVE)) stream.awaitClear(Lane.LIVE, Duration.ofSeconds(5));
+        if (id != 1000 && stream.isCongested(Lane.LIVE)) {
+          var clear = new java.util.concurrent.CountDownLatch(1);
+          stream.whenClear(Lane.LIVE, clear::countDown);
+          clear.await(5, java.util.concurrent.TimeUnit.SECONDS);
+        }
         if (kind.equals("callers")) callers[id].acquire();
       }
     } catch (InterruptedException _) {

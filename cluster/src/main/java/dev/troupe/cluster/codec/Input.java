@@ -61,7 +61,7 @@ public final class Input {
   }
 
   /** A varint that counts things of at least one byte each, which must all be here. */
-  public int readCount() {
+  int readCount() {
     long count = readVarint();
     if (count < 0 || count > remaining()) {
       throw truncated();

@@ -2,9 +2,6 @@ package dev.troupe.cluster.stream;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Member;
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 
 /** This node's end of one stream. Once ended it stays so; the next is a new object. Thread-safe. */
 public interface Stream {
@@ -44,17 +41,6 @@ public interface Stream {
    * later on the network's thread.
    */
   void whenClear(Lane lane, Runnable task);
-
-  /**
-   * Waits until the lane is not congested or the stream has ended. Not on the network's thread.
-   *
-   * @return false if the time ran out
-   */
-  default boolean awaitClear(Lane lane, Duration timeout) throws InterruptedException {
-    var clear = new CountDownLatch(1);
-    whenClear(lane, clear::countDown);
-    return clear.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
-  }
 
   /** False from the moment that sends are refused, which may precede {@link Receiver#onEnded}. */
   boolean isOpen();

@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,7 +149,7 @@ class TransportTest {
     awaitAll(flowing, b.streamTo(a));
     assertThat(stalled.hasEnded()).isFalse();
 
-    assertThat(stalled.stream().awaitClear(LIVE, Duration.ofSeconds(30))).isTrue();
+    assertThat(becomesClear(stalled, LIVE)).isTrue();
     until(() -> stalled.hasEnded() && stalledBack.hasEnded());
     assertThat(Duration.ofNanos(System.nanoTime() - cutAt)).isLessThan(Duration.ofSeconds(5));
     assertThat(stalled.ending().cause()).isEqualTo(Cause.SILENT);
@@ -222,11 +224,17 @@ class TransportTest {
     for (int frame = 0; frame < frames; frame++) {
       Lane lane = Lane.values()[random.nextInt(3)];
       int length = 9 + random.nextInt(random.nextInt(500) == 0 ? 200_000 : 300);
-      if (!end.stream().awaitClear(lane, Duration.ofSeconds(30)) || !end.send(lane, length)) {
+      if (!becomesClear(end, lane) || !end.send(lane, length)) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean becomesClear(End end, Lane lane) throws InterruptedException {
+    var clear = new CountDownLatch(1);
+    end.stream().whenClear(lane, clear::countDown);
+    return clear.await(30, TimeUnit.SECONDS);
   }
 
   private static void awaitAll(End sender, End receiver) {

@@ -79,11 +79,6 @@ public final class Peers {
     return self.id();
   }
 
-  /** The start of the node {@code name} to which there is a stream, if any. */
-  public @Nullable Member inReach(String name) {
-    return inReach.get(name);
-  }
-
   /** Whether there is a stream to this very start of a node. */
   public boolean isInReach(NodeId node) {
     Member member = inReach.get(node.name());

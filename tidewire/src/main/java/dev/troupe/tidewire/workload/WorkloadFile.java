@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The JSON of a workload. Every method throws {@link InvalidWorkloadException} on bad input. */
+/** The JSON of a workload. Every method throws {@link IllegalArgumentException} on bad input. */
 public final class WorkloadFile {
   private static final int ANY = Integer.MAX_VALUE;
   private static final int MAX_SESSIONS_PER_USER = 1000;

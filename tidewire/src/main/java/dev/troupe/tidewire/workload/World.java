@@ -76,7 +76,7 @@ public final class World {
   }
 
   /** The messages that one post to a room of these members makes. */
-  public int messagesPerPost(int[] members) {
+  int messagesPerPost(int[] members) {
     int messages = 1 + members.length;
     for (int user : members) {
       messages += sessions(user);

@@ -43,7 +43,7 @@ public final class Life {
   }
 
   /** Whether it is a node, and not a client or the source of the faults. */
-  public boolean isNode() {
+  boolean isNode() {
     return name.contains("#");
   }
 

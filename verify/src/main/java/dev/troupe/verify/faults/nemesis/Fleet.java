@@ -62,7 +62,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   /** Waits until every member is ready, in touch and fully replicated, and records how it went. */
-  public boolean awaitRecovery() {
+  boolean awaitRecovery() {
     long began = recorder.now();
     Optional<String> complaint = complaint();
     while (complaint.isPresent() && recorder.now() - began < RECOVERY) {
