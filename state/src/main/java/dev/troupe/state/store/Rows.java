@@ -53,7 +53,9 @@ public final class Rows {
     public boolean test(byte[] entry, byte[] value) {
       Row row = Layout.decodeRow(entry, value);
       if (rows.size() == limit || room <= 0) {
-        next = row.position();
+        // A row that replaces this one before the next slice is read may sort just ahead of it.
+        boolean isNewPlace = row.place().compareTo(rows.getLast().position()) > 0;
+        next = isNewPlace ? row.place() : row.position();
         return false;
       }
       rows.add(withValues ? row : row.withoutValue());

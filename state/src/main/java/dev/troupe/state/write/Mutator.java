@@ -57,7 +57,7 @@ public final class Mutator {
     this.copies = copies;
     mint = new Mint(host.random(), false);
     traces = new Traces(host, writer, mint);
-    tallies = new Tallies(mint, traces);
+    tallies = new Tallies(peers, mint, traces);
     ownWrites = new OwnWrites(mint);
   }
 
@@ -159,7 +159,7 @@ public final class Mutator {
         Bytes.EMPTY,
         done,
         seen -> {
-          Delta delta = tallies.add(shard, increment, seen.removed());
+          Delta delta = tallies.add(shard, increment, seen);
           write(
               increment,
               delta,

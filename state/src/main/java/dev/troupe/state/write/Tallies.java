@@ -5,6 +5,8 @@ import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.peer.Peers;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -13,9 +15,11 @@ import java.util.List;
  * far and removing those before it, so any delta may be repeated and the newest one is enough.
  *
  * <p>A share that is forgotten here simply stays as it is, and the next increment starts another.
+ * That is also what happens when no home can say whether the counter was reset.
  */
 final class Tallies {
   private static final int REMEMBERED = 100_000;
+  private static final long NEVER = -1;
 
   /** Comparable, so that keys whose hashes were made to collide cost a hash map little. */
   private record Counter(String key, Bytes place) implements Comparable<Counter> {
@@ -30,6 +34,9 @@ final class Tallies {
     long latest;
     long total;
 
+    /** The {@linkplain Peers#epoch epoch} in which it was begun, if no home has answered since. */
+    long homelessIn = NEVER;
+
     /** Rows of the run, and their traces, that are not yet known to be removed on three disks. */
     final Dots standing = new Dots();
 
@@ -38,11 +45,13 @@ final class Tallies {
     }
   }
 
+  private final Peers peers;
   private final Mint mint;
   private final Traces traces;
   private final LinkedHashMap<Counter, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
 
-  Tallies(Mint mint, Traces traces) {
+  Tallies(Peers peers, Mint mint, Traces traces) {
+    this.peers = peers;
     this.mint = mint;
     this.traces = traces;
   }
@@ -56,21 +65,23 @@ final class Tallies {
   /**
    * The delta that adds to a share.
    *
-   * @param removedDot a former {@link #latestDot} that turned out to be removed, or nothing. If it
-   *     is still the latest then somebody has reset the counter, and the share starts from zero
+   * @param seen tells whether a former {@link #latestDot} is removed. If that is still the latest
+   *     then somebody has reset the counter, and the share starts from zero
    */
-  Delta add(int shard, Mutation.Increment increment, Bytes removedDot) {
+  Delta add(int shard, Mutation.Increment increment, Answer seen) {
     long serial = mint.next(shard);
     Share share = shares.get(counter(increment));
     if (share == null
         || mint.writer(share.first) != mint.writer(serial)
-        || removedDot.equals(latestDot(increment))) {
+        || seen.removed().equals(latestDot(increment))
+        || !(seen.caughtUp() || share.homelessIn == peers.epoch())) {
       share = new Share(serial);
       shares.put(counter(increment), share);
       if (shares.size() > REMEMBERED) {
         shares.pollFirstEntry();
       }
     }
+    share.homelessIn = seen.caughtUp() ? NEVER : peers.epoch();
     share.latest = serial;
     share.total += increment.amount();
     Bytes place = Places.withNumber(increment.place(), share.first);

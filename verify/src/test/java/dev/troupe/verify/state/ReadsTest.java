@@ -3,11 +3,15 @@ package dev.troupe.verify.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Pid;
+import dev.troupe.state.Kind;
 import dev.troupe.state.Page;
 import dev.troupe.state.Presence;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedRegister;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.state.Write;
 import dev.troupe.state.disk.MemoryStorage;
 import dev.troupe.verify.simulation.Machine;
 import java.util.ArrayList;
@@ -15,6 +19,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +28,22 @@ import org.junit.jupiter.api.Test;
 /** Pages, listings, subscriptions and presence. */
 class ReadsTest {
   private static final String KEY = "key";
+
+  @Test
+  void aMapThatIsReadInSlicesMissesNoEntryThatIsBeingReplaced() {
+    var story = new Story(1, 3);
+    IntFunction<SharedMap<Integer, SharedRegister<Integer>, Set<Integer>>> map =
+        node -> story.on(node).map("map", Integer.class, Kind.register(Integer.class));
+    IntStream.range(0, 70).forEach(entry -> story.await(map.apply(0).at(entry).set(0)));
+    int firstOfSecondSlice = story.await(map.apply(0).keys(65)).items().getLast();
+
+    for (int round = 0; round < 30; round++) {
+      Write set = map.apply(round % 3).at(firstOfSecondSlice).set(round);
+      while (!set.isDone()) {
+        assertThat(story.await(map.apply(0).read())).containsKey(firstOfSecondSlice);
+      }
+    }
+  }
 
   @Test
   void aLargeSetIsPagedFollowedWhileItChangesAndDeleted() {

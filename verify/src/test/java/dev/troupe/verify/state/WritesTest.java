@@ -265,6 +265,27 @@ class WritesTest {
   }
 
   @Test
+  void anIncrementWithNoHomeInReachDoesNotBringBackWhatWasResetBefore() {
+    var story = new Story(8, 6);
+    List<Machine> others = story.others(KEY);
+    SharedCounter counter = story.on(others.getFirst()).counter(KEY);
+    story.await(counter.add(1_000));
+
+    for (Machine resetter : others.subList(0, 2)) {
+      story.await(story.on(resetter).counter(KEY).reset());
+      var cut = story.isolate(others);
+      story.pass(4_000);
+      IntStream.range(0, 5).forEach(_ -> story.await(counter.increment()));
+      cut.heal();
+      story.awaitRest();
+      story.pass(2_000);
+
+      assertThat(story.await(counter.read())).isEqualTo(5);
+      assertThat(story.on(story.homes(KEY).getFirst()).metrics().rows()).isOne();
+    }
+  }
+
+  @Test
   void troupesOwnKeysCanBeNeitherUsedNorListed() {
     var story = new Story(8, 3);
     State state = story.on(0);
