@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,7 +42,7 @@ final class Throttle {
 
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
   void holdBack() {
-    if (isCongested() && isOverdrawn(sender())) {
+    if (isCongested() && isOverdrawn(sender()) && OwnThreads.mayHoldCaller()) {
       Wait wait = new Wait();
       stream.whenClear(Lane.LIVE, wait::open);
       wait.await(LONGEST_WAIT_NANOS);

@@ -7,6 +7,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +74,19 @@ class BackPressureTest extends TwoNodes {
     wire.near().setCongested(false);
     network.await(flood);
     assertThat(arrivals(bob)).hasSize(550);
+  }
+
+  /** The thread of shared state sends to subscribers, and they may be on other nodes. */
+  @Test
+  void aCongestedStreamNeverHoldsUpAProtocolsThread() {
+    wire.near().setCongested(true);
+    Pid<Object> subscriber = ann.see(bob);
+    Runnable flood =
+        () -> IntStream.range(0, 50).forEach(_ -> subscriber.send("x".repeat(100_000)));
+    assertThat(
+            CompletableFuture.runAsync(
+                OwnThreads.marked(flood), Thread.ofPlatform().daemon()::start))
+        .succeedsWithin(Duration.ofSeconds(30));
   }
 
   private Pid<Object> slowReceiver(MailboxLimit limit) {

@@ -6,6 +6,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.OwnThreads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class Lobby implements Slot {
   }
 
   void holdBack() {
-    if (isCongested()) {
+    if (isCongested() && OwnThreads.mayHoldCaller()) {
       Engine.aboutToBlock();
       awaitRoom();
     }

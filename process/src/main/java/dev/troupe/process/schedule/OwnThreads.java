@@ -18,4 +18,9 @@ public final class OwnThreads {
   public static boolean includeCaller() {
     return Worker.current() != null || MARK.isBound();
   }
+
+  /** Whether the calling thread may be made to wait. A worker may, since another takes its seat. */
+  public static boolean mayHoldCaller() {
+    return !MARK.isBound();
+  }
 }
