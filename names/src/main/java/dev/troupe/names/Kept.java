@@ -46,6 +46,17 @@ public interface Kept<M> extends Named<M> {
   CompletableFuture<Pid<M>> reach();
 
   /**
+   * Hands the process to the node of that name, as a drain would. That is no restart. Like a {@link
+   * Placement} it is a wish: if that node fails or is slow just then, the process starts on
+   * another.
+   *
+   * @return true once it has left for that node, or if it is there; false if it is not running, or
+   *     that node is out of reach, draining or has not declared the kind. Fails with {@link
+   *     NameUnavailableException} after 10 s, in which case it may move all the same
+   */
+  CompletableFuture<Boolean> moveTo(String node);
+
+  /**
    * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
    * forgets its id. A later message starts it anew.
    *

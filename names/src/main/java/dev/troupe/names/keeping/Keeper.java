@@ -79,6 +79,7 @@ public final class Keeper {
       case Question.Summon(String name, Purpose purpose) ->
           summon(name, new Ward.Summons(asker, purpose));
       case Question.Dismiss(String name) -> dismiss(name, asker);
+      case Question.Move(String name, String heir) -> move(name, heir, asker);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }
@@ -161,6 +162,19 @@ public final class Keeper {
       if (summons.purpose() == Purpose.USE) {
         directory.hurry(ward);
       }
+    }
+  }
+
+  private void move(String name, String to, Asker asker) {
+    NodeId heir = site.reachable(to);
+    if (!(directory.get(name) instanceof Ward ward) || !ward.isRunning()) {
+      asker.reply(Plain.UNSURE);
+    } else if (site.self().equals(heir)) {
+      asker.reply(Plain.YES);
+    } else if (heir == null || !market.hosts(heir, ward.kind.name)) {
+      asker.reply(Plain.NO);
+    } else {
+      ward.moveTo(heir, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
     }
   }
 

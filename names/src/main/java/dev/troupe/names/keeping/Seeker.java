@@ -16,8 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds, starts and stops processes by name, wherever they are. Each request keeps trying while
- * nodes fail and processes move, and ends as unsure when its time is up.
+ * Finds, starts, moves and stops processes by name, wherever they are. Each request keeps trying
+ * while nodes fail and processes move, and ends as unsure when its time is up.
  */
 public final class Seeker {
   /** Long enough for a node to be lost, and then the one that was to take over. */
@@ -71,17 +71,17 @@ public final class Seeker {
         site,
         PATIENCE,
         Optional.empty(),
-        quest ->
-            quest.ask(
-                site.self(),
-                new Question.Dismiss(name),
-                (_, answer) -> {
-                  if (answer == Plain.UNSURE) {
-                    quest.retry();
-                  } else {
-                    quest.finish(Optional.of(answer == Plain.YES));
-                  }
-                }),
+        quest -> askYesOrNo(quest, site.self(), new Question.Dismiss(name)),
+        then);
+  }
+
+  /** Has a kept process handed to a node, and tells whether it was; nothing if that is unsure. */
+  public void move(String name, String heir, Consumer<Optional<Boolean>> then) {
+    Quest.start(
+        site,
+        PATIENCE,
+        Optional.empty(),
+        quest -> lookUp(quest, name, false, found -> move(quest, name, heir, found)),
         then);
   }
 
@@ -90,8 +90,7 @@ public final class Seeker {
   }
 
   /** Passes on any sighting but an unsure one, after which the quest is tried again. */
-  private void lookUp(
-      Quest<Sighting> quest, String name, boolean caching, Consumer<Sighting> then) {
+  private void lookUp(Quest<?> quest, String name, boolean caching, Consumer<Sighting> then) {
     turnstile.pass(
         endTurn -> {
           if (quest.isDone()) {
@@ -140,6 +139,30 @@ public final class Seeker {
               quest, orphan ? market.heir(name) : market.place(name, placement), name, Purpose.USE);
       case Sighting.Unsure _ -> quest.retry();
     }
+  }
+
+  private static void move(
+      Quest<Optional<Boolean>> quest, String name, String heir, Sighting sighting) {
+    switch (sighting) {
+      case Sighting.Found found -> askYesOrNo(quest, found.node(), new Question.Move(name, heir));
+      case Sighting.GivenUp _ -> quest.finish(Optional.of(false));
+      case Sighting.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
+          quest.finish(Optional.of(false));
+      case Sighting.Vacant _, Sighting.Busy _, Sighting.Unsure _ -> quest.retry();
+    }
+  }
+
+  private static void askYesOrNo(Quest<Optional<Boolean>> quest, NodeId node, Question question) {
+    quest.ask(
+        node,
+        question,
+        (_, answer) -> {
+          if (answer == Plain.UNSURE) {
+            quest.retry();
+          } else {
+            quest.finish(Optional.of(answer == Plain.YES));
+          }
+        });
   }
 
   private void summon(Quest<Sighting> quest, @Nullable NodeId host, String name, Purpose purpose) {

@@ -8,6 +8,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -52,19 +53,26 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   }
 
   @Override
+  public CompletableFuture<Boolean> moveTo(String node) {
+    Objects.requireNonNull(node, "node");
+    return yesOrNo("move", then -> protocol().seeker.move(name(), node, then));
+  }
+
+  @Override
   public CompletableFuture<Boolean> stop() {
+    return yesOrNo("stop", then -> protocol().seeker.stop(name(), then));
+  }
+
+  private CompletableFuture<Boolean> yesOrNo(
+      String action, Consumer<Consumer<Optional<Boolean>>> quest) {
     return finder
         .desk()
         .request(
             request ->
-                protocol()
-                    .seeker
-                    .stop(
-                        name(),
-                        wasRunning ->
-                            wasRunning.ifPresentOrElse(
-                                request::succeed,
-                                () -> fail(request, "stop", Reason.NO_CONNECTION))));
+                quest.accept(
+                    answer ->
+                        answer.ifPresentOrElse(
+                            request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
   }
 
   private void fail(Desk.Request<?> request, String action, Reason reason) {

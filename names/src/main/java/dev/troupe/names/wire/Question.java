@@ -45,6 +45,9 @@ public sealed interface Question {
   /** Stop this process of yours, and forget it. */
   record Dismiss(String name) implements ToKeeper {}
 
+  /** Hand this process of yours to the node of that name. */
+  record Move(String name, String heir) implements ToKeeper {}
+
   /** These are the kinds that I will host from now on. */
   record Offer(List<Load> kinds) implements ToKeeper {}
 

@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Kept processes that are started, used, crashed and stopped. In the end, each whose start was
- * confirmed must run, and none whose stop was.
+ * Kept processes that are started, used, moved, crashed and stopped. In the end, each whose start
+ * was confirmed must run, and none whose stop was.
  */
 final class Herd {
   private static final String KIND = "sheep";
@@ -66,6 +66,7 @@ final class Herd {
     sometimes(Duration.ofSeconds(1), this::stopOne);
     sometimes(Duration.ofMillis(500), this::useOne);
     sometimes(Duration.ofSeconds(1), this::crashOne);
+    sometimes(Duration.ofMillis(500), this::moveOne);
   }
 
   /** No more requests, so whatever comes back does so by itself. */
@@ -127,6 +128,16 @@ final class Herd {
   private void useOne(NamesProtocol protocol) {
     if (!used.isEmpty()) {
       protocol.seeker.use(simulation.pick(used), Placement.BY_LOAD, _ -> {});
+    }
+  }
+
+  /** One of any fate, so that moves meet stops, and must bring nothing back. */
+  private void moveOne(NamesProtocol protocol) {
+    if (ids > 0) {
+      protocol.seeker.move(
+          Keys.kept(KIND, Integer.toString(simulation.random().nextInt(ids))),
+          protocol.site.self().name(),
+          moved -> moved.filter(yes -> yes).ifPresent(_ -> simulation.count("moves confirmed")));
     }
   }
 
