@@ -35,11 +35,13 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Operating**
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.
+- [Telling stalls apart](telling-stalls-apart.md): the locks that we suspected, and a watch that names the cause.
 
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
 - [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
+- [Users follow their sessions](users-follow-their-sessions.md): why traffic stayed high after a heal, and a move that no client notices.
 
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.

@@ -25,7 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
- * nodes; a session runs where its client is.
+ * nodes; a session runs where its client is, and its user follows it there in time.
  */
 public final class Chat {
   /** The messages that cross nodes, for the node to register. */
@@ -55,6 +55,7 @@ public final class Chat {
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
   private final Admission admission;
+  private final Strays strays;
   private final State state;
   private final KeepAlive<RoomMessage> rooms;
   private final KeepAlive<UserMessage> users;
@@ -62,7 +63,12 @@ public final class Chat {
 
   /** Starts the service, with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
+    this(node, limit, Porter.REST);
+  }
+
+  Chat(Node node, RestartLimit limit, Duration beforeAMove) {
     admission = new Admission(node.nanoTime());
+    strays = new Strays(beforeAMove, node.nanoTime());
     state = node.state();
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
@@ -72,6 +78,7 @@ public final class Chat {
     rooms = node.keepAlive(ROOM, name -> new Room(name, admission), options);
     users = node.keepAlive(USER, name -> new User(this, name), options);
     sessions = node.supervise(sessionSupervisor(limit));
+    node.spawn(new Porter(node.cluster(), admission, strays));
   }
 
   /**
@@ -124,6 +131,10 @@ public final class Chat {
 
   Admission admission() {
     return admission;
+  }
+
+  Strays strays() {
+    return strays;
   }
 
   KeepAlive<RoomMessage> rooms() {

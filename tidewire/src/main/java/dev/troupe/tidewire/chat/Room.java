@@ -12,7 +12,10 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Notice.Said;
 import dev.troupe.tidewire.chat.RoomMessage.Attach;
+import dev.troupe.tidewire.chat.RoomMessage.Attached;
 import dev.troupe.tidewire.chat.RoomMessage.Detach;
+import dev.troupe.tidewire.chat.RoomMessage.Forget;
+import dev.troupe.tidewire.chat.RoomMessage.Hold;
 import dev.troupe.tidewire.chat.RoomMessage.Say;
 import dev.troupe.tidewire.chat.RoomMessage.Who;
 import java.time.Duration;
@@ -21,6 +24,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +55,9 @@ final class Room implements Behavior<RoomMessage> {
   /** The members again, as a list, which is far quicker to walk. Null after a change. */
   private @Nullable List<Pid<UserMessage>> audience;
 
+  /** Null unless a member has moved lately. */
+  private @Nullable Absences absences;
+
   /** Starts from the time, so that a restarted room does not use a number again. */
   private long number = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
 
@@ -71,13 +80,13 @@ final class Room implements Behavior<RoomMessage> {
       case Attach(var user, var userName, var reply) -> {
         members.computeIfAbsent(user, _ -> new Member(userName, self.monitor(user)));
         audience = null;
-        reply.send(true);
+        greet(user, userName, reply);
       }
+      case Hold(var estate, var reply) -> reply.send(hold(self, estate));
+      case Forget(var user) ->
+          absences = absences == null || absences.forget(user) ? null : absences;
       case Detach(var user) -> detach(user);
-      case Who(long tag, var reply) -> {
-        var names = members.values().stream().map(Member::name).limit(Chat.MAX_LISTED).toList();
-        reply.send(new Members(tag, names, members.size()));
-      }
+      case Who(long tag, var reply) -> reply.send(list(tag));
     }
     stopIfLeftEmpty(self);
   }
@@ -94,7 +103,7 @@ final class Room implements Behavior<RoomMessage> {
   }
 
   private Answer post(Context<RoomMessage> self, Say say) {
-    Member author = members.get(say.user());
+    String author = nameOf(say.user());
     if (author == null) {
       return new Refused(say.tag(), Refusal.NOT_IN_ROOM);
     }
@@ -104,8 +113,41 @@ final class Room implements Behavior<RoomMessage> {
     if (audience == null) {
       audience = List.copyOf(members.keySet());
     }
-    self.sendAll(audience, new Said(name, ++number, author.name(), say.text(), say.tag()));
+    var said = new Said(name, ++number, author, say.text(), say.tag());
+    self.sendAll(audience, said);
+    if (absences != null) {
+      absences.record(said);
+    }
     return new Accepted(say.tag(), number);
+  }
+
+  private @Nullable String nameOf(Pid<UserMessage> user) {
+    Member member = members.get(user);
+    return member != null ? member.name() : absences != null ? absences.nameOf(user) : null;
+  }
+
+  private Members list(long tag) {
+    Set<String> absent = absences == null ? Set.of() : absences.names();
+    Stream<String> names =
+        Stream.concat(members.values().stream().map(Member::name), absent.stream());
+    return new Members(tag, names.limit(Chat.MAX_LISTED).toList(), members.size() + absent.size());
+  }
+
+  private void greet(Pid<UserMessage> user, String userName, Pid<Attached> reply) {
+    var absence = Optional.ofNullable(absences).map(all -> all.end(userName));
+    reply.send(new Attached(absence.map(Absences.Absence::estate)));
+    absence.ifPresent(ended -> ended.posts().forEach(user::send));
+  }
+
+  private boolean hold(Context<RoomMessage> self, Estate estate) {
+    Member member = members.get(estate.user());
+    if (member != null) {
+      detach(estate.user());
+      absences = absences != null ? absences : new Absences();
+      absences.begin(member.name(), estate);
+      self.sendAfter(Absences.KEPT_FOR, new Forget(estate.user()));
+    }
+    return member != null;
   }
 
   private boolean mayPost(long now) {

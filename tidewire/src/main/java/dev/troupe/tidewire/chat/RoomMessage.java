@@ -2,11 +2,21 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Notice.Answer;
+import java.util.Optional;
 
 /** All that a room accepts. */
 sealed interface RoomMessage {
   /** Asks for every post from the reply on. */
-  record Attach(Pid<UserMessage> user, String name, Pid<Boolean> reply) implements RoomMessage {}
+  record Attach(Pid<UserMessage> user, String name, Pid<Attached> reply) implements RoomMessage {}
+
+  /** With an estate, the posts that were held since the predecessor left come first. */
+  record Attached(Optional<Estate> estate) {}
+
+  /** A member is about to move. The reply, false for a stranger, follows its last post. */
+  record Hold(Estate estate, Pid<Boolean> reply) implements RoomMessage {}
+
+  /** The room's own timer: a {@link Hold} is over. */
+  record Forget(Pid<UserMessage> user) implements RoomMessage {}
 
   record Detach(Pid<UserMessage> user) implements RoomMessage {}
 

@@ -6,6 +6,7 @@ import dev.troupe.process.Down;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Interrupted;
@@ -20,6 +21,7 @@ import dev.troupe.tidewire.chat.UserMessage.Change;
 import dev.troupe.tidewire.chat.UserMessage.Open;
 import dev.troupe.tidewire.chat.UserMessage.Welcome;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,22 +75,53 @@ final class Session implements Behavior<SessionMessage> {
         self.stop();
       }
       case SignIn _ -> signIn(self);
+      case Cue cue -> onCue(self, cue);
     }
   }
 
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
+    if (user == null || user.equals(down.pid())) { // Not if that one has a successor by now.
+      interrupt(self, down.reason());
+    }
+  }
+
+  void interrupt(Context<SessionMessage> self, Reason reason) throws Exception {
     watching = false;
     if (user != null) {
       user = null;
-      client.onNotice(new Interrupted(down.reason()));
+      client.onNotice(new Interrupted(reason));
       signIn(self);
+    }
+  }
+
+  CompletableFuture<Pid<UserMessage>> reachUser() {
+    return chat.users().get(client.user()).reach();
+  }
+
+  /** The session is monitoring {@code found}, and gets its notices. */
+  void belongTo(Context<SessionMessage> self, Pid<UserMessage> found) {
+    user = found;
+    if (!found.node().equals(self.pid().node())) {
+      chat.strays().add(found, self.processes().nanoTime());
+    }
+  }
+
+  private void onCue(Context<SessionMessage> self, Cue cue) throws Exception {
+    if (cue instanceof Cue.Pause(var moving, var reply)) {
+      reply.send(moving.equals(user));
+      if (moving.equals(user)) {
+        Runnable onTrouble = () -> chat.strays().onTrouble(self.processes().nanoTime());
+        self.become(new Interlude(self, this, moving, onTrouble));
+      }
+    } else if (cue instanceof Cue.Resumed resumed && resumed.successor().equals(user)) {
+      client.onNotice(new Live(resumed.room()));
     }
   }
 
   private void signIn(Context<SessionMessage> self) {
     self.onComplete(
-        chat.users().get(client.user()).reach(),
+        reachUser(),
         found -> signIn(self, found),
         _ -> self.sendAfter(Chat.retryDelay(), new SignIn()));
   }
@@ -116,7 +149,7 @@ final class Session implements Behavior<SessionMessage> {
       present = true; // The entry goes by itself when this process does.
       var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
     }
-    user = welcome.user();
+    belongTo(self, welcome.user());
     client.onNotice(new SignedIn(welcome.rooms()));
     for (String room : welcome.live()) {
       client.onNotice(new Live(room));

@@ -1,4 +1,5 @@
 package dev.troupe.tidewire.chat;
 
 /** All that a session accepts. A client sends it {@link Request}s only. */
-public sealed interface SessionMessage permits Request, Notice, Session.SignIn, Watches.Changed {}
+public sealed interface SessionMessage
+    permits Request, Notice, Cue, Session.SignIn, Watches.Changed {}

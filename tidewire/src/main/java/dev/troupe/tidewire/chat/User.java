@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
 import dev.troupe.names.Kept;
@@ -22,14 +23,18 @@ import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.Notice.Said;
 import dev.troupe.tidewire.chat.Notice.Unconfirmed;
 import dev.troupe.tidewire.chat.RoomMessage.Attach;
+import dev.troupe.tidewire.chat.RoomMessage.Attached;
 import dev.troupe.tidewire.chat.RoomMessage.Detach;
 import dev.troupe.tidewire.chat.UserMessage.Change;
+import dev.troupe.tidewire.chat.UserMessage.Invite;
 import dev.troupe.tidewire.chat.UserMessage.Open;
 import dev.troupe.tidewire.chat.UserMessage.Reattach;
 import dev.troupe.tidewire.chat.UserMessage.RoomsChanged;
 import dev.troupe.tidewire.chat.UserMessage.Welcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +86,9 @@ final class User implements Behavior<UserMessage> {
 
   private boolean knowsRooms;
 
+  /** How many joins and leaves are being written. */
+  private short saving;
+
   User(Chat chat, String name) {
     this.chat = chat;
     this.name = name;
@@ -100,6 +108,7 @@ final class User implements Behavior<UserMessage> {
       case Open open -> open(self, open);
       case Change change -> save(self, change);
       case RoomsChanged changed -> follow(self, changed);
+      case Invite invite -> Parting.consider(self, this, chat.user(name), invite);
       case Reattach(var room) ->
           find(room).filter(Membership::isIdle).ifPresent(found -> attach(self, found));
     }
@@ -115,15 +124,37 @@ final class User implements Behavior<UserMessage> {
     }
   }
 
-  private void open(Context<UserMessage> self, Open open) {
-    if (!sessions.contains(open.session())) {
-      sessions =
-          Stream.concat(sessions.stream(), Stream.of(open.session())).collect(toUnmodifiableList());
-      self.monitor(open.session());
+  List<Pid<SessionMessage>> sessions() {
+    return sessions;
+  }
+
+  /** Whether every room is live, and no join or leave is under way. */
+  boolean isSettled() {
+    return knowsRooms
+        && saving == 0
+        && unanswered.isEmpty()
+        && memberships.stream().allMatch(each -> each.live);
+  }
+
+  /** The rooms of a settled user, by name. */
+  Map<String, Pid<RoomMessage>> rooms() {
+    return memberships.stream()
+        .collect(toMap(each -> each.room.id(), each -> Objects.requireNonNull(each.asked)));
+  }
+
+  private void admit(Context<UserMessage> self, Pid<SessionMessage> session) {
+    if (!sessions.contains(session)) {
+      sessions = Stream.concat(sessions.stream(), Stream.of(session)).collect(toUnmodifiableList());
+      self.monitor(session);
     }
+  }
+
+  private void open(Context<UserMessage> self, Open open) {
+    boolean known = sessions.contains(open.session());
+    admit(self, open.session());
     var rooms = memberships.stream().map(each -> each.room.id()).toList();
     var live = memberships.stream().filter(each -> each.live).map(each -> each.room.id()).toList();
-    open.reply().send(new Welcome(self.pid(), rooms, live));
+    open.reply().send(new Welcome(self.pid(), rooms, live, known));
   }
 
   private void save(Context<UserMessage> self, Change change) {
@@ -134,9 +165,11 @@ final class User implements Behavior<UserMessage> {
     }
     SharedSet<String> rooms = chat.roomsOf(name);
     var write = change.join() ? rooms.add(change.room()) : rooms.remove(change.room());
+    saving++;
     self.onComplete(
         write.outcome(),
         outcome -> {
+          saving--;
           switch (outcome) {
             case WriteOutcome.Acknowledged _ -> answerInTime(change);
             case WriteOutcome.Refused(var why, var _) -> {
@@ -180,20 +213,34 @@ final class User implements Behavior<UserMessage> {
   private void attach(Context<UserMessage> self, Membership membership, Pid<RoomMessage> room) {
     membership.asked = room;
     membership.monitor = self.monitor(room);
-    self.<RoomMessage, Boolean>ask(
+    self.<RoomMessage, Attached>ask(
         room,
         reply -> new Attach(self.pid(), name, reply),
         Chat.PATIENCE,
         outcome -> {
-          if (outcome instanceof Outcome.Replied && membership.monitor != null) {
+          if (outcome instanceof Outcome.Replied<Attached>(var attached)
+              && membership.monitor != null) {
+            announce(self, membership.room.id(), attached);
             membership.asking = false;
             membership.live = true;
-            self.sendAll(sessions, new Live(membership.room.id()));
             answer();
           } else {
             attachLater(self, membership);
           }
         });
+  }
+
+  /** A predecessor's sessions are taken over with the first room only, or they could miss posts. */
+  private void announce(Context<UserMessage> self, String room, Attached attached) {
+    if (attached.estate().isEmpty()) {
+      self.sendAll(sessions, new Live(room));
+      return;
+    }
+    Estate estate = attached.estate().get();
+    if (memberships.stream().noneMatch(each -> each.live)) {
+      estate.sessions().forEach(session -> admit(self, session));
+    }
+    self.sendAll(sessions, new Cue.Resumed(estate.user(), self.pid(), room));
   }
 
   private void attachLater(Context<UserMessage> self, Membership membership) {

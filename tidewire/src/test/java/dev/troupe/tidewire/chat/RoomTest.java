@@ -14,6 +14,7 @@ import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.RoomMessage.Attach;
+import dev.troupe.tidewire.chat.RoomMessage.Attached;
 import dev.troupe.tidewire.chat.RoomMessage.Detach;
 import dev.troupe.tidewire.chat.RoomMessage.Say;
 import java.time.Duration;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class RoomTest {
   @Test
   void anOverloadedRoomRefusesUntilItHasCaughtUp(
-      Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Boolean> attached) {
+      Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Attached> attached) {
     Pid<RoomMessage> room =
         testbed
             .processes()
@@ -54,7 +55,7 @@ class RoomTest {
 
   @Test
   void onAStrainedNodeABusyRoomRefusesOnceItsCreditIsSpent(
-      Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Boolean> attached) {
+      Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Attached> attached) {
     long now = testbed.processes().nanoTime();
     var admission = new Admission(now);
     IntStream.range(0, Admission.MOST_OPEN / 2).forEach(_ -> admission.admit(now, now));
@@ -72,7 +73,7 @@ class RoomTest {
 
   @Test
   void aRoomStopsOnlyOnceItHasBeenEmptyForAWhile(
-      Testbed testbed, Probe<UserMessage> user, Probe<Boolean> attached) {
+      Testbed testbed, Probe<UserMessage> user, Probe<Attached> attached) {
     Pid<RoomMessage> room = testbed.processes().spawn(new Room("quiet", new Admission(0)));
     user.monitor(room);
     room.send(new Attach(user.pid(), "ada", attached.pid()));

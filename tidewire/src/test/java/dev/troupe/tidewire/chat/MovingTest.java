@@ -1,0 +1,259 @@
+package dev.troupe.tidewire.chat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.node.ClusterFolder;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.Node;
+import dev.troupe.process.CallFailedException;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.UserMessage.Excuse;
+import dev.troupe.tidewire.chat.UserMessage.Invite;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.awaitility.core.ConditionFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Users that start on node 1, with sessions on node 0 and rooms on node 2. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class MovingTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final RestartLimit LIMIT = new RestartLimit(1000, Duration.ofSeconds(1));
+  private static final ConditionFactory SOON =
+      await().atMost(PATIENCE).pollInterval(Duration.ofMillis(5));
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Chat> chats = new ArrayList<>();
+
+  /** Checks that posts come without a hole or a repeat, while their room is said to be live. */
+  private final class Listener implements Client {
+    final String name;
+    final Map<String, Long> lastOfLive = new ConcurrentHashMap<>();
+    final Queue<Notice> upsets = new ConcurrentLinkedQueue<>();
+    final Queue<String> errors = new ConcurrentLinkedQueue<>();
+    final Semaphore answers = new Semaphore(0);
+    volatile @Nullable Pid<SessionMessage> session;
+    volatile boolean signedIn;
+
+    Listener(int node, String name, List<String> rooms) {
+      this.name = name;
+      rooms.forEach(room -> chats.get(2).room(room).start(Placement.NEAR_CALLER).join());
+      chats.get(1).roomsOf(name).addAll(rooms).retrying(PATIENCE).join();
+      chats.get(1).user(name).start(Placement.NEAR_CALLER).join();
+      chats.get(node).open(this).join();
+      awaitLive(rooms);
+    }
+
+    void awaitLive(List<String> rooms) {
+      SOON.until(() -> signedIn && lastOfLive.keySet().containsAll(rooms));
+    }
+
+    @Override
+    public String user() {
+      return name;
+    }
+
+    @Override
+    public void onStart(Pid<SessionMessage> started) {
+      session = started;
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+      switch (notice) {
+        case Notice.SignedIn _ -> signedIn = true;
+        case Notice.Live(var room) -> lastOfLive.putIfAbsent(room, 0L);
+        case Notice.Said said -> {
+          Long last = lastOfLive.replace(said.room(), said.number());
+          if (last != null && last != 0 && said.number() != last + 1) {
+            errors.add(said + " after " + last);
+          }
+        }
+        case Notice.Accepted _, Notice.Done _ -> answers.release();
+        default -> onUpset(notice);
+      }
+    }
+
+    private void onUpset(Notice notice) {
+      upsets.add(notice);
+      if (notice instanceof Notice.Gap gap) {
+        lastOfLive.remove(gap.room());
+      } else if (notice instanceof Notice.Interrupted) {
+        signedIn = false;
+        lastOfLive.clear();
+      } else {
+        answers.release();
+      }
+    }
+
+    @Override
+    public void onFailure(Reason reason, boolean restarting) {
+      errors.add(reason.toString());
+    }
+
+    void request(Request request) {
+      Objects.requireNonNull(session).send(request);
+      answers.acquireUninterruptibly();
+    }
+
+    /** Posts to each room in turn, one at a time, until {@code end}. */
+    CompletableFuture<?> chatter(List<String> rooms, CompletableFuture<?> end) {
+      Runnable posting =
+          () -> {
+            while (!end.isDone()) {
+              rooms.forEach(room -> request(new Request.Post(0, room, "hi", System.nanoTime())));
+            }
+          };
+      return CompletableFuture.runAsync(posting, Thread.ofPlatform().daemon()::start);
+    }
+  }
+
+  @BeforeAll
+  void start(@TempDir Path folder) {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    List<Plan> plans =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("d")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    plans.forEach(
+        plan ->
+            nodes.add(
+                Node.fromFile(cluster.configuration(plan.name())).messages(messages).start()));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    // Only node 2 invites by itself.
+    for (int node = 0; node < nodes.size(); node++) {
+      chats.add(new Chat(nodes.get(node), LIMIT, node == 2 ? Duration.ZERO : Duration.ofHours(1)));
+    }
+  }
+
+  @AfterAll
+  void stop() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aUserFollowsItsSessionUnasked() {
+    var ada = new Listener(2, "ada", List.of("attic"));
+    SOON.until(() -> nodeOf("ada").equals("n2"));
+    ada.request(new Request.Join(0, "annexe"));
+    assertThat(ada.upsets).isEmpty();
+  }
+
+  @Test
+  void aMoveCostsItsSessionsNoPostAndNoSignal() {
+    List<String> rooms = List.of("barn", "bath", "bay");
+    var end = new CompletableFuture<Boolean>();
+    var posting = new Listener(1, "bob", rooms).chatter(rooms, end);
+    for (int round = 0; round < 5; round++) {
+      var phone = new Listener(0, "bea" + round, rooms);
+      var laptop = new Listener(0, phone.name, rooms);
+      var moved = new CompletableFuture<Boolean>();
+      var tablet = new Listener(0, phone.name, rooms);
+      var postingToo = tablet.chatter(rooms, moved);
+
+      SOON.until(() -> invite(phone.name).join().equals(Kept.MOVED));
+      // These wait for the end of the laptop's interlude, which may be before the phone's.
+      laptop.request(new Request.Join(0, "bench" + round));
+      phone.request(new Request.Join(0, "bed" + round));
+      moved.complete(true);
+      postingToo.join();
+
+      assertThat(List.of(phone.errors, laptop.errors, phone.upsets, laptop.upsets, tablet.upsets))
+          .allMatch(Queue::isEmpty);
+    }
+    end.complete(true);
+    posting.join();
+  }
+
+  @Test
+  void aUserWithSessionsOnTwoNodesStays() {
+    new Listener(0, "cy", List.of());
+    new Listener(1, "cy", List.of());
+    assertThat(invite("cy").join()).isEqualTo(Excuse.NEEDED_ELSEWHERE);
+  }
+
+  @Test
+  void aDeathDuringAMoveLosesNothingUnsignalled() {
+    List<String> rooms = List.of("den", "dock");
+    var end = new CompletableFuture<Boolean>();
+    var posting = new Listener(1, "dan", rooms).chatter(rooms, end);
+    List<Listener> listeners = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      var listener = new Listener(0, "dee" + round, rooms);
+      listeners.add(listener);
+      Chat chat = chats.getFirst();
+      Pid<?> victim = (round % 4 == 0 ? chat.room("den") : chat.user(listener.name)).reach().join();
+      var _ = invite(listener.name);
+      LockSupport.parkNanos(round * 50_000L);
+      nodes.getFirst().kill(victim);
+    }
+    end.complete(true);
+    posting.join();
+
+    var last = new Listener(1, "dot", rooms);
+    SOON.until(
+        () -> {
+          rooms.forEach(room -> last.request(new Request.Post(0, room, "bye", System.nanoTime())));
+          LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+          return listeners.stream().allMatch(each -> each.lastOfLive.equals(last.lastOfLive));
+        });
+    assertThat(listeners).allSatisfy(listener -> assertThat(listener.errors).isEmpty());
+  }
+
+  @Test
+  void onlyARunningProcessMovesAndOnlyToANodeInReach() {
+    Kept<?> user = chats.getFirst().user("eve");
+    assertThat(user.moveTo("n1").join()).isFalse();
+    Pid<?> first = user.start(Placement.NEAR_CALLER).join();
+    assertThat(user.moveTo("n9").join()).isFalse();
+    assertThat(user.moveTo("n0").join()).isTrue();
+    assertThat(nodes.getFirst().isAlive(first)).isTrue();
+
+    var down = nodes.getFirst().whenDown(first);
+    SOON.until(() -> user.moveTo("n1").join());
+    assertThat(down.join()).isEqualTo(Kept.MOVED);
+  }
+
+  /** From node 0. Gives an excuse, or the reason for the user's end. */
+  private CompletableFuture<Object> invite(String user) {
+    return chats
+        .getFirst()
+        .users()
+        .get(user)
+        .<Excuse>ask(Invite::new, PATIENCE)
+        .handle((excuse, failure) -> excuse != null ? excuse : reasonOf(failure));
+  }
+
+  private static Reason reasonOf(Throwable failure) {
+    return ((CallFailedException) failure).reason();
+  }
+
+  private String nodeOf(String user) {
+    return chats.getFirst().user(user).whereIs().join().map(it -> it.node().name()).orElse("");
+  }
+}
