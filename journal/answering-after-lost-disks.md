@@ -42,9 +42,8 @@ add therefore costs two writes, and one that met its predecessor only in repair 
 On the way we found, by reading, that a row which arrived *after* its successor was reported as replaced too. Its writer would have removed
 it everywhere, while the successor might be on one disk.
 
-A remove with an unknown outcome hides a row in the same way. A node now remembers its last 50,000, and the same remove made again names
-their dots too. **Still possible:** the second remove is made on another node, cannot reach a home that has the row, and the disks that know
-of the first are then lost. To close that, replicas would have to keep removed rows until they know that three disks have the removal.
+A remove with an unknown outcome hides a row in the same way. At first a node remembered its last 50,000, and the same remove made again named
+their dots too. That did not help a second remove on another node, so now [every removal leaves a trace](completing-half-done-removals.md).
 
 ## A scenario that aims
 Most checks bite only on what was written before a calm, and random faults seldom follow a calm with five blows to one group. `siege` does

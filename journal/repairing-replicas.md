@@ -21,7 +21,8 @@ and 2.90 s, which leaves little slack.
 
 **What grows.** A writer's id is new at each start and is never retired. Measured with 24,000 of them in one shard, which is
 100 deploys of 120 nodes that use presence: 23 bytes each on disk, 244 on the heap, and 23 in every pull of that shard, which
-then takes 550 KB and 21 ms to prepare. With 13 shards a node that is 76 MB of heap. Retiring ids is not built, and a long-lived
+then takes 550 KB and 21 ms to prepare. With 13 shards a node that is 76 MB of heap. With 240,000, which is 1,000 such deploys, a ledger
+loaded as at a start took 79 MB, its outline 5.5 MB and 114 ms, and the answer to that 302 ms (on busy cores). Retiring ids is not built, and a long-lived
 large cluster needs it. Holders of hints were at first sent the whole outline too; now they get [only their own writers' part](healing-under-load.md).
 
 ## What the simulator found

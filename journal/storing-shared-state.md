@@ -45,10 +45,10 @@ Real nodes with TLS on a 32-core machine that was busy with other work throughou
 | `bin/micro`, 12 shared cores | runs | Pekko, from its notes and not run in turn | aim |
 | --- | --- | --- | --- |
 | `durable_writes_per_s` | 28,100; and 13,500 and 18,300 while another test filled the same disk; on 4 cores, 19,700 and 22,000 | 1,000 to 1,200 | 20 times: on the edge, 11 to 28 times |
-| `keys_to_joiner_s` | 3.8, 3.8, 4.3 | 10 to 19 | a tenth: **missed** |
+| `keys_to_joiner_s` | 0.5 and 0.8; at first 3.8, 3.8 and 4.3 | 10 to 19 | a tenth: met, [later](keeping-leases-under-a-backlog.md#a-joiner-need-not-wait) |
 
-Of the joiner's time, moving 15,174 keys is 0.55 to 0.8 s. Before that it gets no seat for 3 s, while it waits out the leases
-on names that an earlier start might have given.
+Of the joiner's first time, moving 15,174 keys was 0.55 to 0.8 s. Before that it got no seat for 3 s, while it waited out the leases
+on names that an earlier start might have given. It no longer does.
 
 ## Subscriptions were sized for the wrong use
 

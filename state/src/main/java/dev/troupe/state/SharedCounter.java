@@ -13,6 +13,6 @@ public interface SharedCounter extends Shared<Long, Long> {
     return add(1);
   }
 
-  /** Goes back to zero, but a node that adds concurrently keeps all of its share. */
+  /** Goes back to zero, but a node that adds concurrently may keep all of its share. */
   Write reset();
 }
