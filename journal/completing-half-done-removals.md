@@ -45,7 +45,7 @@ Not as it was. In `siege` we added a blow that strands a home, first alone and t
 another erases a settled value. The old code passed 400 seeds of that, and failed only 2 of 150 with longer cuts, at least one by another bug (below). The second node came at
 once, while it could still see the row on the other homes. With 6 s between them, **the old code fails 9 of 132 seeds** by this bug.
 
-## Three more, found by reading
+## Four more, found by reading
 Each has a story.
 
 - **A `track` with an unknown outcome could remove a living process.** The removal of its old entry was sent until it was acknowledged, but
@@ -55,5 +55,7 @@ Each has a story.
   total, and only a home could have said that it was gone. Now such an increment starts a new share, one for as long as nobody comes or goes.
 - **A read of a large map could miss an entry** that was set between two slices: the slice ended at the entry's row, and the row that replaced it
   sorted just before. Slices now end between places.
-
-One is left, and is in the [limits](../docs/state.md#limits): two nodes' `set`s beyond a cut can uncover the older value of the first.
+- **A register's old value came back with no disk lost.** A sets it, is cut off from the homes and sets it again; B replaces that; after the heal
+  the first value is there too, since the row that would have displaced it is gone. We first meant to list this as a limit, but `set` promises to
+  replace its own node's values. A node now remembers its dots in 100,000 registers and names them. For one that it may have forgotten, it must
+  see all its own writes, as for a remove.

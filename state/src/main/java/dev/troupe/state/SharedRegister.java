@@ -7,7 +7,9 @@ import java.util.Set;
  * subscriber is told each new set of values.
  */
 public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
-  /** Replaces the values that this node wrote, or that the nodes in its reach have. */
+  /**
+   * Replaces the values that this node wrote since it started, or that the nodes in its reach have.
+   */
   Write set(T value);
 
   /** Removes the values. */

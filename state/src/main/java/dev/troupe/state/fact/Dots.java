@@ -135,6 +135,7 @@ public final class Dots {
   /** Keeps each run of consecutive dots in a few bytes of memory. */
   public void compact() {
     byWriter.values().forEach(RoaringBitmap::runOptimize);
+    byWriter.values().forEach(RoaringBitmap::trim);
   }
 
   /** Whether there are none. */

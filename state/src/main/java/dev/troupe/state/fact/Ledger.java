@@ -26,6 +26,9 @@ public final class Ledger {
       if (++changes % CHANGES_BETWEEN_COMPACTIONS == 0) {
         seen.runOptimize();
         removed.runOptimize();
+        // Runs that have since joined up would keep the room that they took.
+        seen.trim();
+        removed.trim();
       }
     }
 

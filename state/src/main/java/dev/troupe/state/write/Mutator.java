@@ -45,6 +45,7 @@ public final class Mutator {
   private final Tallies tallies;
   private final Traces traces;
   private final OwnWrites ownWrites;
+  private final OwnValues ownValues = new OwnValues();
   private long writtenBytes;
 
   /** With fewer than {@code copies} members in reach, mutations are refused. */
@@ -99,21 +100,40 @@ public final class Mutator {
   }
 
   private void replace(int shard, Replace replace, Consumer<Ending> done) {
+    Optional<Dots> own = ownValues.at(shard, new Spot(replace.key(), replace.place()));
     observe(
         replace,
         Scan.all(replace.key(), replace.place()),
         Bytes.EMPTY,
-        Bytes.EMPTY,
+        own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         done,
         seen -> {
-          Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
-          Delta delta = traces.completing(shard, List.of(row), seen.traces());
-          Dots replaced = Dots.of(seen.slice().rows());
-          write(
-              replace,
-              traces.removing(delta, replace.key(), replace.place(), replaced),
-              false,
-              done);
+          if (own.isPresent() || seen.hasSeenAll()) {
+            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), done);
+          } else {
+            done.accept(
+                Ending.declined(replace, WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen)));
+          }
+        });
+  }
+
+  private void replaceObserved(
+      int shard, Replace replace, Answer seen, Dots own, Consumer<Ending> done) {
+    Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
+    Dots replaced = Dots.of(seen.slice().rows());
+    replaced.addAll(own);
+    own.add(row.writer(), row.counter());
+    ownValues.put(shard, new Spot(replace.key(), replace.place()), own);
+    Delta completing = traces.completing(shard, List.of(row), seen.traces());
+    write(
+        replace,
+        traces.removing(completing, replace.key(), replace.place(), replaced),
+        false,
+        ending -> {
+          if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
+            own.removeAll(replaced);
+          }
+          done.accept(ending);
         });
   }
 
@@ -142,8 +162,8 @@ public final class Mutator {
     send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), done);
   }
 
-  private static String doubt(Remove remove, Answer seen) {
-    String doubt = "no home of '" + remove.key() + "' could say for sure what there is to remove";
+  private static String doubt(Mutation mutation, Answer seen) {
+    String doubt = "no home of '" + mutation.key() + "' could say for sure what there is to remove";
     return seen.caughtUp()
         ? doubt
             + ": some of this node's writes are only on disks out of reach. If all three of those"

@@ -21,14 +21,6 @@ final class Tallies {
   private static final int REMEMBERED = 100_000;
   private static final long NEVER = -1;
 
-  /** Comparable, so that keys whose hashes were made to collide cost a hash map little. */
-  private record Counter(String key, Bytes place) implements Comparable<Counter> {
-    @Override
-    public int compareTo(Counter other) {
-      return key.equals(other.key) ? place.compareTo(other.place) : key.compareTo(other.key);
-    }
-  }
-
   private static final class Share {
     final long first;
     long latest;
@@ -48,7 +40,7 @@ final class Tallies {
   private final Peers peers;
   private final Mint mint;
   private final Traces traces;
-  private final LinkedHashMap<Counter, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Spot, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
 
   Tallies(Peers peers, Mint mint, Traces traces) {
     this.peers = peers;
@@ -103,7 +95,7 @@ final class Tallies {
     }
   }
 
-  private static Counter counter(Mutation.Increment increment) {
-    return new Counter(increment.key(), increment.place());
+  private static Spot counter(Mutation.Increment increment) {
+    return new Spot(increment.key(), increment.place());
   }
 }

@@ -8,7 +8,7 @@
  * be sent to, and Troupe loses no message without firing that monitor.
  *
  * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code User} and
- * {@code Session}. A user that runs apart from its sessions is fetched by their node's {@code Porter};
- * {@code Parting} tells how, and only then does a room hold any posts.
+ * {@code Session}. A user that runs apart from its sessions is fetched by their node's {@code
+ * Porter}; {@code Parting} tells how, and only then does a room hold any posts.
  */
 package dev.troupe.tidewire.chat;

@@ -51,6 +51,13 @@ final class RegisterWorkload implements Workload {
       Attempt write = writes.get(value);
       if (values.contains(value)) {
         check(!write.isRefused(), "%s holds %s", key, write);
+        check(
+            writes.stream()
+                .noneMatch(
+                    w -> w.isAcknowledged() && w.node.equals(write.node) && w.began > write.ended),
+            "%s holds %s, which its own node has replaced",
+            key,
+            write);
       } else if (write.isAcknowledged()) {
         check(
             writes.stream().anyMatch(w -> w != write && !w.isRefused() && w.ended > write.began),

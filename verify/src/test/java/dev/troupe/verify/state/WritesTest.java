@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.state.Kind;
 import dev.troupe.state.SharedCounter;
+import dev.troupe.state.SharedRegister;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.StateUnavailableException;
@@ -283,6 +285,38 @@ class WritesTest {
       assertThat(story.await(counter.read())).isEqualTo(5);
       assertThat(story.on(story.homes(KEY).getFirst()).metrics().rows()).isOne();
     }
+  }
+
+  @Test
+  void aValueThatItsWriterReplacedBeyondACutDoesNotComeBack() {
+    var story = new Story(8, 6);
+    List<Machine> others = story.others(KEY);
+    SharedRegister<String> register = story.on(others.getFirst()).register(KEY, String.class);
+    story.await(register.set("first"));
+    var cut = story.isolate(others);
+    story.pass(4_000);
+    story.await(register.set("second"));
+    story.await(story.on(others.getLast()).register(KEY, String.class).set("third"));
+    cut.heal();
+    story.awaitRest();
+
+    assertThat(story.await(register.read())).containsOnly("third");
+  }
+
+  @Test
+  void aSetIsRefusedIfItsNodeHasForgottenAnOlderValueThatIsOutOfReach() {
+    var story = new Story(8, 6);
+    List<Machine> others = story.others(KEY);
+    var map = story.on(others.getFirst()).map(KEY, Integer.class, Kind.register(Integer.class));
+    story.await(
+        Clients.all(IntStream.rangeClosed(0, 100_000).mapToObj(n -> map.at(n).set(n)).toList()));
+    var cut = story.isolate(others);
+    story.pass(4_000);
+
+    assertThat(story.await(map.at(0).set(-1).outcome())).isInstanceOf(Refused.class);
+    story.await(map.at(100_000).set(-1));
+    cut.heal();
+    story.await(map.at(0).set(-1).retrying(Duration.ofSeconds(10)));
   }
 
   @Test

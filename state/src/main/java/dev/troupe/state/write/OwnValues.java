@@ -1,0 +1,36 @@
+package dev.troupe.state.write;
+
+import dev.troupe.state.fact.Dots;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+
+/**
+ * This node's rows in the registers that it has set last, so that its next {@code set} can name
+ * them while they are out of reach. To displace them is not enough: another node may replace the
+ * later row before the two have met.
+ */
+final class OwnValues {
+  private static final int REMEMBERED = 100_000;
+
+  private record Standing(int shard, Dots dots) {}
+
+  private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
+  private final BitSet shardsWithForgotten = new BitSet();
+
+  /** Those that are not known to be removed on three disks; unless they may have been forgotten. */
+  Optional<Dots> at(int shard, Spot register) {
+    Standing standing = registers.get(register);
+    if (standing != null) {
+      return Optional.of(standing.dots);
+    }
+    return shardsWithForgotten.get(shard) ? Optional.empty() : Optional.of(new Dots());
+  }
+
+  void put(int shard, Spot register, Dots dots) {
+    registers.putLast(register, new Standing(shard, dots));
+    if (registers.size() > REMEMBERED) {
+      shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
+    }
+  }
+}
