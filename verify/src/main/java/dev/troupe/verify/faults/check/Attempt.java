@@ -22,6 +22,11 @@ record Attempt(Entry<Fact.Writing> start, @Nullable Entry<Fact.Written> end) {
     return start.fact().action().equals(action);
   }
 
+  /** Whether it is of a register, flag or map, and not of a set or counter. */
+  boolean isOfValue() {
+    return is("set") || is("enable") || is("clear");
+  }
+
   boolean isAcknowledged() {
     return end != null && end.fact().outcome().equals("Acknowledged");
   }
@@ -41,6 +46,17 @@ record Attempt(Entry<Fact.Writing> start, @Nullable Entry<Fact.Written> end) {
   /** When it may have taken effect. Unless it was acknowledged, that has no end. */
   Span span() {
     return new Span(start.time(), end != null && isAcknowledged() ? end.time() : Weather.NEVER);
+  }
+
+  /** When its node stopped working on it. */
+  long over() {
+    return end == null ? start.life().ended() : end.time();
+  }
+
+  /** Whether no word of another write can have reached this one's node before it ended. */
+  boolean wasApart(Attempt other, Circumstances circumstances) {
+    var between = new Span(other.start.time(), span().to());
+    return !circumstances.inEarshot(other.machine(), between).contains(machine());
   }
 
   @Override

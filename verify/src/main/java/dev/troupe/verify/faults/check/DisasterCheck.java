@@ -114,10 +114,9 @@ final class DisasterCheck {
   }
 
   private long acknowledgedOn(Set<String> side, Span span) {
-    return history
-        .during(span, Fact.Written.class)
-        .filter(it -> side.contains(it.life().machine()))
-        .filter(it -> it.fact().outcome().equals("Acknowledged"))
+    return Attempt.allIn(history).stream()
+        .filter(it -> !it.isOfValue() && it.isAcknowledged())
+        .filter(it -> side.contains(it.machine()) && span.contains(it.over()))
         .count();
   }
 

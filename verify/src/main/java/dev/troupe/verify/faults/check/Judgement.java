@@ -25,6 +25,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new SignalCheck(history, circumstances).judge(transcripts),
             new NameCheck(history, circumstances).judge(),
             new StateCheck(history, circumstances, weather).judge(),
+            new ValueCheck(history, circumstances, weather).judge(),
             new LimitCheck().judge(history),
             disasters.judgeCrowds(),
             disasters.judgeFloods(),

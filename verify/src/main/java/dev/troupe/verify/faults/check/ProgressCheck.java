@@ -32,10 +32,12 @@ final class ProgressCheck {
   private final Verdict verdict = new Verdict("Progress");
   private final History history;
   private final Weather weather;
+  private final List<Attempt> writes;
 
   ProgressCheck(History history, Weather weather) {
     this.history = history;
     this.weather = weather;
+    writes = Attempt.allIn(history);
   }
 
   Verdict judge() {
@@ -75,10 +77,8 @@ final class ProgressCheck {
     Set<Life> nodes = Set.copyOf(weather.living(span.to()));
     demandAll("a node heard no message", late, nodes, recorders(late, Fact.Heard.class, _ -> true));
     demandAll(
-        "a node had no write acknowledged",
-        late,
-        nodes,
-        recorders(late, Fact.Written.class, it -> it.outcome().equals("Acknowledged")));
+        "a node had no write acknowledged", late, nodes, writers(late, it -> !it.isOfValue()));
+    demandAll("a node set no value", late, nodes, writers(late, it -> it.is("set")));
     demandAll(
         "a node was given no name",
         late,
@@ -127,9 +127,11 @@ final class ProgressCheck {
   private void checkEveryKeyIsRead(Span before, Span finale) {
     var settled = new Span(weather.settled(finale.from()), finale.to());
     Stream<Map.Entry<String, String>> reads =
-        Stream.concat(
-            facts(settled, Fact.ReadSet.class).map(it -> Map.entry(it.key(), it.source())),
-            facts(settled, Fact.ReadCounter.class).map(it -> Map.entry(it.key(), it.source())));
+        Stream.of(
+                facts(settled, Fact.ReadSet.class).map(it -> Map.entry(it.key(), it.source())),
+                facts(settled, Fact.ReadValues.class).map(it -> Map.entry(it.key(), it.source())),
+                facts(settled, Fact.ReadCounter.class).map(it -> Map.entry(it.key(), it.source())))
+            .flatMap(Function.identity());
     Set<String> onThreeReplicas =
         reads
             .distinct()
@@ -161,6 +163,13 @@ final class ProgressCheck {
   private void demandAll(String violation, Span span, Set<?> wanted, Set<?> seen) {
     List<?> missing = wanted.stream().filter(it -> !seen.contains(it)).toList();
     verdict.demand(missing.isEmpty(), violation, span, missing);
+  }
+
+  private Set<Life> writers(Span span, Predicate<Attempt> counts) {
+    return writes.stream()
+        .filter(it -> it.isAcknowledged() && span.contains(it.over()) && counts.test(it))
+        .map(it -> it.start().life())
+        .collect(toSet());
   }
 
   private <F extends Fact> Set<Life> recorders(Span span, Class<F> kind, Predicate<F> counts) {

@@ -54,7 +54,7 @@ final class StateCheck {
     verdict.countIf(!write.isAcknowledged() && !write.isRefused(), "unknown");
     verdict.countIf(write.isAcknowledged() && write.retries() > 0, "increments settled by a retry");
     // A remove that finds nothing to undo has nothing to store.
-    if (write.isAcknowledged() && !write.is("remove")) {
+    if (write.isAcknowledged() && !write.is("remove") && !write.is("clear")) {
       List<String> disks =
           circumstances.inEarshot(write.machine(), write.span()).stream()
               .filter(machine -> !circumstances.storedNothing(machine, write.span()))
@@ -137,12 +137,7 @@ final class StateCheck {
   private boolean mayUndo(Attempt remove, Attempt add) {
     return remove.is("remove")
         && remove.span().to() >= add.start().time() - circumstances.clockError()
-        && !wereApart(remove, add);
-  }
-
-  private boolean wereApart(Attempt remove, Attempt add) {
-    var span = new Span(add.start().time(), remove.span().to());
-    return !circumstances.inEarshot(add.machine(), span).contains(remove.machine());
+        && !remove.wasApart(add, circumstances);
   }
 
   private void countContests(List<Attempt> writes) {
@@ -151,7 +146,10 @@ final class StateCheck {
         verdict.countIf(
             writes.stream()
                 .filter(add -> add.is("add") && add.isAcknowledged())
-                .anyMatch(add -> add.start().time() < remove.span().to() && wereApart(remove, add)),
+                .anyMatch(
+                    add ->
+                        add.start().time() < remove.span().to()
+                            && remove.wasApart(add, circumstances)),
             "removes against an add across a cut");
       }
     }

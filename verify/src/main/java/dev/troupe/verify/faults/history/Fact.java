@@ -131,14 +131,26 @@ public sealed interface Fact {
   /** A read of who is present. */
   record RollCall(int place, long began, String visitors) implements Fact {}
 
-  /** A write is about to be made: an {@code add}, a {@code remove} or an {@code increment}. */
-  record Writing(long write, String key, String action, long element) implements Fact {}
+  /**
+   * A write is about to be made: an {@code add}, a {@code remove} or an {@code increment}; or a
+   * {@code set}, {@code enable} or {@code clear} of an entry, which for a register or flag is 0.
+   */
+  record Writing(long write, String key, String action, long element) implements Fact {
+    /** The element of a {@code clear} of a whole map. */
+    public static final int EVERY_ENTRY = -1;
+  }
 
   /** A write was {@code Acknowledged} or {@code Refused}, or is {@code Unknown}. */
   record Written(long write, String outcome, int retries) implements Fact {}
 
   /** A read of a set, from a named replica, from {@code any} or from a {@code subscription}. */
   record ReadSet(String key, String source, long began, String elements) implements Fact {}
+
+  /** A read of a register, flag or map, as a sorted list of {@code entry=value}. */
+  record ReadValues(String key, String source, long began, String values) implements Fact {
+    /** The values of a flag that is true. */
+    public static final String ENABLED = "0=true";
+  }
 
   /** A read of a counter. */
   record ReadCounter(String key, String source, long began, long value) implements Fact {}

@@ -62,6 +62,7 @@ public final class LoadedNode {
     new Vigils(node, recorder).start(working);
     new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
+    new Values(node, recorder).start(working, watching);
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
     return loaded;
   }
