@@ -66,7 +66,8 @@ public final class Chat {
     this(node, limit, Porter.REST);
   }
 
-  Chat(Node node, RestartLimit limit, Duration beforeAMove) {
+  /** The same, with a user following its sessions once there has been calm for so long. */
+  public Chat(Node node, RestartLimit limit, Duration beforeAMove) {
     admission = new Admission(node.nanoTime());
     strays = new Strays(beforeAMove, node.nanoTime());
     state = node.state();

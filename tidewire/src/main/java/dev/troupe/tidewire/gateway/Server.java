@@ -6,17 +6,29 @@ import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.function.Function;
 
 /** One whole node of the service. */
 public record Server(Node node, Chat chat, Gateway gateway) implements AutoCloseable {
-  private static final RestartLimit RESTARTS = new RestartLimit(5, Duration.ofSeconds(10));
+  /** The limit for each room, user and session. */
+  public static final RestartLimit RESTARTS = new RestartLimit(5, Duration.ofSeconds(10));
 
   /** Starts it, without waiting for the cluster. */
   public static Server start(
       NodeBuilder settings, Tokens tokens, InetSocketAddress address, Limits limits) {
+    return start(settings, tokens, address, limits, node -> new Chat(node, RESTARTS));
+  }
+
+  /** The same, around a chat service that the caller makes. */
+  public static Server start(
+      NodeBuilder settings,
+      Tokens tokens,
+      InetSocketAddress address,
+      Limits limits,
+      Function<Node, Chat> service) {
     Node node = settings.messages(Chat.MESSAGES.toArray(Class<?>[]::new)).start();
     try {
-      var chat = new Chat(node, RESTARTS);
+      Chat chat = service.apply(node);
       return new Server(node, chat, new Gateway(node, chat, tokens, address, limits));
     } catch (RuntimeException failure) {
       node.close();

@@ -163,6 +163,9 @@ public sealed interface Fact {
    */
   record Supervised(long trial, int starts, boolean escalated, int orphans) implements Fact {}
 
+  /** A user of the chat was handed from this node to another. */
+  record UserMoved() implements Fact {}
+
   /** What happened on one WebSocket connection. */
   sealed interface Chat extends Fact {
     /** Unique in the run. */

@@ -53,7 +53,7 @@ final class ChatConnection implements WebSocket.Listener {
   synchronized boolean step() {
     if (socket.isCompletedExceptionally() || recorder.now() - lastFrame > SILENCE) {
       close("given up");
-    } else if (Pulse.draw(1_000) == 0) {
+    } else if (chatter.feelsLikeAChange()) {
       close("a change of node");
     } else if (signedIn && !closed) {
       String room = chatter.rooms.get(Pulse.draw(chatter.rooms.size()));

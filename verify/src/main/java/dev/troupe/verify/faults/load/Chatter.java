@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The load for the main job: a person who posts to two rooms, through any node that will do. */
@@ -17,6 +18,9 @@ public final class Chatter {
   private static final int SEATS = 18;
   private static final int USERS = 12;
   private static final int ROOMS = 6;
+
+  /** These have a user each, mostly listen, and change nodes often, so that their users move. */
+  private static final int WANDERERS = 18;
 
   final int seat;
   final List<String> rooms;
@@ -35,18 +39,33 @@ public final class Chatter {
     this.gateways = gateways;
     this.http = http;
     this.recorder = recorder;
-    int user = seat % USERS;
-    token = tokens.sign("user" + user, Duration.ofDays(365));
-    rooms = List.of("room" + user % ROOMS, "room" + (user + 1 + user / ROOMS) % ROOMS);
+    int user = isWanderer() ? seat - SEATS + USERS : seat % USERS;
+    token = tokens.sign(users().get(user), Duration.ofDays(365));
+    rooms =
+        List.of("room" + user % ROOMS, "room" + (user + 1 + user / ROOMS % (ROOMS - 1)) % ROOMS);
   }
 
   /** Starts them all, for as long as the JVM lives. Some users have two connections. */
   public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder, int slowdown) {
     HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
-    for (int seat = 0; seat < SEATS; seat++) {
+    for (int seat = 0; seat < SEATS + WANDERERS; seat++) {
       var chatter = new Chatter(seat, tokens, gateways, http, recorder);
-      new Pulse(recorder, slowdown).every(100, "chatter " + seat, chatter::step);
+      new Pulse(recorder, slowdown)
+          .every(chatter.isWanderer() ? 500 : 100, "chatter " + seat, chatter::step);
     }
+  }
+
+  static List<String> users() {
+    return IntStream.range(0, USERS + WANDERERS).mapToObj(user -> "user" + user).toList();
+  }
+
+  /** Whether it turns to another node at this step. */
+  boolean feelsLikeAChange() {
+    return draw(isWanderer() ? 20 : 1_000) == 0;
+  }
+
+  private boolean isWanderer() {
+    return seat >= SEATS;
   }
 
   private void step() {

@@ -5,6 +5,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeFailedException;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
 import dev.troupe.tidewire.gateway.Tokens;
@@ -46,7 +47,14 @@ public final class LoadedNode {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
     builder.messages(Letters.Letter.class);
-    Node node = Server.start(builder, tokens, listen, Limits.DEFAULT).node();
+    Server server =
+        Server.start(
+            builder,
+            tokens,
+            listen,
+            Limits.DEFAULT,
+            on -> new Chat(on, Server.RESTARTS, Moves.BEFORE_A_MOVE));
+    Node node = server.node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
     var loaded = new LoadedNode(node, recorder, settings);
@@ -54,6 +62,7 @@ public final class LoadedNode {
     watching.every(50, "health", loaded::recordChanges);
     watching.every(1_000, "starvation", new Starvation(recorder));
     new Reads(node, recorder).start(watching);
+    Moves.watch(node, server.chat(), recorder, watching);
     var working = new Pulse(recorder, slowdown);
     new Talks(node, recorder).start(working);
     new Contests(node, recorder).start(working);
