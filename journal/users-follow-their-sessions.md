@@ -39,6 +39,9 @@ themselves cost about 1,500 segments a second more, and a tenth of a core. We tr
 The first run failed its audit: 7 sessions of 37,000 moved users were interrupted with no fault near. A session gave up on any news of its rooms that it did not
 expect, and a sibling that was through sooner had joined or left one. The second run had one such session, of a user in no room. Sessions now follow those changes.
 
+Reading found worse. The room first sent the held posts as ordinary ones. But a request to hold can arrive late, from a node that has just lost the name, when
+a successor is attached already; that one's successor would then have passed them on a second time. They now travel in one message, which only a session that is waiting for it unpacks.
+
 `shapes/faults-during-moves` has resets, pauses, a cut and a death while users move, and passed. A cut there cost the users that were on their way an interruption.
 
 ## Left as it is

@@ -15,30 +15,45 @@ final class Absences {
   /** Until the last post under the old pid has had its time. */
   static final Duration KEPT_FOR = Duration.ofSeconds(10);
 
-  /** Half of a session's mailbox. With more, the member's sessions are told of a gap. */
-  static final int MOST_POSTS = 2000;
+  /** They travel as one message, to a session's mailbox. With more, sessions are interrupted. */
+  static final int MOST_BYTES = 2 << 20;
 
-  /** Every post since the member left, none of which it was sent. */
-  record Absence(Estate estate, List<Said> posts) {}
+  private static final int BYTES_BESIDE_TEXT = 400;
 
-  private final Map<String, Absence> open = new HashMap<>();
+  private static final class Held {
+    final Estate estate;
+    final List<Said> posts = new ArrayList<>();
+    int bytes;
+
+    Held(Estate estate) {
+      this.estate = estate;
+    }
+
+    /** Returns false if there are too many. */
+    boolean add(Said post) {
+      posts.add(post);
+      bytes += BYTES_BESIDE_TEXT + Character.BYTES * post.text().length();
+      return bytes <= MOST_BYTES;
+    }
+  }
+
+  private final Map<String, Held> open = new HashMap<>();
   private final Map<Pid<UserMessage>, String> formerMembers = new HashMap<>();
 
   void begin(String name, Estate estate) {
-    open.put(name, new Absence(estate, new ArrayList<>()));
+    open.put(name, new Held(estate));
     formerMembers.put(estate.user(), name);
   }
 
   void record(Said post) {
     if (!open.isEmpty()) {
-      open.values().removeIf(absence -> absence.posts.size() == MOST_POSTS);
-      open.values().forEach(absence -> absence.posts.add(post));
+      open.values().removeIf(held -> !held.add(post));
     }
   }
 
-  /** Any attaching ends it, or a later one could get posts again that this one passes on. */
   @Nullable Absence end(String name) {
-    return open.remove(name);
+    Held held = open.remove(name);
+    return held == null ? null : new Absence(held.estate, List.copyOf(held.posts));
   }
 
   /** Sessions post under the old pid until they have signed in to the new. */
@@ -53,7 +68,7 @@ final class Absences {
   /** Returns whether nothing is left. */
   boolean forget(Pid<UserMessage> formerMember) {
     String name = formerMembers.remove(formerMember);
-    if (open.get(name) instanceof Absence absence && absence.estate.user().equals(formerMember)) {
+    if (open.get(name) instanceof Held held && held.estate.user().equals(formerMember)) {
       open.remove(name);
     }
     return formerMembers.isEmpty();

@@ -14,9 +14,11 @@ sealed interface Cue extends SessionMessage {
   /** It has passed on its last post, and these rooms hold the later ones for its successor. */
   record Flushed(Set<String> rooms) implements Cue {}
 
-  /** In place of {@link Notice.Live}: the room goes on where it left off with the predecessor. */
-  record Resumed(Pid<UserMessage> predecessor, Pid<UserMessage> successor, String room)
-      implements Cue {}
+  /**
+   * In place of {@link Notice.Live}. The posts that were held are only for a session that has been
+   * waiting for them; any other may have had them from a user in between.
+   */
+  record Resumed(Pid<UserMessage> successor, String room, Absence absence) implements Cue {}
 
   /** The session's own timers. */
   enum Due implements Cue {

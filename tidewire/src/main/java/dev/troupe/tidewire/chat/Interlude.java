@@ -83,8 +83,10 @@ final class Interlude implements Behavior<SessionMessage> {
       }
       default -> {}
     }
-    // A room that is live without having resumed has not kept the posts.
-    boolean skipped = notice instanceof Notice.Live(var room) && awaited.contains(room);
+    // A room that goes on without having resumed has not kept the posts.
+    boolean skipped =
+        (notice instanceof Notice.Live(var room) && awaited.contains(room))
+            || (notice instanceof Notice.Said said && awaited.contains(said.room()));
     if (!skipped) {
       session.onMessage(self, notice);
     }
@@ -99,14 +101,25 @@ final class Interlude implements Behavior<SessionMessage> {
         flushed = true;
         awaited.addAll(rooms);
       }
-      case Cue.Resumed(var predecessor, var next, var room) -> {
-        live.add(room);
-        proceedIf(self, predecessor.equals(user) && isSuccessor(next) && awaited.remove(room));
-      }
+      case Cue.Resumed resumed -> resume(self, resumed);
       case Cue.Due.SIGN_IN ->
           self.onComplete(session.reachUser(), found -> signIn(self, found), _ -> giveUp(self));
       case Cue.Due.DEADLINE -> giveUp(self, Reason.TIMEOUT);
     }
+  }
+
+  private void resume(Context<SessionMessage> self, Cue.Resumed resumed) throws Exception {
+    boolean expected =
+        resumed.absence().estate().user().equals(user)
+            && isSuccessor(resumed.successor())
+            && awaited.remove(resumed.room());
+    if (expected) {
+      live.add(resumed.room());
+      for (Notice.Said post : resumed.absence().posts()) {
+        session.onMessage(self, post);
+      }
+    }
+    proceedIf(self, expected);
   }
 
   private void signIn(Context<SessionMessage> self, Pid<UserMessage> found) {

@@ -80,7 +80,7 @@ final class Room implements Behavior<RoomMessage> {
       case Attach(var user, var userName, var reply) -> {
         members.computeIfAbsent(user, _ -> new Member(userName, self.monitor(user)));
         audience = null;
-        greet(user, userName, reply);
+        reply.send(new Attached(Optional.ofNullable(absences).map(all -> all.end(userName))));
       }
       case Hold(var estate, var reply) -> reply.send(hold(self, estate));
       case Forget(var user) ->
@@ -131,12 +131,6 @@ final class Room implements Behavior<RoomMessage> {
     Stream<String> names =
         Stream.concat(members.values().stream().map(Member::name), absent.stream());
     return new Members(tag, names.limit(Chat.MAX_LISTED).toList(), members.size() + absent.size());
-  }
-
-  private void greet(Pid<UserMessage> user, String userName, Pid<Attached> reply) {
-    var absence = Optional.ofNullable(absences).map(all -> all.end(userName));
-    reply.send(new Attached(absence.map(Absences.Absence::estate)));
-    absence.ifPresent(ended -> ended.posts().forEach(user::send));
   }
 
   private boolean hold(Context<RoomMessage> self, Estate estate) {

@@ -9,8 +9,8 @@ sealed interface RoomMessage {
   /** Asks for every post from the reply on. */
   record Attach(Pid<UserMessage> user, String name, Pid<Attached> reply) implements RoomMessage {}
 
-  /** With an estate, the posts that were held since the predecessor left come first. */
-  record Attached(Optional<Estate> estate) {}
+  /** The reply to {@link Attach}, with an absence if the user's predecessor has just moved. */
+  record Attached(Optional<Absence> absence) {}
 
   /** A member is about to move. The reply, false for a stranger, follows its last post. */
   record Hold(Estate estate, Pid<Boolean> reply) implements RoomMessage {}

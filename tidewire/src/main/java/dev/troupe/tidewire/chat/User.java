@@ -232,15 +232,15 @@ final class User implements Behavior<UserMessage> {
 
   /** A predecessor's sessions are taken over with the first room only, or they could miss posts. */
   private void announce(Context<UserMessage> self, String room, Attached attached) {
-    if (attached.estate().isEmpty()) {
+    if (attached.absence().isEmpty()) {
       self.sendAll(sessions, new Live(room));
       return;
     }
-    Estate estate = attached.estate().get();
+    Absence absence = attached.absence().get();
     if (memberships.stream().noneMatch(each -> each.live)) {
-      estate.sessions().forEach(session -> admit(self, session));
+      absence.estate().sessions().forEach(session -> admit(self, session));
     }
-    self.sendAll(sessions, new Cue.Resumed(estate.user(), self.pid(), room));
+    self.sendAll(sessions, new Cue.Resumed(self.pid(), room, absence));
   }
 
   private void attachLater(Context<UserMessage> self, Membership membership) {

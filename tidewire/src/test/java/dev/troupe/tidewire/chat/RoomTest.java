@@ -13,11 +13,15 @@ import dev.troupe.tidewire.chat.Notice.Accepted;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.Notice.Said;
 import dev.troupe.tidewire.chat.RoomMessage.Attach;
 import dev.troupe.tidewire.chat.RoomMessage.Attached;
 import dev.troupe.tidewire.chat.RoomMessage.Detach;
+import dev.troupe.tidewire.chat.RoomMessage.Hold;
 import dev.troupe.tidewire.chat.RoomMessage.Say;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -69,6 +73,28 @@ class RoomTest {
     }
     assertThat(poster.drain()).hasSize(5000);
     assertThat(user.drain()).hasSize(2001);
+  }
+
+  @Test
+  void aMovingMemberStillPostsAndItsSuccessorGetsWhatWasHeldUnlessThatIsTooMuch(
+      Testbed testbed, Probe<Answer> poster, Probe<Attached> attached, Probe<Boolean> held) {
+    Pid<RoomMessage> room = testbed.processes().spawn(new Room("busy", new Admission(0)));
+    Probe<UserMessage> user = testbed.probe();
+    room.send(new Attach(user.pid(), "ada", attached.pid()));
+    attached.expect(new Attached(Optional.empty()));
+
+    for (String text : List.of("hello", "x".repeat(Absences.MOST_BYTES))) {
+      room.send(new Hold(new Estate(user.pid(), List.of()), held.pid()));
+      held.expect(true);
+      room.send(new Say(user.pid(), text, 0, poster.pid()));
+      var post = new Said("busy", poster.expectMessage(Accepted.class).number(), "ada", text, 0);
+      user.expectNothing();
+
+      user = testbed.probe();
+      room.send(new Attach(user.pid(), "ada", attached.pid()));
+      assertThat(attached.expectMessage().absence().map(Absence::posts))
+          .isEqualTo(text.equals("hello") ? Optional.of(List.of(post)) : Optional.empty());
+    }
   }
 
   @Test
