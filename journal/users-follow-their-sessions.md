@@ -8,11 +8,11 @@ sends one for each post that it gets. The same follows a death, a drain, or a cl
 
 | | before the cut | 10-25 s after the heal | from 70 s after it |
 | --- | --- | --- | --- |
-| users stay | 4,060 | 7,030 | 6,680 |
-| users follow | 4,130 | 8,280 | 4,610 |
+| users stay, one run | 4,060 | 7,030 | 6,680 |
+| users follow, two runs | 4,130; 4,100 | 8,280; 7,990 | 4,610; 4,610 |
 
-**It did not confirm the latency.** On loopback a packet is cheap: p99 was 4-5 ms before and after, with moves or without, and the CPU differed by less
-than it does between runs. On the 120 machines [packets were the cost](../docs/scale.md), but we could not run there again.
+**It did not confirm the latency.** On loopback a packet is cheap: a typical second's p99 was 4-5 ms before and after, with moves or without. At the end a node used 0.93 of its
+first 15 s' CPU without moves, and 0.85 and 0.94 with them: no more than runs differ. On the 120 machines [packets were the cost](../docs/scale.md), but we could not run there again.
 
 ## Options
 
@@ -42,7 +42,7 @@ expect, and a sibling that was through sooner had joined or left one. The second
 Reading found worse. The room first sent the held posts as ordinary ones. But a request to hold can arrive late, from a node that has just lost the name, when
 a successor is attached already; that one's successor would then have passed them on a second time. They now travel in one message, which only a session that is waiting for it unpacks.
 
-`shapes/faults-during-moves` has resets, pauses, a cut and a death while users move, and passed. A cut there cost the users that were on their way an interruption.
+`shapes/faults-during-moves` has resets, pauses, a cut and a death while users move, and passed three times of three. A cut there cost the users that were on their way an interruption.
 
 ## Left as it is
 
