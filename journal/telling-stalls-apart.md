@@ -30,4 +30,4 @@ still `WAITING`, and one in a system call is `RUNNABLE`. So the watch also reads
 So it is asked for the lock alone, and the stack comes from `Thread.getStackTrace`, last.
 
 In its first fault run it reported the two nodes that were stopped for 1.4 s (1,237 and 1,247 ms, with no collection), and two pauses of the
-collector, and nothing else. The other three causes have been seen only in its tests.
+collector, and nothing else. Its thread takes 0.08% of a core. The other three causes have been seen only in its tests.
