@@ -1,16 +1,23 @@
 package dev.troupe.cluster.codec;
 
+import dev.troupe.process.message.Strings;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
 /** The encoding of strings. Every string comes back equal, even one that is not valid Unicode. */
 final class Text {
+  /** Up to this length, looking at each character costs less than a copy. */
+  private static final int SHORT = 256;
+
   private Text() {}
 
   @SuppressWarnings("deprecation") // It copies the low bytes, which is right for ASCII.
   static void write(Output out, String text) {
     int length = text.length();
-    if (isAscii(text)) {
+    if (length > SHORT && Strings.isNarrow(text)) {
+      // The JDK does this many characters at a time, and a narrow string has no surrogates.
+      Scalars.writeSized(out, Kind.UTF8, text.getBytes(StandardCharsets.UTF_8));
+    } else if (length <= SHORT && isAscii(text)) {
       out.writeByte(Kind.UTF8).writeVarint(length);
       text.getBytes(0, length, out.reserve(length), out.size());
       out.resize(out.size() + length);

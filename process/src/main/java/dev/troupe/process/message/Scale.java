@@ -24,7 +24,6 @@ final class Scale {
 
   private static final int WORTH_REMEMBERING = 1 << 10;
   private static final int SHORT_STRING = 512;
-  private static final Class<?> NARROW_CHARACTERS = "a".chars().spliterator().getClass();
 
   private static final ClassValue<Scale> SCALES =
       new ClassValue<>() {
@@ -92,8 +91,7 @@ final class Scale {
       return 0;
     }
     long length = text.length();
-    boolean narrow =
-        length > SHORT_STRING && text.chars().spliterator().getClass() == NARROW_CHARACTERS;
+    boolean narrow = length > SHORT_STRING && Strings.isNarrow(text);
     return Scalar.STRING.weight + (narrow ? length : 2 * length);
   }
 

@@ -36,6 +36,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final int MAX_MESSAGES = 1 << 26;
   private static final long NO_LONGER_COUNTED = Long.MIN_VALUE / 2;
 
+  /** A short run queue full of these is a few megabytes that the node's budget does not see. */
+  private static final int HEAVIEST_HANDOVER = 16 << 10;
+
   private final MailboxLimit limit;
 
   /**
@@ -103,13 +106,15 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /**
-   * Wakes the process with this letter, if it is idle and the letter too light to matter to any
-   * bound. The letter is neither charged nor changed, so many receivers can share it.
+   * Wakes the process with this letter, if it is idle and the letter too light, or too soon taken,
+   * to matter to any bound. The letter is neither charged nor changed, so many receivers can share
+   * it.
    */
   final boolean handOver(Letter letter) {
     boolean taken =
         inbox == null
-            && MailboxBudget.ignores(letter.bytes)
+            && (MailboxBudget.ignores(letter.bytes)
+                || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
             && letter.bytes <= limit.bytes() / 2
             && INBOX.compareAndSet(this, null, this);
     if (taken) {

@@ -78,6 +78,12 @@ public final class Scheduler implements AutoCloseable {
     wakeOne();
   }
 
+  /** Whether a task that the calling thread submitted now would have few others ahead of it. */
+  public boolean runsNextTaskSoon() {
+    Worker worker = Worker.current();
+    return worker != null && worker.scheduler == this && worker.hasShortQueue();
+  }
+
   /** The worker that has this {@link Worker#number} at present. */
   public @Nullable Worker worker(int number) {
     return roster.get(number);

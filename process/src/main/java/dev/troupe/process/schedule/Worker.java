@@ -154,6 +154,10 @@ public final class Worker {
     return woken;
   }
 
+  boolean hasShortQueue() {
+    return step != DETACHED && queue.size() < 2 * WORTH_SHARING;
+  }
+
   /** Queues a task from this worker's own thread. */
   void submit(Task next) {
     if (step == DETACHED) {

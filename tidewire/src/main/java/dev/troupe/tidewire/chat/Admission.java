@@ -22,6 +22,9 @@ final class Admission {
   /** About a sixth of a second of a node's best rate. */
   static final int MOST_OPEN = 16_384;
 
+  /** A long post counts as several, or the open ones would congest the streams between nodes. */
+  static final int CHARACTERS_A_PLACE = 512;
+
   private static final long LATE = Duration.ofMillis(20).toNanos();
   private static final long A_WHILE = Duration.ofMillis(500).toNanos();
   private static final long STALE = Duration.ofSeconds(1).toNanos();
@@ -47,13 +50,14 @@ final class Admission {
   }
 
   /** Null if the post is refused. Otherwise run the result when it has been answered. */
-  @Nullable Runnable admit(long madeAt, long now) {
+  @Nullable Runnable admit(Request.Post post, long now) {
     Open posts = openAt(now);
-    if (isTooLate(madeAt, now) || posts.count() >= MOST_OPEN) {
+    if (isTooLate(post.madeAt(), now) || posts.count() >= MOST_OPEN) {
       return null;
     }
-    posts.recent.incrementAndGet();
-    return posts.recent::decrementAndGet;
+    int places = 1 + post.text().length() / CHARACTERS_A_PLACE;
+    posts.recent.addAndGet(places);
+    return () -> posts.recent.addAndGet(-places);
   }
 
   /** Whether queues are building up, though perhaps only for a moment. */

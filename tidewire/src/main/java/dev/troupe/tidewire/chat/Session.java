@@ -162,7 +162,7 @@ final class Session implements Behavior<SessionMessage> {
     if (author == null) {
       return;
     }
-    Runnable answered = chat.admission().admit(post.madeAt(), self.processes().nanoTime());
+    Runnable answered = chat.admission().admit(post, self.processes().nanoTime());
     if (answered == null) {
       client.onNotice(new Refused(tag, Refusal.OVERLOADED));
       return;

@@ -39,23 +39,36 @@ class AdmissionTest {
   @Test
   void anAnswerMakesRoomForTheNextPost() {
     Runnable answered = fill();
-    assertThat(admission.admit(0, 0)).isNull();
+    assertThat(admission.admit(post(0), 0)).isNull();
     answered.run();
-    assertThat(admission.admit(0, 0)).isNotNull();
+    assertThat(admission.admit(post(0), 0)).isNotNull();
   }
 
   @Test
   void postsThatAreNeverAnsweredGiveUpTheirPlacesWithinASecond() {
     fill();
-    assertThat(admission.admit(500 * MILLISECOND, 500 * MILLISECOND)).isNull();
-    assertThat(admission.admit(1000 * MILLISECOND, 1000 * MILLISECOND)).isNotNull();
+    assertThat(admission.admit(post(500 * MILLISECOND), 500 * MILLISECOND)).isNull();
+    assertThat(admission.admit(post(1000 * MILLISECOND), 1000 * MILLISECOND)).isNotNull();
+  }
+
+  @Test
+  void aLongPostTakesThePlacesOfSeveralShortOnes() {
+    String text = "x".repeat(Admission.CHARACTERS_A_PLACE * (Admission.MOST_OPEN - 1));
+    Runnable answered = requireNonNull(admission.admit(new Request.Post(1, "room", text, 0), 0));
+    assertThat(admission.admit(post(0), 0)).isNull();
+    answered.run();
+    fill();
+  }
+
+  private static Request.Post post(long madeAt) {
+    return new Request.Post(1, "room", "hello", madeAt);
   }
 
   private Runnable fill() {
     for (int i = 1; i < Admission.MOST_OPEN; i++) {
-      assertThat(admission.admit(0, 0)).isNotNull();
+      assertThat(admission.admit(post(0), 0)).isNotNull();
     }
-    return requireNonNull(admission.admit(0, 0));
+    return requireNonNull(admission.admit(post(0), 0));
   }
 
   /** Offers one post a millisecond. */
@@ -63,7 +76,7 @@ class AdmissionTest {
     int admitted = 0;
     for (int i = 0; i < posts; i++) {
       now += MILLISECOND;
-      admitted += admission.admit(now - waitedMillis * MILLISECOND, now) != null ? 1 : 0;
+      admitted += admission.admit(post(now - waitedMillis * MILLISECOND), now) != null ? 1 : 0;
     }
     return admitted;
   }

@@ -62,7 +62,8 @@ class RoomTest {
       Testbed testbed, Probe<UserMessage> user, Probe<Answer> poster, Probe<Attached> attached) {
     long now = testbed.processes().nanoTime();
     var admission = new Admission(now);
-    IntStream.range(0, Admission.MOST_OPEN / 2).forEach(_ -> admission.admit(now, now));
+    IntStream.range(0, Admission.MOST_OPEN / 2)
+        .forEach(_ -> admission.admit(new Request.Post(1, "room", "hello", now), now));
     Pid<RoomMessage> room = testbed.processes().spawn(new Room("busy", admission));
     room.send(new Attach(user.pid(), "ada", attached.pid()));
     for (int tag = 0; tag < 5000; tag++) {
