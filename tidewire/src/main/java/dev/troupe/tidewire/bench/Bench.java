@@ -52,7 +52,7 @@ public record Bench(
 
   /**
    * A young collection mostly scans the cards of processes that have had a call. So it should be
-   * rare, the cards small, and all cleaned beforehand. What outlives two is there to stay.
+   * rare, the cards small, and all cleaned beforehand. What outlives one is there to stay.
    */
   private static final List<String> COLLECTOR =
       List.of(
@@ -61,7 +61,7 @@ public record Bench(
           "-XX:G1MaxNewSizePercent=80",
           "-XX:GCCardSizeInBytes=128",
           "-XX:G1RSetUpdatingPauseTimePercent=0",
-          "-XX:MaxTenuringThreshold=1");
+          "-XX:MaxTenuringThreshold=0");
 
   /** Seconds for the nodes to settle and finish, after which they are killed. */
   private static final double END_PATIENCE = 180;
