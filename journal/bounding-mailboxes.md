@@ -10,7 +10,7 @@ enough: 10,000 mailboxes just under theirs fill any heap.
   free, so the walk stays rare.
 - **The shared counter moves in kibibytes.** One counter touched by every send would be the only cache line that all cores
   fight over. A mailbox reports only when its size crosses a kibibyte, which a chat post in an empty mailbox never does.
-  The price: up to 1 KiB a process goes uncounted.
+  The price: up to 1 KiB a process goes uncounted. So do up to 128 letters of 16 KiB that a worker has handed to idle processes.
 - **A shared message counts in every mailbox that holds it.** That overstates a fan-out. Counting it once would understate
   ten thousand slow receivers that each keep a different one alive, and only that error can exhaust the heap.
 - **`offer` polls** (0.1 ms, doubling to 20 ms). A list of waiters would cost every process a field and would not work

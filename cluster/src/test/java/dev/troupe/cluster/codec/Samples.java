@@ -85,6 +85,7 @@ final class Samples {
         new Box<>(new Box<>("")),
         new Box<>(List.of(true, false, (byte) 1, (short) 2, 'c', 4, 5L, 6f, 7d)),
         new Box<>(List.of("naïve", "€ and 😀", "half \uD83D", "\uDE00\uD83D", "x".repeat(300))),
+        new Box<>(List.of("naïve".repeat(99), "€ and 😀".repeat(99), "half \uD83D".repeat(99))),
         new Box<Object>(Stream.of("a", null).toList()),
         new Box<>(List.of(Bytes.copyOf(new byte[] {1, -1}), new UUID(-1, 2), Optional.of(1))),
         new Box<>(List.of(new BigInteger("-1" + "0".repeat(30)), new BigDecimal("1.50"))),
