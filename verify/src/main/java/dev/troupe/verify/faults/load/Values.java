@@ -45,7 +45,7 @@ final class Values {
 
   void start(Pulse working, Pulse watching) {
     working.every(70, "values", this::write);
-    watching.every(300, "recent values", this::readRecent);
+    working.every(300, "recent values", this::readRecent);
     watching.every(80, "sweep of values", this::sweep);
     watching.every(3_000, "subscriptions to values", this::subscribe);
   }
