@@ -48,6 +48,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [The baseline](the-baseline.md): the figures before any tuning.
 - [Where a message spends its time](where-a-message-spends-its-time.md): cache misses and wake-ups.
 - [Scheduling the main job](scheduling-the-main-job.md): letters that skip the mailbox, and receivers that doze.
+- [Other shapes of traffic](other-shapes-of-traffic.md): long posts that collapsed a node, and what churn costs the collector.
 - [Choosing a collector](choosing-a-collector.md): why not the one without pauses.
 - [Running on many machines](running-on-many-machines.md): shared packets, a slow heal, and millions of processes on a node.
 - [Surviving overload](surviving-overload.md): from collapse to refusal.
