@@ -49,3 +49,4 @@ a successor is attached already; that one's successor would then have passed the
 - **Rooms stay where they were revived**, which is probably the traffic that remains. A room would have to hand over its members and its number.
 - A user with sessions on two nodes stays where it is, until another session signs in.
 - A node that joins is still given a share of the users, with a gap, and they then return.
+- In a run with two drains and a join, 68,000 users moved and then all was still. But more than half of the invitations went to users that had ended meanwhile, and each takes a turn.
