@@ -40,10 +40,15 @@ wrote; each figure is the range of four rounds, in two runs that alternated with
 
 By the means that is 14 to 18% fewer, against 6% for adds. A profile shows no one place: looking for traces takes 2%, and the rest is storing and erasing a row more.
 
+Ten million adds and removes left the disk under 16 MB and the heap at 22 MB. At first the heap crept from 23 to 25 MB, until the bitmaps of dots were
+trimmed. After a silent death the slowest write took 187 ms twice, and the old code's 176. A first run **failed with 295 ms**, while seven nodes of
+another test starved the same cores.
+
 ## Can the simulator find it?
 Not as it was. In `siege` we added a blow that strands a home, first alone and then with all but the other homes, and a load in which one node after
 another erases a settled value. The old code passed 400 seeds of that, and failed only 2 of 150 with longer cuts, at least one by another bug (below). The second node came at
 once, while it could still see the row on the other homes. With 6 s between them, **the old code fails 9 of 132 seeds** by this bug.
+The new code passed those, and 1,200 fresh seeds of `siege`, `state` and `stack`; and 550 more after the fixes below.
 
 ## Four more, found by reading
 Each has a story.

@@ -18,7 +18,7 @@ import java.nio.ByteBuffer;
  * k key                    types, counts   a key that has settled rows
  * </pre>
  *
- * A dot that was seen and has no row is removed, so a removal leaves nothing behind.
+ * A dot that was seen and has no row is removed, so a removed row needs no entry.
  */
 final class Layout {
   static final byte[] ALL_DOTS = {'d'};
