@@ -187,12 +187,7 @@ class LostDisksTest {
     homes.subList(1, 3).forEach(machine -> SimulatedStorage.of(machine).become(Condition.SOUND));
     story.pass(10_000);
 
-    assertThat(story.await(set.read().exceptionally(_ -> Set.of("e"))))
-        .as("unless it is refused")
-        .contains("e");
-    homes.getFirst().start();
-    story.awaitRest();
-    assertThat(story.await(set.read())).contains("e");
+    assertNoReadMissesTheOnlyCopy(story, set, homes.getFirst());
   }
 
   @Test
@@ -214,12 +209,7 @@ class LostDisksTest {
     cut.heal();
     story.pass(15_000);
 
-    assertThat(story.await(set.read().exceptionally(_ -> Set.of("e"))))
-        .as("unless it is refused")
-        .contains("e");
-    homes.getFirst().start();
-    story.awaitRest();
-    assertThat(story.await(set.read())).contains("e");
+    assertNoReadMissesTheOnlyCopy(story, set, homes.getFirst());
   }
 
   @Test
@@ -245,6 +235,16 @@ class LostDisksTest {
     story.awaitRest();
 
     assertThat(story.await(set.read())).doesNotContain("e");
+  }
+
+  private static void assertNoReadMissesTheOnlyCopy(
+      Story story, SharedSet<String> set, Machine stoppedHolder) {
+    assertThat(story.await(set.read().exceptionally(_ -> Set.of("e"))))
+        .as("unless it is refused")
+        .contains("e");
+    stoppedHolder.start();
+    story.awaitRest();
+    assertThat(story.await(set.read())).contains("e");
   }
 
   private static void startEmpty(Machine machine) {
