@@ -24,9 +24,9 @@ record LocalRun(
   /** With fewer cores, compiling would take most of them after each restart. */
   private static final int CORES_FOR_THE_OPTIMIZER = 8;
 
-  /** The full load takes about 0.8 of a core for each node. */
+  /** The full load takes about a core for each node. */
   static int slowdownFor(int nodes) {
-    return Math.ceilDiv(4 * nodes, 5 * Runtime.getRuntime().availableProcessors());
+    return Math.ceilDiv(nodes, Runtime.getRuntime().availableProcessors());
   }
 
   /** Odd seeds remove a silent node quickly, so that seats and data move all the time. */
