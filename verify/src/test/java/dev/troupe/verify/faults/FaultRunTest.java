@@ -1,8 +1,10 @@
 package dev.troupe.verify.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troupe.verify.faults.command.Faults;
+import dev.troupe.verify.faults.load.Load;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -10,13 +12,30 @@ import picocli.CommandLine;
 
 /** A short run of {@code bin/verify faults}. Its verdicts are in this test's output. */
 class FaultRunTest {
+  private static final int NODES = 5;
+
   @Test
   void everyPromiseHoldsOnFiveRealNodesUnderOverlappingFaults(@TempDir Path folder) {
-    Path run = folder.resolve("run");
+    check(folder.resolve("run"), false);
+  }
 
+  /** A small machine divides the whole load further, so there it does not contain the basic one. */
+  @Test
+  void soItDoesUnderTheBasicLoadWhereThatRunsFaster(@TempDir Path folder) {
+    assumeTrue(Load.bearable(NODES, true).slowdown() < Load.bearable(NODES, false).slowdown());
+
+    check(folder.resolve("run"), true);
+  }
+
+  private static void check(Path run, boolean basic) {
     int status =
         new CommandLine(new Faults())
-            .execute("--seed=2", "--nodes=5", "--seconds=50", "--keep=" + run);
+            .execute(
+                "--seed=2",
+                "--nodes=" + NODES,
+                "--seconds=50",
+                "--basic=" + basic,
+                "--keep=" + run);
 
     assertThat(status).as("see 'bin/verify faults judge %s'", run).isZero();
   }

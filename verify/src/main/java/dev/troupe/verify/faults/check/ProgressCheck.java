@@ -78,7 +78,9 @@ final class ProgressCheck {
     demandAll("a node heard no message", late, nodes, recorders(late, Fact.Heard.class, _ -> true));
     demandAll(
         "a node had no write acknowledged", late, nodes, writers(late, it -> !it.isOfValue()));
-    demandAll("a node set no value", late, nodes, writers(late, it -> it.is("set")));
+    if (writes.stream().anyMatch(Attempt::isOfValue)) {
+      demandAll("a node set no value", late, nodes, writers(late, it -> it.is("set")));
+    }
     demandAll(
         "a node was given no name",
         late,

@@ -3,6 +3,7 @@ package dev.troupe.verify.faults.command;
 import dev.troupe.verify.faults.check.Judgement;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.load.Load;
 import dev.troupe.verify.faults.nemesis.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import picocli.CommandLine.Option;
     description = "Loads real nodes, inflicts faults, and checks what clients saw.",
     subcommands = {RunNode.class, RunClients.class, Judge.class})
 public final class Faults implements Callable<Integer> {
+  static final String BASIC = "Leaves out registers, flags, maps and users that keep moving.";
+
   @Option(names = "--seed", description = "Draws the faults. Default: any.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000);
 
@@ -34,6 +37,9 @@ public final class Faults implements Callable<Integer> {
 
   @Option(names = "--slowdown", description = "Divides the load. Default: what the cores can bear.")
   private int slowdown;
+
+  @Option(names = "--basic", description = BASIC)
+  private boolean basic;
 
   @Option(
       names = "--only",
@@ -58,11 +64,11 @@ public final class Faults implements Callable<Integer> {
     Path folder =
         keep == null ? Files.createTempDirectory("troupe-faults-") : keep.toAbsolutePath();
     List<Fault> faults = only == null ? List.of(Fault.values()) : only;
-    int divisor = slowdown > 0 ? slowdown : LocalRun.slowdownFor(size);
-    var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults, divisor);
+    Load load = slowdown > 0 ? new Load(slowdown, basic) : Load.bearable(size, basic);
+    var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults, load);
     IO.println(
-        "Seed %d: %d nodes, %d s of faults, 1/%d of the load, in %s"
-            .formatted(seed, size, seconds, divisor, folder));
+        "Seed %d: %d nodes, %d s of faults, %s, in %s"
+            .formatted(seed, size, seconds, load, folder));
     History history = run.run();
     printFaults(history);
     Judgement judgement = Judgement.of(history, Duration.ZERO);

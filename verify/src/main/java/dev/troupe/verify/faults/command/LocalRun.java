@@ -6,6 +6,7 @@ import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.verify.faults.history.History;
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.history.RunClock;
+import dev.troupe.verify.faults.load.Load;
 import dev.troupe.verify.faults.nemesis.Fault;
 import dev.troupe.verify.faults.nemesis.Fleet;
 import dev.troupe.verify.faults.nemesis.Storms;
@@ -20,14 +21,9 @@ import java.util.UUID;
 
 /** Nodes, clients and faults on this machine, in a private network. */
 record LocalRun(
-    Path folder, long seed, int nodes, Duration duration, List<Fault> faults, int slowdown) {
+    Path folder, long seed, int nodes, Duration duration, List<Fault> faults, Load load) {
   /** With fewer cores, compiling would take most of them after each restart. */
   private static final int CORES_FOR_THE_OPTIMIZER = 8;
-
-  /** The full load takes about a core for each node. */
-  static int slowdownFor(int nodes) {
-    return Math.ceilDiv(nodes, Runtime.getRuntime().availableProcessors());
-  }
 
   /** Odd seeds remove a silent node quickly, so that seats and data move all the time. */
   int repairAfterSeconds() {
@@ -55,7 +51,8 @@ record LocalRun(
   private JavaCommand part(String role, List<String> arguments) {
     var words = new ArrayList<>(List.of(role, "--histories", histories().toString()));
     words.addAll(List.of("--secret", secret().toString(), "--origin", "0"));
-    words.addAll(List.of("--slowdown", Integer.toString(slowdown)));
+    words.addAll(
+        List.of("--slowdown", Integer.toString(load.slowdown()), "--basic=" + load.basic()));
     words.addAll(arguments);
     boolean small = Runtime.getRuntime().availableProcessors() < CORES_FOR_THE_OPTIMIZER;
     return JavaCommand.of(Part.class, words.toArray(String[]::new))

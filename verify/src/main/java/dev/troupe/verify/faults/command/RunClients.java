@@ -24,7 +24,7 @@ final class RunClients implements Runnable {
         gateways,
         site.tokens(),
         new Recorder(site.histories, "clients", site.clock()),
-        site.slowdown);
+        site.load());
     new CompletableFuture<>().join();
   }
 }

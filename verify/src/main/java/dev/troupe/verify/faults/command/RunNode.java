@@ -34,7 +34,7 @@ final class RunNode implements Runnable {
     var socket = new InetSocketAddress(address.host(), address.port());
     var node =
         LoadedNode.start(
-            settings, site.tokens(), socket, site.histories, site.clock(), site.slowdown);
+            settings, site.tokens(), socket, site.histories, site.clock(), site.load());
     for (String line; (line = IO.readln()) != null; ) {
       List<String> words = List.of(line.split(" "));
       Thread.ofPlatform().daemon().start(() -> answer(node, words));

@@ -2,6 +2,7 @@ package dev.troupe.verify.faults.command;
 
 import dev.troupe.tidewire.gateway.Tokens;
 import dev.troupe.verify.faults.history.RunClock;
+import dev.troupe.verify.faults.load.Load;
 import java.nio.file.Path;
 import java.time.Instant;
 import picocli.CommandLine.Option;
@@ -30,7 +31,14 @@ final class Site {
   private long origin;
 
   @Option(names = "--slowdown", description = "Divides the load. Default: 1.")
-  int slowdown = 1;
+  private int slowdown = 1;
+
+  @Option(names = "--basic", description = Faults.BASIC)
+  private boolean basic;
+
+  Load load() {
+    return new Load(slowdown, basic);
+  }
 
   RunClock clock() {
     return RunClock.of(histories, Instant.ofEpochSecond(origin));

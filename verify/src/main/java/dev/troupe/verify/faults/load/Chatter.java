@@ -46,11 +46,11 @@ public final class Chatter {
   }
 
   /** Starts them all, for as long as the JVM lives. Some users have two connections. */
-  public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder, int slowdown) {
+  public static void startAll(List<URI> gateways, Tokens tokens, Recorder recorder, Load load) {
     HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
-    for (int seat = 0; seat < SEATS + WANDERERS; seat++) {
+    for (int seat = 0; seat < SEATS + (load.basic() ? 0 : WANDERERS); seat++) {
       var chatter = new Chatter(seat, tokens, gateways, http, recorder);
-      new Pulse(recorder, slowdown)
+      new Pulse(recorder, load.slowdown())
           .every(chatter.isWanderer() ? 500 : 100, "chatter " + seat, chatter::step);
     }
   }

@@ -43,17 +43,19 @@ public final class LoadedNode {
       InetSocketAddress listen,
       Path histories,
       RunClock clock,
-      int slowdown) {
+      Load load) {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
     builder.messages(Letters.Letter.class);
     Server server =
-        Server.start(
-            builder,
-            tokens,
-            listen,
-            Limits.DEFAULT,
-            on -> new Chat(on, Server.RESTARTS, Moves.BEFORE_A_MOVE));
+        load.basic()
+            ? Server.start(builder, tokens, listen, Limits.DEFAULT)
+            : Server.start(
+                builder,
+                tokens,
+                listen,
+                Limits.DEFAULT,
+                on -> new Chat(on, Server.RESTARTS, Moves.BEFORE_A_MOVE));
     Node node = server.node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
@@ -62,8 +64,7 @@ public final class LoadedNode {
     watching.every(50, "health", loaded::recordChanges);
     watching.every(1_000, "starvation", new Starvation(recorder));
     new Reads(node, recorder).start(watching);
-    Moves.watch(node, server.chat(), recorder, watching);
-    var working = new Pulse(recorder, slowdown);
+    var working = new Pulse(recorder, load.slowdown());
     new Talks(node, recorder).start(working);
     new Contests(node, recorder).start(working);
     new Dismissals(node, recorder).start(working);
@@ -71,7 +72,10 @@ public final class LoadedNode {
     new Vigils(node, recorder).start(working);
     new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
-    new Values(node, recorder).start(working, watching);
+    if (!load.basic()) {
+      new Values(node, recorder).start(working, watching);
+      Moves.watch(node, server.chat(), recorder, watching);
+    }
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
     return loaded;
   }
