@@ -100,7 +100,7 @@ copy, so they refused the reads that signing in takes, and logged whom they wait
 and answering would risk a wrong read. Only in that case, posts are now due 3 s after the dead are back. The same history was
 judged again; the seed was not run again.
 
-**The last run**, at `20740d2`: seeds 500-523 for 170 s each, with `--slowdown 1` on 8 cores. All passed.
+**The run**, at `20740d2`: seeds 500-523 for 170 s each, with `--slowdown 1` on 8 cores. All passed.
 
 | | |
 | --- | --- |
@@ -113,3 +113,44 @@ judged again; the seed was not run again.
 The miss was the untold gap again, and this time the history showed why. All six rooms lived on one node, and when that died every
 client lost its connection or its user too, so the planted line had nothing to hide. Its run now has cuts, which part users from rooms
 wherever they live; it was then caught in four runs of four.
+
+## The third check
+**Registers, flags and maps had no outside check.** All nodes now write those of a period during it, and again 9 s later, when the first
+values have settled. A value is the id of its write. Any later `set` could excuse a missing value, and two could excuse each other, so
+the judge demands a chain of such writes that ends in a removal, in a value that is shown, or in one that is not yet due.
+
+**An overwritten value came back.** Asking when a `set` *must* have seen a value found it, before any run. A node sets a register, is cut
+off from all three homes, and sets it again; a neighbour replaces that; after the heal the first value is read beside the third. Every
+write was acknowledged, and no disk lost. A story in the simulator showed it; the one run on real nodes that was aimed at it did not.
+A `set` now names its node's older rows. That holds for what the node wrote since it started, and the Javadoc now says so.
+
+**Users never moved under faults.** They follow their sessions after 15 s of calm, and storms come after 5. Here they wait 2 s, and 18 more
+clients keep changing nodes. My reading of the move missed that a late `Hold` could repeat posts, which its author found.
+
+**A planted bug was missed** at first: of five nodes no cut leaves three on both sides, so nothing was certainly concurrent. It now runs on six.
+
+**The larger load did not fit two cores.** Halved, as before, it starved the nodes 99% of the time, and for 120 s they never all had their hints
+handed over at once. No answer was wrong. The old load on the same code was whole in 12 s. I first just divided the load further, which
+made the old test milder on small machines, and a review refused that. There the old load now runs at its old rate (`--basic`), and the
+larger one in addition. Both passed on two cores, though starved 92% and 83% of the time.
+
+**The last run**, at `925a531`, was on one machine, so power loss was not repeated. Seeds 9000-9005, 9101-9105, 9202, 9203, 9300 and 9301 ran
+for 170 s each, with `--slowdown 1` on 8 cores. All 15 passed.
+
+| | |
+| --- | --- |
+| Load | 145 million messages, 710,000 watches, 1.1 million acknowledged writes, 5.0 million deliveries, 113,000 stops, 2,834 users moved |
+| Values | 223,000 of those writes; 105,000 values had to go, and 323 had to outlive a write across a cut |
+| Faults | All 28 kinds, each at least 8 times; 42 disks lost. F1 came to a verdict in 3 seeds, F2 in 4 and F3 in 11 |
+| Starvation | Nodes waited for cores in 10-71% of their time, but no signal and no lost name had only that for a cause |
+| Planted bugs | 20 of 20 caught at once |
+| Simulator | 720 fresh seeds of each of the 7 scenarios, with no violation |
+| `bin/verify state` | All ten checks passed on 8 cores. The slowest write at a death took 176 ms, and replicas agreed 1.3 s after a heal |
+| `bin/verify names` | On 8 cores `race` and `restart` passed, and **`death` and `deaths` failed** |
+
+Those two failed before any fault. They start 415,000 kept processes at once, and some starts were not confirmed within their 10 s. To tell
+a regression from a want of cores, `death` then ran three times each on the old and the new code. All six passed, setting up in 10.5-11.9 s at
+`4d8ba4f` and in 10.2-11.5 s here: 8 cores are at the edge for both. Why the first two runs were slower is not known. On 16 cores both drills
+passed, setting up in 5.3 and 7.0 s, and all processes ran elsewhere 3.3 and 3.4 s after the last death.
+
+Still not checked from outside: a counter's `reset`, maps of anything but registers, and the deadlines at the benchmark's load.
