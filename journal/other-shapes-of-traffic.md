@@ -34,12 +34,15 @@ cards (21 ms) and 19 MB to copy (17 ms). So pauses take about 1% of the time how
 | | churn, 0.5 M: p99 | `steady`, 1.7 M: p99 | `node-death`: recovery in s, against the first row in turn |
 | --- | --- | --- | --- |
 | Promote at the second collection | 20, 34, 43 | 3.8, 5.8 | |
-| **at the first** (chosen) | 16 | 4.3 | RECOVERY |
+| **at the first** (chosen) | 16 | 4.3 | 5.2, 5.3, 5.5 against 5.3, 5.6, 5.7 |
 | and a goal of 20 ms, young at least 10% | 16 | 4.3 | 6.0, 6.1, 6.1 against 4.9, 6.1, 6.6 on a noisy machine |
 | and a goal of 12 ms, young at least 8% | 12 | 13 | |
 | and a goal of 5 ms, young at least 3% | 12 | 15, 16 | 5.6, 6.0, 6.2 against 5.1, 5.4, 5.5 |
 | generational Shenandoah | 17 | | |
 | ZGC | **6.5**, on a tenth more CPU | | 8.7, earlier |
+
+Promoting at once also halves the worst second of `tidewire` (10.5 ms, from 25; one run each). It costs calm traffic nothing: in turn, for 70 s, p99 was 4.4-5.2 ms
+against 5.2-9.2 on `steady` at 1.6 M, and 5.7-6.8 against 6.6-15.3 on `scattered` at 2.85 M.
 
 A pause goal does cut the worst second under churn, from 55-79 ms to 14-20, and removes the pauses of 80 ms that follow a recovery. But it slows
 the recovery itself, and that is what Tidewire cannot spare. With this much churn and a core to spare, choose ZGC. At 16,000 changes a
