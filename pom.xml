@@ -99,6 +99,27 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+          <executions>
+            <!-- A module with simulated scenarios binds this to a phase, to share them with later modules. -->
+            <execution>
+              <id>simulation</id>
+              <phase>none</phase>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <!-- Maven looks for the jar even in a build that compiles no tests. -->
+                <skip>false</skip>
+                <includes>
+                  <include>**/simulation/**</include>
+                </includes>
+                <excludes>
+                  <exclude>**/*Test.class</exclude>
+                  <exclude>**/*Test$*.class</exclude>
+                </excludes>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-install-plugin</artifactId>

@@ -24,16 +24,18 @@ maven() {
 
 # Builds a module and what it uses, unless no source has changed since its last build.
 build() (
-  local stamp=$root/$1/target/built
+  local stamp=$root/$1/target/built skip=-Dmaven.test.skip sources=main
+  # The simulator and its scenarios lie among the tests of the modules that they check.
+  if [ "$1" = verify ]; then skip=-DskipTests sources=; fi
   # Nodes are often started in several terminals at once, and only one may build.
   if command -v flock >/dev/null; then exec 9<"$root/pom.xml" && flock 9; fi
   if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
-    "$root"/*/src/main -newer "$stamp" -print -quit)" ]; }; then
+    "$root"/*/src/$sources -newer "$stamp" -print -quit)" ]; }; then
     return
   fi
   echo "Building $1 ..." >&2
   rm -rf "$root/$1/target/lib"
-  maven --quiet --projects "$1" --also-make -Dmaven.test.skip package >&2
+  maven --quiet --projects "$1" --also-make "$skip" package >&2
   touch "$stamp"
 )
 

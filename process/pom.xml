@@ -11,5 +11,11 @@
   <description>Processes, mailboxes, links, monitors, timers and supervisors on one node</description>
 
   <dependencies>
+    <!-- Only TestbedExtension needs it, and whoever uses that has a JUnit of their own. -->
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

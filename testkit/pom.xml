@@ -8,19 +8,13 @@
   </parent>
 
   <artifactId>testkit</artifactId>
-  <description>Probes, virtual time and local clusters, for testing processes</description>
+  <description>Clusters of real nodes on one machine, for tests</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.troupe</groupId>
       <artifactId>process</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <!-- Only TestbedExtension needs it, and whoever uses that has a JUnit of their own. -->
-    <dependency>
-      <groupId>org.junit.jupiter</groupId>
-      <artifactId>junit-jupiter-api</artifactId>
-      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

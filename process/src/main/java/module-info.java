@@ -4,21 +4,21 @@ module dev.troupe.process {
   requires org.slf4j;
   requires jdk.jfr;
   requires jdk.management;
+  requires static org.junit.jupiter.api;
 
   exports dev.troupe.process;
   exports dev.troupe.process.supervision;
+  exports dev.troupe.process.testing;
   exports dev.troupe.process.message to
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
-      dev.troupe.node,
-      dev.troupe.testkit;
+      dev.troupe.node;
   exports dev.troupe.process.runtime to
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
-      dev.troupe.node,
-      dev.troupe.testkit;
+      dev.troupe.node;
   exports dev.troupe.process.schedule to
       dev.troupe.cluster,
       dev.troupe.names,
@@ -27,6 +27,5 @@ module dev.troupe.process {
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
-      dev.troupe.node,
-      dev.troupe.testkit;
+      dev.troupe.node;
 }

@@ -1,8 +1,6 @@
-/** Probes, virtual time and local clusters, for testing processes. */
+/** Clusters of real nodes on one machine, for tests. */
 module dev.troupe.testkit {
   requires transitive dev.troupe.process;
-  requires static org.junit.jupiter.api;
 
-  exports dev.troupe.testkit;
   exports dev.troupe.testkit.cluster;
 }

@@ -1,9 +1,9 @@
 package dev.troupe.examples.tutorial;
 
 import dev.troupe.examples.tutorial.Limiter.Take;
-import dev.troupe.testkit.Probe;
-import dev.troupe.testkit.Testbed;
-import dev.troupe.testkit.TestbedExtension;
+import dev.troupe.process.testing.Probe;
+import dev.troupe.process.testing.Testbed;
+import dev.troupe.process.testing.TestbedExtension;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;

@@ -1,6 +1,6 @@
 package dev.troupe.verify.command;
 
-import dev.troupe.verify.simulation.Simulation;
+import dev.troupe.cluster.simulation.Simulation;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.TreeMap;

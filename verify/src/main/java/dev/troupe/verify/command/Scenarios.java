@@ -1,14 +1,14 @@
 package dev.troupe.verify.command;
 
-import dev.troupe.verify.membership.MembershipScenario;
-import dev.troupe.verify.names.Cycles;
-import dev.troupe.verify.names.NamesScenario;
-import dev.troupe.verify.simulation.Scenario;
-import dev.troupe.verify.simulation.Simulation;
-import dev.troupe.verify.stack.StackScenario;
-import dev.troupe.verify.state.SiegeScenario;
-import dev.troupe.verify.state.StateScenario;
-import dev.troupe.verify.streams.StreamScenario;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.membership.MembershipScenario;
+import dev.troupe.cluster.simulation.streams.StreamScenario;
+import dev.troupe.names.simulation.Cycles;
+import dev.troupe.names.simulation.NamesScenario;
+import dev.troupe.names.simulation.stack.StackScenario;
+import dev.troupe.state.simulation.SiegeScenario;
+import dev.troupe.state.simulation.StateScenario;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.troupe.verify.command;
 
-import dev.troupe.verify.simulation.Scenario;
-import dev.troupe.verify.simulation.Simulation;
-import dev.troupe.verify.simulation.Trial;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.Trial;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.LinkedHashMap;

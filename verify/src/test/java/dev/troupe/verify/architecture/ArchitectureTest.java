@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The rules that keep the code base in shape. */
@@ -60,7 +61,7 @@ class ArchitectureTest {
     "dev.troupe.state.replica",
     "dev.troupe.state.store",
     "dev.troupe.state.write",
-    "dev.troupe.verify.simulation"
+    "dev.troupe.cluster.simulation"
   };
 
   private static final Pattern OUTSIDE_WORLD =
@@ -80,10 +81,16 @@ class ArchitectureTest {
               "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security)\\..*",
               "(io\\.netty|org\\.rocksdb)\\..*"));
 
+  private static final Path SIMULATOR =
+      Path.of("../cluster/target/test-classes/dev/troupe/cluster/simulation");
+
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
+          .withImportOption(location -> !location.contains("Test"))
           .importPaths(
-              MODULES.stream().map(ArchitectureTest::classesOf).filter(Files::exists).toList());
+              Stream.concat(MODULES.stream().map(ArchitectureTest::classesOf), Stream.of(SIMULATOR))
+                  .filter(Files::exists)
+                  .toList());
 
   @Test
   void aModuleUsesOnlyThoseBeforeIt() {

@@ -2,10 +2,10 @@ package dev.troupe.verify.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Violation;
 import dev.troupe.testkit.cluster.JavaCommand;
-import dev.troupe.verify.simulation.Scenario;
-import dev.troupe.verify.simulation.SimulatedNode;
-import dev.troupe.verify.simulation.Violation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;

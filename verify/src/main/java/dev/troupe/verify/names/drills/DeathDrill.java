@@ -1,6 +1,6 @@
 package dev.troupe.verify.names.drills;
 
-import static dev.troupe.verify.simulation.Violation.check;
+import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.verify.names.drills.Events.Event;
 import dev.troupe.verify.nodes.RealCluster;

@@ -1,6 +1,6 @@
 package dev.troupe.verify.names.drills;
 
-import static dev.troupe.verify.simulation.Violation.check;
+import static dev.troupe.cluster.simulation.Violation.check;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.troupe.testkit.cluster.Damage;

@@ -1,6 +1,6 @@
 package dev.troupe.verify.state.real;
 
-import static dev.troupe.verify.simulation.Violation.check;
+import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode.Disk;

@@ -1,6 +1,6 @@
 package dev.troupe.verify.state.real;
 
-import static dev.troupe.verify.simulation.Violation.check;
+import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.view.Group;
 import dev.troupe.verify.nodes.RealCluster;

@@ -1,0 +1,196 @@
+package dev.troupe.cluster.simulation;
+
+import dev.troupe.cluster.view.Address;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What outlives a node's restarts: a name, an address, a zone and a disk. */
+public final class Machine {
+  private static final int ZONES = 3;
+
+  private final Simulation simulation;
+  private final int index;
+  private Address address;
+  private Map<Class<?>, SimulatedStore> stores = new LinkedHashMap<>();
+  private Map<Class<?>, SimulatedStore> backup = new LinkedHashMap<>();
+  private @Nullable SimulatedNode node;
+  private long slowDiskUntil;
+  private long hungDiskUntil;
+  private int starts;
+  private boolean retired;
+  private boolean powered;
+
+  Machine(Simulation simulation, int index) {
+    this.simulation = simulation;
+    this.index = index;
+    address = new Address(name(), 7400);
+  }
+
+  /** Machines are numbered from 0 in the order of their making. */
+  public int index() {
+    return index;
+  }
+
+  /** The name of its node. */
+  public String name() {
+    return "n" + index;
+  }
+
+  /** Where its node listens. */
+  public Address address() {
+    return address;
+  }
+
+  /** One of three zones. */
+  public String zone() {
+    return "z" + index % ZONES;
+  }
+
+  /** How often a node has started here, the one that is booting included. */
+  public int starts() {
+    return starts;
+  }
+
+  /** Whether a node runs here, or is paused. */
+  public boolean isRunning() {
+    return node != null;
+  }
+
+  /** Whether it has gone for good. */
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** The node that runs here. */
+  public SimulatedNode node() {
+    if (node == null) {
+      throw new IllegalStateException(this + " is not running");
+    }
+    return node;
+  }
+
+  /** The store of this class on the disk, made if there is none. Ask again at each boot. */
+  public <S extends SimulatedStore> S store(Class<S> type, Supplier<S> empty) {
+    return type.cast(stores.computeIfAbsent(type, _ -> empty.get()));
+  }
+
+  /** Boots a new incarnation. */
+  public void start() {
+    if (node != null || retired) {
+      throw new IllegalStateException(this + " is running or has retired");
+    }
+    starts++;
+    powered = true;
+    var started = new SimulatedNode(simulation, this);
+    node = started;
+    simulation.fault("start", started);
+    simulation.scenario().boot(started);
+    started.goOnline();
+  }
+
+  /** Stops the node without a word to its peers, and drops what was not synced. */
+  public void crash() {
+    stop("crash", false);
+  }
+
+  /** Like {@link #crash}, but its peers see their connections close. */
+  public void kill() {
+    stop("kill", true);
+  }
+
+  /** Stops the node, if there is one, for good. */
+  public void retire() {
+    retired = true;
+    if (isRunning()) {
+      stop("retire", true);
+    }
+  }
+
+  /** Remembers the disk as a crash would leave it now. */
+  public void backUpDisk() {
+    backup = copyOf(stores);
+    backup.values().forEach(store -> store.crash(simulation.random()));
+  }
+
+  /** Gives a stopped machine the disk of its last {@link #backUpDisk}. */
+  public void restoreOldDisk() {
+    replaceDisk("old disk", copyOf(backup));
+  }
+
+  /** Gives a stopped machine an empty disk. */
+  public void emptyDisk() {
+    replaceDisk("empty disk", new LinkedHashMap<>());
+  }
+
+  /** Gives a stopped machine a new address, as a container gets at each start. */
+  public void changeAddress() {
+    if (isRunning()) {
+      throw new IllegalStateException("stop " + this + " before changing its address");
+    }
+    address = new Address(name(), address.port() + 1);
+    simulation.fault("new address", address);
+  }
+
+  /** Makes offloaded work take up to a second, for a while. */
+  public void slowDisk(Duration duration) {
+    simulation.fault("slow disk", this + " for " + duration.toMillis() + " ms");
+    slowDiskUntil = simulation.now() + duration.toNanos();
+  }
+
+  /** Makes offloaded work neither end nor fail, for a while. */
+  public void hangDisk(Duration duration) {
+    simulation.fault("hung disk", this + " for " + duration.toMillis() + " ms");
+    hungDiskUntil = simulation.now() + duration.toNanos();
+  }
+
+  /** Whether its kernel answers, as it does after a kill. */
+  boolean hasPower() {
+    return powered;
+  }
+
+  /** Whether {@link #slowDisk} is in effect. */
+  public boolean hasSlowDisk() {
+    return simulation.now() < slowDiskUntil;
+  }
+
+  long diskDelay() {
+    if (simulation.now() < hungDiskUntil) {
+      return hungDiskUntil - simulation.now();
+    }
+    return hasSlowDisk()
+        ? simulation.between(Duration.ofMillis(10), Duration.ofMillis(500))
+        : simulation.between(Duration.ofNanos(50_000), Duration.ofMillis(3));
+  }
+
+  private void stop(String how, boolean closingConnections) {
+    SimulatedNode stopped = node();
+    simulation.fault(how, stopped);
+    node = null;
+    powered = closingConnections;
+    stopped.stop(closingConnections);
+    stores.values().forEach(store -> store.crash(simulation.random()));
+    simulation.scenario().onCrash(stopped);
+  }
+
+  private void replaceDisk(String what, Map<Class<?>, SimulatedStore> replacement) {
+    if (isRunning()) {
+      throw new IllegalStateException("stop " + this + " before changing its disk");
+    }
+    simulation.fault(what, this);
+    stores = replacement;
+  }
+
+  private static Map<Class<?>, SimulatedStore> copyOf(Map<Class<?>, SimulatedStore> stores) {
+    var copies = new LinkedHashMap<Class<?>, SimulatedStore>();
+    stores.forEach((type, store) -> copies.put(type, store.copy()));
+    return copies;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

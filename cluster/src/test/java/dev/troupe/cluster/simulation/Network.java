@@ -1,0 +1,138 @@
+package dev.troupe.cluster.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/** Decides which packets get through, and how long they take. */
+public final class Network {
+  /** Something wrong with the network, until it is healed. Damage adds up. */
+  public interface Damage {
+    /** Undoes it. A second call does nothing. */
+    void heal();
+  }
+
+  /** What a damage does to one packet: the nanoseconds that it adds, or {@link #LOST}. */
+  private interface Effect {
+    long on(Machine from, Machine to);
+  }
+
+  private record Cut(long since, BiPredicate<Machine, Machine> blocks) implements Effect {
+    @Override
+    public long on(Machine from, Machine to) {
+      return blocks.test(from, to) ? LOST : 0;
+    }
+  }
+
+  static final long LOST = -1;
+
+  private final Simulation simulation;
+  private final List<Effect> effects = new ArrayList<>();
+
+  Network(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Drops all packets between different sides. A machine on no side reaches all. */
+  public Damage cut(List<List<Machine>> sides) {
+    return block(
+        "cut " + sides,
+        (from, to) -> {
+          int sender = sideOf(from, sides);
+          int receiver = sideOf(to, sides);
+          return sender >= 0 && receiver >= 0 && sender != receiver;
+        });
+  }
+
+  /** Drops all packets between these machines and the others, also those that join later. */
+  public Damage isolate(Machine... machines) {
+    var side = List.of(machines);
+    return block("isolation of " + side, (from, to) -> side.contains(from) != side.contains(to));
+  }
+
+  /** Drops what {@code senders} send to {@code receivers}, but not the other way. */
+  public Damage cutOneWay(List<Machine> senders, List<Machine> receivers) {
+    return block(
+        "cut from " + senders + " to " + receivers,
+        (from, to) -> senders.contains(from) && receivers.contains(to));
+  }
+
+  /** Drops a share of all packets. */
+  public Damage lose(int percent) {
+    return damage(
+        "loss of " + percent + "%",
+        (_, _) -> simulation.random().nextInt(100) < percent ? LOST : 0);
+  }
+
+  /** Holds each packet from or to a machine for up to {@code most}. */
+  public Damage delay(Machine machine, Duration most) {
+    return damage(
+        "delay of up to " + most.toMillis() + " ms at " + machine,
+        (from, to) ->
+            from == machine || to == machine ? simulation.random().nextLong(most.toNanos()) : 0);
+  }
+
+  /** Resets every connection of a machine. */
+  public void reset(Machine machine) {
+    simulation.fault("reset", machine);
+    if (machine.isRunning()) {
+      machine.node().tcp.resetAll();
+    }
+  }
+
+  /** Whether nothing is wrong with the network. */
+  public boolean isHealthy() {
+    return effects.isEmpty();
+  }
+
+  /**
+   * When the oldest cut began that now parts two machines in either direction; if none does, now.
+   */
+  public long connectedAt(Machine one, Machine other) {
+    long at = simulation.now();
+    for (Effect effect : effects) {
+      if (effect instanceof Cut(long since, var blocks)
+          && (blocks.test(one, other) || blocks.test(other, one))) {
+        at = Math.min(at, since);
+      }
+    }
+    return at;
+  }
+
+  /** How long a packet sent now takes, in nanoseconds, or {@link #LOST}. */
+  long transit(Machine from, Machine to) {
+    long nanos = simulation.random().nextLong(50_000, 1_000_000);
+    for (Effect effect : effects) {
+      long more = effect.on(from, to);
+      if (more == LOST) {
+        return LOST;
+      }
+      nanos += more;
+    }
+    return nanos;
+  }
+
+  private Damage block(String what, BiPredicate<Machine, Machine> blocks) {
+    return damage(what, new Cut(simulation.now(), blocks));
+  }
+
+  private Damage damage(String what, Effect effect) {
+    simulation.fault(what, "");
+    effects.add(effect);
+    return () -> {
+      if (effects.remove(effect)) {
+        simulation.fault("healed:", what);
+      }
+    };
+  }
+
+  private static int sideOf(Machine machine, List<List<Machine>> sides) {
+    for (int i = 0; i < sides.size(); i++) {
+      if (sides.get(i).contains(machine)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.troupe.cluster.simulation;
+
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One start of a node on a {@link Machine}. */
+public final class SimulatedNode implements Hosts {
+  final DriftingClock clock;
+  final SimulatedTcp tcp;
+  final Map<String, SimulatedHost<?>> hosts = new LinkedHashMap<>();
+  private final Simulation simulation;
+  private final Machine machine;
+  private final Member member;
+  private final Disk disk;
+  private final SimulatedThread application;
+  private final Map<Class<?>, Object> parts = new HashMap<>();
+  private @Nullable View view;
+  private boolean running = true;
+  private long stillSince;
+  private long pausedUntil;
+
+  SimulatedNode(Simulation simulation, Machine machine) {
+    this.simulation = simulation;
+    this.machine = machine;
+    // Short enough to read, unique on its machine, and in no order that a protocol could lean on.
+    long incarnation = (machine.starts() * 7_919L + machine.index() * 104_729L) % 46_656;
+    member = new Member(new NodeId(machine.name(), incarnation), machine.address(), machine.zone());
+    clock = new DriftingClock(simulation.timeline, simulation.random());
+    disk = machine.store(SimulatedDisk.class, SimulatedDisk::new);
+    application = new SimulatedThread(simulation, this);
+    tcp = new SimulatedTcp(simulation, this);
+  }
+
+  @Override
+  public <M, P extends Protocol<M>> P install(
+      String name, Class<M> messages, Function<Host<M>, P> make) {
+    simulation.codec().register(messages);
+    var host = new SimulatedHost<>(simulation, this, name, messages);
+    if (hosts.putIfAbsent(name, host) != null) {
+      throw new IllegalArgumentException("there is already a protocol called " + name);
+    }
+    return attach(host.install(make));
+  }
+
+  @Override
+  public void publish(View newer) {
+    if (view == null || newer.number() > view.number()) {
+      view = newer;
+      hosts.values().forEach(host -> host.view(newer));
+      tcp.switchboard.keepOpen(newer.members().values());
+    }
+  }
+
+  /** Remembers something of this start, for {@link #part}. Installed protocols already are. */
+  public <T> T attach(T part) {
+    parts.put(part.getClass(), part);
+    return part;
+  }
+
+  /** What was attached or installed of exactly this class. */
+  public <T> T part(Class<T> type) {
+    return type.cast(Objects.requireNonNull(parts.get(type), type::getName));
+  }
+
+  /** Runs a task as the application would: soon, unless the node is paused or stops first. */
+  public void execute(Runnable task) {
+    application.execute(task);
+  }
+
+  /** Where it runs. */
+  public Machine machine() {
+    return machine;
+  }
+
+  /** Its incarnation, address and zone. */
+  public Member member() {
+    return member;
+  }
+
+  /** Its name and incarnation. */
+  public NodeId id() {
+    return member.id();
+  }
+
+  /** Its machine's small files. */
+  public Disk disk() {
+    return disk;
+  }
+
+  /** The newest view that was published here. */
+  public Optional<View> view() {
+    return Optional.ofNullable(view);
+  }
+
+  /** What its own clock says. */
+  public long nanoTime() {
+    return clock.nanoTime();
+  }
+
+  /** False once it has stopped. A paused node is running. */
+  public boolean isRunning() {
+    return running;
+  }
+
+  /** Whether it is standing still. */
+  public boolean isPaused() {
+    return pauseLeft() > 0;
+  }
+
+  /** The latest true time at which it was running, and not paused. */
+  public long awakeAt() {
+    return isPaused() || !running ? stillSince : simulation.now();
+  }
+
+  /** Runs none of its steps for a while. Its clock goes on. */
+  public void pause(Duration duration) {
+    simulation.fault("pause", this + " for " + duration.toMillis() + " ms");
+    stillSince = awakeAt();
+    pausedUntil = Math.max(pausedUntil, simulation.now() + duration.toNanos());
+  }
+
+  /** Runs none of one protocol's steps for a while, as if the last had taken so long. */
+  public void holdUp(String protocol, Duration duration) {
+    Objects.requireNonNull(hosts.get(protocol)).thread.holdUp(duration);
+  }
+
+  long pauseLeft() {
+    return Math.max(0, pausedUntil - simulation.now());
+  }
+
+  void goOnline() {
+    tcp.switchboard.serve(Channel.PROTOCOLS, stream -> new Dispatcher(simulation, this, stream));
+    tcp.switchboard.start();
+  }
+
+  void stop(boolean closingConnections) {
+    stillSince = awakeAt();
+    running = false;
+    if (closingConnections) {
+      tcp.resetAll();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return id().toString();
+  }
+}

@@ -1,0 +1,230 @@
+package dev.troupe.cluster.simulation;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.view.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One simulated cluster. Nothing happens except inside the {@code run} methods, which throw a
+ * {@link Violation} as soon as a step or a safety check throws.
+ *
+ * {@snippet :
+ * var simulation = new Simulation(1);
+ * var scenario = new StreamScenario(simulation);
+ * simulation.start(scenario, 3);
+ * var cut = simulation.network().isolate(simulation.machine(0));
+ * simulation.runFor(Duration.ofSeconds(10));
+ * cut.heal();
+ * scenario.onHealed();
+ * simulation.runUntilPasses(Duration.ofSeconds(5), scenario::checkProgress);
+ * }
+ */
+public final class Simulation {
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
+
+  final Timeline timeline = new Timeline();
+  final Trace trace = new Trace();
+  private final Codec codec = new Codec();
+  private final long seed;
+  private final SplittableRandom random;
+  private final Network network;
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+  private @Nullable Scenario scenario;
+
+  /** A cluster with no machines yet. */
+  public Simulation(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    network = new Network(this);
+  }
+
+  /** Makes machines {@code n0}, {@code n1} and so on, and boots the scenario on each. */
+  public void start(Scenario scenario, int nodes) {
+    this.scenario = scenario;
+    for (int i = 0; i < nodes; i++) {
+      machines.add(new Machine(this, i));
+    }
+    machines().forEach(Machine::start);
+  }
+
+  /** Starts one more machine. */
+  public Machine join() {
+    var machine = new Machine(this, machines.size());
+    machines.add(machine);
+    machine.start();
+    return machine;
+  }
+
+  /** The machines that have not retired, whether running or not. */
+  public List<Machine> machines() {
+    return machines.stream().filter(machine -> !machine.isRetired()).toList();
+  }
+
+  /** The machine {@code n<index>}. */
+  public Machine machine(int index) {
+    return machines.get(index);
+  }
+
+  /** The machine of a node's name. */
+  public Machine machine(String name) {
+    return machine(Integer.parseInt(name.substring(1)));
+  }
+
+  /** The nodes that are running, paused ones included. */
+  public List<SimulatedNode> nodes() {
+    return machines.stream().filter(Machine::isRunning).map(Machine::node).toList();
+  }
+
+  /** What connects the machines. */
+  public Network network() {
+    return network;
+  }
+
+  /** What every node encodes with. The messages of installed protocols are registered. */
+  public Codec codec() {
+    return codec;
+  }
+
+  /** True time in nanoseconds since the start, which no node knows. */
+  public long now() {
+    return timeline.now();
+  }
+
+  /** The source of chance for scenarios. */
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** A random element. */
+  public <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** The elements in random order. */
+  public <T> List<T> shuffled(List<T> elements) {
+    var copy = new ArrayList<>(elements);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+
+  /** Runs an action later, outside any node. */
+  public void after(Duration delay, Runnable action) {
+    timeline.after(delay.toNanos(), action);
+  }
+
+  /** Runs an action for ever, outside any node, at random gaps with the given mean. */
+  public void every(Duration meanGap, Runnable action) {
+    timeline.after(
+        1 + (long) (random.nextExponential() * meanGap.toNanos()),
+        () -> {
+          action.run();
+          every(meanGap, action);
+        });
+  }
+
+  /** Adds a line to the trace. The detail must not change afterwards. */
+  public void note(String what, Object detail) {
+    trace.step(now(), "---", what, detail);
+  }
+
+  /** Counts a case, so that a report can show that it was reached. */
+  public void count(String what) {
+    counts.merge(what, 1L, Long::sum);
+  }
+
+  /** How often each case was {@linkplain #count counted}. */
+  public Map<String, Long> counts() {
+    return Collections.unmodifiableMap(counts);
+  }
+
+  /** Hands every line of the trace to {@code lines} from now on. */
+  public void traceTo(Consumer<String> lines) {
+    trace.listen(lines);
+  }
+
+  /** Equal for two runs in which the same things happened at the same times. */
+  public long digest() {
+    return trace.digest();
+  }
+
+  /** Lets time pass. */
+  public void runFor(Duration duration) {
+    run(duration, () -> false);
+  }
+
+  /** Runs until the first step after which the condition holds, which must come within a limit. */
+  public void runUntil(Duration limit, BooleanSupplier condition) {
+    if (!run(limit, condition)) {
+      throw violation("the condition did not hold within " + limit.toMillis() + " ms", null);
+    }
+  }
+
+  /** Runs until a check, made every 100 ms, no longer fails. That must come within a limit. */
+  public void runUntilPasses(Duration limit, Runnable check) {
+    long deadline = now() + limit.toNanos();
+    while (true) {
+      try {
+        check.run();
+        return;
+      } catch (Violation violation) {
+        throw violation;
+      } catch (AssertionError | RuntimeException failure) {
+        if (now() >= deadline) {
+          throw violation("no progress within " + limit.toMillis() + " ms: " + failure, failure);
+        }
+      }
+      runFor(BETWEEN_CHECKS);
+    }
+  }
+
+  private boolean run(Duration limit, BooleanSupplier done) {
+    long deadline = now() + limit.toNanos();
+    try {
+      while (!done.getAsBoolean()) {
+        if (!timeline.runNext(deadline)) {
+          return false;
+        }
+        scenario().checkSafety();
+      }
+      return true;
+    } catch (AssertionError | RuntimeException | StackOverflowError failure) {
+      throw violation(failure.toString(), failure);
+    }
+  }
+
+  Violation violation(String what, @Nullable Throwable cause) {
+    return new Violation(
+        "Seed " + seed + ", at " + now() / 1_000_000 + " ms: " + what + "\n" + trace.latest(),
+        cause);
+  }
+
+  Scenario scenario() {
+    return Objects.requireNonNull(scenario, "start the simulation first");
+  }
+
+  @Nullable Machine machineAt(Address address) {
+    return machines.stream().filter(m -> m.address().equals(address)).findFirst().orElse(null);
+  }
+
+  /** A time in nanoseconds, as likely to fall in any order of magnitude of the range. */
+  long between(Duration least, Duration most) {
+    double ratio = (double) most.toNanos() / least.toNanos();
+    return (long) (least.toNanos() * StrictMath.pow(ratio, random.nextDouble()));
+  }
+
+  void fault(String what, Object detail) {
+    trace.fault(now(), what, detail);
+  }
+}

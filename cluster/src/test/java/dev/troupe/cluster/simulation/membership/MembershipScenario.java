@@ -1,0 +1,275 @@
+package dev.troupe.cluster.simulation.membership;
+
+import static dev.troupe.cluster.simulation.Violation.check;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.membership.MembershipMessage;
+import dev.troupe.cluster.membership.MembershipSettings;
+import dev.troupe.cluster.membership.MembershipStatus;
+import dev.troupe.cluster.placement.Conditions;
+import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Membership alone. Views must form one history, and after healing all nodes must share a balanced
+ * one. Some nodes leave, and some are destroyed and then declared down.
+ */
+public final class MembershipScenario implements Scenario {
+  /**
+   * What differs between clusters.
+   *
+   * @param settling the longest that a node's protocols take to act on a view
+   * @param allFound whether every node is told to found the cluster at every start, or only the
+   *     first
+   */
+  public record Setup(int shards, Duration repairAfter, Duration settling, boolean allFound) {}
+
+  static final int SEEDS = 3;
+
+  private final Simulation simulation;
+  private final Setup setup;
+  private final Tenants tenants;
+  private final Ambush ambush;
+  private final ViewHistory history = new ViewHistory();
+  private final Set<String> behind = new HashSet<>();
+  private final Set<String> draining = new HashSet<>();
+  private final Set<String> destroyed = new TreeSet<>();
+  private final Map<String, Integer> votersAtCrash = new HashMap<>();
+  private int founders;
+
+  /** With a setup drawn from the seed. */
+  public MembershipScenario(Simulation simulation) {
+    this(
+        simulation,
+        new Setup(
+            8,
+            Duration.ofSeconds(simulation.pick(List.of(5, 10, 20, 60))),
+            Duration.ofMillis(simulation.pick(List.of(1, 500, 3_000))),
+            simulation.random().nextBoolean()));
+  }
+
+  /** With a given setup. */
+  public MembershipScenario(Simulation simulation, Setup setup) {
+    this(simulation, setup, new Tenants() {});
+  }
+
+  /** Under other protocols, which install themselves before {@link #boot}. */
+  public MembershipScenario(Simulation simulation, Setup setup, Tenants tenants) {
+    this.tenants = tenants;
+    this.simulation = simulation;
+    this.setup = setup;
+    ambush = new Ambush(simulation, this::mayLoseDisk);
+  }
+
+  /** The views so far. */
+  public ViewHistory history() {
+    return history;
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    founders = founders == 0 ? simulation.machines().size() : founders;
+    List<Address> seeds =
+        simulation.machines().stream().limit(SEEDS).map(Machine::address).toList();
+    var settings =
+        MembershipSettings.of(seeds)
+            .withShards(setup.shards())
+            .withRepairAfter(setup.repairAfter());
+    var settled = new AtomicLong();
+    Membership membership =
+        node.install(
+            Membership.NAME,
+            MembershipMessage.class,
+            host ->
+                new Membership(
+                    host,
+                    ambush.diskOf(node),
+                    settings,
+                    view -> use(node, view, settled),
+                    () -> Math.min(settled.get(), tenants.settledView(node)),
+                    _ -> restart(node)));
+    if (setup.allFound() || node.machine().index() == 0) {
+      membership.init(founders);
+    }
+  }
+
+  @Override
+  public void startLoad() {
+    simulation.every(Duration.ofSeconds(5), this::declareTheDestroyed);
+    ambush.begin();
+  }
+
+  @Override
+  public void onHealed() {
+    ambush.end();
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    votersAtCrash.put(node.machine().name(), status(node).voters().size());
+  }
+
+  @Override
+  public boolean mayLoseDisk(Machine machine) {
+    Set<String> lost = new HashSet<>(behind);
+    lost.addAll(destroyed);
+    lost.add(machine.name());
+    boolean bearable = lost.size() <= fewestVoters() / 2 && tenants.mayLoseDisk(machine);
+    if (bearable) {
+      behind.add(machine.name());
+    }
+    return bearable;
+  }
+
+  @Override
+  public void drain(SimulatedNode node) {
+    Machine machine = node.machine();
+    long staying = simulation.machines().stream().filter(this::isStaying).count();
+    boolean isSpare = staying > Group.HOMES;
+    boolean canDie = staying >= Group.HOMES;
+    if (node.view().isEmpty()) {
+      return;
+    }
+    if (canDie && simulation.random().nextInt(3) == 0 && mayLoseDisk(machine)) {
+      destroy(machine);
+      if (!isSpare && !simulation.machines().stream().allMatch(this::isStaying)) {
+        // A node that is leaving waits until three others can stay, so the operator adds one.
+        simulation.count("node destroyed while the fourth leaves");
+        simulation.after(Duration.ofMillis(simulation.random().nextInt(20_000)), simulation::join);
+      }
+    } else if (isSpare) {
+      leave(node);
+    }
+  }
+
+  void destroy(Machine machine) {
+    simulation.count("node destroyed");
+    behind.remove(machine.name());
+    destroyed.add(machine.name());
+    machine.retire();
+  }
+
+  @Override
+  public Duration patience() {
+    return setup.repairAfter().plusSeconds(90);
+  }
+
+  @Override
+  public void checkProgress() {
+    View view = history.newest().orElseThrow(() -> new AssertionError("there is no view"));
+    List<Machine> machines = simulation.machines();
+    for (Machine machine : machines) {
+      SimulatedNode node = machine.node();
+      MembershipStatus status = status(node);
+      boolean isCurrent = node.view().filter(own -> own.number() == view.number()).isPresent();
+      check(isCurrent, "%s lacks view %d: %s", node, view.number(), status);
+      check(status.leader().isPresent(), "%s has no leader: %s", node, status);
+      check(isStaying(machine), "%s has not left %s", node, view);
+      check(
+          status.voters().size() == voters(machines.size())
+              && status.voters().stream().allMatch(view::holds),
+          "the wrong nodes vote: %s",
+          status);
+    }
+    check(view.members().size() == machines.size(), "the dead are still in %s", view);
+    check(
+        Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups()),
+        "seats have yet to move in %s",
+        view);
+  }
+
+  private void use(SimulatedNode node, View view, AtomicLong settled) {
+    String name = node.machine().name();
+    long newest = history.newest().map(View::number).orElse(0L);
+    if (view.number() > newest) {
+      simulation.count(view.number() - newest < 500 ? "views" : "restarts of the cluster");
+      destroyed.retainAll(view.members().keySet());
+      ambush.onNewView(node.machine());
+    }
+    history.used(node.id(), view);
+    node.publish(view);
+    behind.remove(name);
+    if (!isStaying(node.machine())) {
+      leave(node);
+    }
+    Runnable settle =
+        () -> history.settled(name, settled.accumulateAndGet(view.number(), Math::max));
+    long delay = simulation.random().nextLong(setup.settling().toNanos());
+    simulation.after(Duration.ofNanos(delay), () -> node.execute(settle));
+  }
+
+  private void leave(SimulatedNode node) {
+    draining.add(node.machine().name());
+    node.part(Membership.class)
+        .leave()
+        .thenRun(() -> simulation.after(Duration.ZERO, () -> retire(node.machine())));
+  }
+
+  private void retire(Machine machine) {
+    if (!machine.isRetired()) {
+      simulation.count("node left");
+      machine.retire();
+    }
+  }
+
+  /** As a process supervisor would, when a node stops because it was removed. */
+  private void restart(SimulatedNode node) {
+    simulation.count("node removed while running");
+    simulation.after(
+        Duration.ofMillis(100),
+        () -> {
+          if (node.isRunning()) {
+            node.machine().kill();
+            node.machine().start();
+          }
+        });
+  }
+
+  void declareTheDestroyed() {
+    if (!destroyed.isEmpty() && !simulation.nodes().isEmpty()) {
+      Membership membership = simulation.pick(simulation.nodes()).part(Membership.class);
+      for (String name : destroyed) {
+        history.declared(name);
+        membership.declareDown(name);
+      }
+    }
+  }
+
+  /** Of the epochs that might be the current one. */
+  private int fewestVoters() {
+    return simulation.machines().stream()
+        .mapToInt(
+            machine ->
+                machine.isRunning()
+                    ? status(machine.node()).voters().size()
+                    : votersAtCrash.getOrDefault(machine.name(), 0))
+        .filter(voters -> voters > 0)
+        .reduce(voters(simulation.machines().size()), Math::min);
+  }
+
+  private boolean isStaying(Machine machine) {
+    return !draining.contains(machine.name());
+  }
+
+  private static int voters(int nodes) {
+    return nodes >= 5 ? 5 : nodes >= 3 ? 3 : 1;
+  }
+
+  private static MembershipStatus status(SimulatedNode node) {
+    return node.part(Membership.class).status();
+  }
+}

@@ -1,0 +1,2 @@
+/** Checks the streams between nodes in the simulator. */
+package dev.troupe.cluster.simulation.streams;

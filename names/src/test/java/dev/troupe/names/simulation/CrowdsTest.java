@@ -1,0 +1,216 @@
+package dev.troupe.names.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Placement;
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Kind;
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.lock.Memory;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Pleas;
+import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Parting;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The pace at which very many names are claimed or revived. Nodes 0 to 2 are the replicas. */
+class CrowdsTest implements Scenario {
+  private static final int HOST = 3;
+  private static final int HEIR = 4;
+  private static final int SHARDS = 64;
+  private static final int CROWD = 40_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final Stage stage = new Stage(simulation);
+  private final Set<String> summoned = new HashSet<>();
+  private final Set<String> claimed = new HashSet<>();
+  private int summonses;
+  private int won;
+  private int late;
+  private int lateThoughSent;
+
+  @Override
+  public void boot(SimulatedNode node) {
+    node.install(
+        NamesProtocol.NAME,
+        NamesMessage.class,
+        host -> new NamesProtocol(tapped(host), new ScriptedLedger(), (_, _, then) -> then.run()));
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    stage.onCrash(node);
+  }
+
+  @Override
+  public void checkSafety() {}
+
+  @Override
+  public void checkProgress() {}
+
+  @BeforeEach
+  void begin() {
+    simulation.start(this, 5);
+    Map<String, Member> members = new HashMap<>();
+    simulation.nodes().forEach(node -> members.put(node.id().name(), node.member()));
+    var group = new Group(List.of("n0", "n1", "n2"), 1);
+    var view = new View(1, members, Set.of(), Collections.nCopies(SHARDS, group));
+    simulation.nodes().forEach(node -> node.execute(() -> node.publish(view)));
+    simulation.runFor(ofSeconds(6));
+  }
+
+  @Test
+  void aKeptProcessWhoseClaimLeavesALongQueueLateStillHasTimeToWin() {
+    Duration taken = claimOverASlowNetwork(id -> Keys.kept("lamp", id));
+
+    assertThat(lateThoughSent).isZero();
+    assertThat(late).as("never left the queue").isPositive();
+    assertThat(taken).isLessThan(ofSeconds(10));
+  }
+
+  @Test
+  void aRegistrationEndsWithinFiveSecondsHoweverLongTheQueue() {
+    Duration taken = claimOverASlowNetwork(Keys::registered);
+
+    assertThat(lateThoughSent).isPositive();
+    assertThat(taken).isLessThan(ofSeconds(5));
+  }
+
+  @Test
+  void anHeirIsToldOfAllOrphansAtOnceButRemindedOnlySlowly() {
+    int orphans = 10_000;
+    on(HOST, host -> startLamps(host, orphans));
+    simulation.runUntil(ofSeconds(10), () -> won == orphans);
+    simulation.runFor(ofSeconds(2));
+    // It offers to host lamps, and never gets round to one.
+    var offer = new Question.Offer(List.of(new Question.Load("lamp", 0)));
+    on(HEIR, heir -> heir.site.peers().forEach(peer -> heir.site.tell(peer, offer)));
+    summoned.clear();
+
+    simulation.machine(HOST).crash();
+    simulation.runUntil(ofSeconds(10), () -> !summoned.isEmpty());
+    simulation.runUntil(ofMillis(500), () -> summoned.size() == orphans);
+    simulation.runFor(ofSeconds(2));
+    summoned.clear();
+    summonses = 0;
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(summonses / 20).as("a second, from three seats").isLessThan(3 * 2_200);
+    simulation.runUntil(ofSeconds(120), () -> summoned.size() == orphans);
+  }
+
+  private Duration claimOverASlowNetwork(UnaryOperator<String> nameOf) {
+    simulation.network().delay(simulation.machine(HOST), ofMillis(400));
+    long start = simulation.now();
+    on(
+        HOST,
+        host ->
+            IntStream.range(0, CROWD)
+                .forEach(id -> host.directory.admit(new Claimant(host, nameOf.apply("" + id)))));
+    simulation.runUntil(ofSeconds(60), () -> won + late == CROWD);
+    return Duration.ofNanos(simulation.now() - start);
+  }
+
+  private void startLamps(NamesProtocol host, int count) {
+    host.keeper.declare(new Kind("lamp", KeepAliveOptions.DEFAULT, this::spawn, _ -> {}));
+    for (int id = 0; id < count; id++) {
+      host.seeker.use("lamp/" + id, Placement.NEAR_CALLER, _ -> {});
+    }
+  }
+
+  private Puppet spawn(String name, Hold hold) {
+    var puppet = new Puppet(stage, simulation.machine(HOST).node(), name, (_, _) -> {});
+    puppet.begin(hold);
+    won++;
+    return puppet;
+  }
+
+  private void on(int node, Consumer<NamesProtocol> step) {
+    NamesProtocol protocol = NamesLoad.protocolOf(simulation.machine(node).node());
+    protocol.site.soon(() -> step.accept(protocol));
+  }
+
+  /** The same host, but it notes each summons and claim that is sent. */
+  @SuppressWarnings("unchecked")
+  private Host<NamesMessage> tapped(Host<NamesMessage> host) {
+    InvocationHandler tap =
+        (_, method, arguments) -> {
+          if (method.getName().equals("send") && arguments[2] instanceof NamesMessage.Batch batch) {
+            batch.notes().forEach(this::onSent);
+          }
+          return method.invoke(host, arguments);
+        };
+    return (Host<NamesMessage>)
+        Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, tap);
+  }
+
+  private void onSent(NamesMessage.Note note) {
+    if (note instanceof NamesMessage.Asked(_, Question.Summon summons)) {
+      summoned.add(summons.name());
+      summonses++;
+    } else if (note instanceof NamesMessage.Asked(_, Question.Petition petition)) {
+      Pleas.read(petition.pleas(), (_, _, _, name) -> claimed.add(name.toString()));
+    }
+  }
+
+  private final class Claimant extends Resident {
+    private final NamesProtocol protocol;
+
+    Claimant(NamesProtocol protocol, String name) {
+      super(name);
+      this.protocol = protocol;
+    }
+
+    @Override
+    protected void onHeld(Memory memory) {
+      won++;
+    }
+
+    @Override
+    protected void onRival(Sighting rival) {}
+
+    @Override
+    protected void onNoMajority() {
+      late++;
+      lateThoughSent += claimed.contains(name()) ? 1 : 0;
+      protocol.directory.remove(this, Parting.WITHDRAW);
+    }
+
+    @Override
+    protected Answer whereabouts() {
+      return Answer.Plain.NO;
+    }
+
+    @Override
+    public void onLost() {
+      throw new AssertionError(name() + " was lost");
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.troupe.names.simulation;
+
+import static dev.troupe.cluster.simulation.Violation.check;
+
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.wire.NamesMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** The protocol of names, its clients and their checks. The views must come from elsewhere. */
+public class NamesLoad implements Scenario {
+  private final Simulation simulation;
+  private final Function<SimulatedNode, Ledger> ledgers;
+  private final Stage stage;
+  private final Race race;
+  private final Herd herd;
+  private long healedAt;
+
+  /** {@code ledgers} gives a booting node its way to the ids of kept processes. */
+  public NamesLoad(Simulation simulation, Function<SimulatedNode, Ledger> ledgers) {
+    this.simulation = simulation;
+    this.ledgers = ledgers;
+    stage = new Stage(simulation);
+    race = new Race(simulation, stage);
+    herd = new Herd(simulation, stage);
+  }
+
+  /** A node's part in the protocol. */
+  public static NamesProtocol protocolOf(SimulatedNode node) {
+    return node.part(NamesProtocol.class);
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    node.install(
+        NamesProtocol.NAME,
+        NamesMessage.class,
+        host -> new NamesProtocol(host, ledgers.apply(node), (_, _, then) -> then.run()));
+    herd.declareOn(node);
+  }
+
+  @Override
+  public void startLoad() {
+    race.start(Duration.ofMillis(simulation.pick(List.of(50, 200))));
+    herd.start();
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    stage.onCrash(node);
+  }
+
+  @Override
+  public void checkSafety() {
+    stage.checkOneHolderEach();
+  }
+
+  @Override
+  public void onHealed() {
+    healedAt = simulation.now();
+    race.hurry();
+    herd.quieten();
+  }
+
+  @Override
+  public void checkProgress() {
+    // A process that comes back by mistake needs time to do so.
+    check(
+        simulation.now() - healedAt > Duration.ofSeconds(12).toNanos(), "it is too early to tell");
+    race.checkEveryNameWasWonSince(healedAt);
+    herd.checkAllAreAsTheyShouldBe();
+  }
+}

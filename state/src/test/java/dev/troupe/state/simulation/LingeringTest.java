@@ -1,0 +1,54 @@
+package dev.troupe.state.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.state.Presence;
+import dev.troupe.state.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Presence writes wait a moment to share syncs, which must cost no promise. */
+class LingeringTest {
+  private static final String KEY = "key";
+
+  @Test
+  void aTrickleOfPresenceSharesSyncs() {
+    var story = new Story(1, 5);
+    SimulatedStorage disk = SimulatedStorage.of(story.homes(KEY).getFirst());
+    long before = disk.version();
+
+    trickle(story, story.others(KEY).getFirst(), 500).forEach(story::await);
+
+    assertThat(disk.version() - before).isLessThan(125);
+  }
+
+  @Test
+  void aSilentHomeDelaysNoPresenceByMoreThan250Milliseconds() {
+    for (int seed = 0; seed < 10; seed++) {
+      var story = new Story(seed, 5);
+      Machine writer = story.others(KEY).getFirst();
+      trickle(story, writer, 50);
+      story.isolate(List.of(story.homes(KEY).getFirst()));
+
+      for (CompletableFuture<Long> delay : trickle(story, writer, 400)) {
+        assertThat(story.await(delay)).isLessThan(250_000_000L);
+      }
+    }
+  }
+
+  /** Tracks a new process every millisecond, and returns how long each took. */
+  private static List<CompletableFuture<Long>> trickle(Story story, Machine writer, int count) {
+    Presence<Integer> presence = story.on(writer).presence(KEY, Integer.class);
+    var delays = new ArrayList<CompletableFuture<Long>>();
+    for (int i = 0; i < count; i++) {
+      long start = story.simulation.now();
+      Write write = presence.track(writer.node().part(StandIns.class).spawn(_ -> {}), i);
+      delays.add(write.thenApply(_ -> story.simulation.now() - start));
+      story.pass(1);
+    }
+    return delays;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.troupe.state.simulation;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.SimulatedStore;
+import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.memory.Cells;
+import dev.troupe.state.store.Rows;
+import dev.troupe.state.store.Store;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The state's disk on a simulated machine. */
+final class SimulatedStorage extends MemoryStorage implements SimulatedStore {
+  private static final long[] MEMORY_BYTES = {512 << 10, 8 << 10, 1 << 10};
+
+  private final long memoryBytes;
+  private @Nullable Rows recovered;
+  private long recoveredAt;
+
+  private SimulatedStorage(long memoryBytes) {
+    this.memoryBytes = memoryBytes;
+  }
+
+  /** The one of a machine. */
+  public static SimulatedStorage of(Machine machine) {
+    long memory = MEMORY_BYTES[machine.index() % MEMORY_BYTES.length];
+    return machine.store(SimulatedStorage.class, () -> new SimulatedStorage(memory));
+  }
+
+  /** What a node would find that started from this disk now. It changes nothing. */
+  Rows recovered() {
+    if (recovered == null || recoveredAt != version()) {
+      recovered = new Store(this, new Cells(memoryBytes)).rows();
+      recoveredAt = version();
+    }
+    return recovered;
+  }
+
+  /** Disks differ, so that rows are all recent on some, and nearly all settled on others. */
+  @Override
+  public long memoryBytes() {
+    return memoryBytes;
+  }
+
+  @Override
+  public void crash(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      dropUnsynced();
+    }
+  }
+
+  @Override
+  public SimulatedStore copy() {
+    var copy = new SimulatedStorage(memoryBytes);
+    copy.copyFrom(this);
+    return copy;
+  }
+}

@@ -1,0 +1,2 @@
+/** Shared state in the simulator. */
+package dev.troupe.state.simulation;

@@ -1,2 +1,0 @@
-/** Membership in the simulator, and what must hold of the views that nodes use. */
-package dev.troupe.verify.membership;

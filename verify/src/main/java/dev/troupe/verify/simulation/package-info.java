@@ -1,9 +1,0 @@
-/**
- * A whole cluster on one thread: production protocols over simulated time, network and disk.
- *
- * <p>Every choice comes from one seed, so a run replays exactly. A {@link
- * dev.troupe.verify.simulation.Scenario} says what runs and what must hold. A {@link
- * dev.troupe.verify.simulation.Trial} puts it through random faults; a test can instead drive a
- * {@link dev.troupe.verify.simulation.Simulation} by hand.
- */
-package dev.troupe.verify.simulation;

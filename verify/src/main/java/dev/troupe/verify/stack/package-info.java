@@ -1,2 +1,0 @@
-/** Membership, shared state and names together in the simulator, joined as they are in a node. */
-package dev.troupe.verify.stack;

@@ -1,2 +1,0 @@
-/** Shared state in the simulator. */
-package dev.troupe.verify.state;
