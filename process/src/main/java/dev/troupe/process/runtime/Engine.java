@@ -13,7 +13,9 @@ import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.schedule.Scheduler;
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.TaskScheduler;
+import dev.troupe.process.schedule.TaskThread;
+import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Clock;
 import dev.troupe.process.time.SystemClock;
 import java.time.Duration;
@@ -36,8 +38,8 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   final EngineSettings settings;
   final Clock clock;
-  final Scheduler scheduler;
-  final ProcessTable table = new ProcessTable();
+  final TaskScheduler scheduler;
+  final ProcessTable table;
   final Reports reports;
   final MailboxBudget budget;
   final Burials burials = new Burials(this);
@@ -48,10 +50,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   private final Outsiders outsiders = new Outsiders();
   private volatile boolean closed;
 
-  private Engine(EngineSettings settings, Clock clock) {
+  private Engine(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
     this.settings = settings;
     this.clock = clock;
-    this.scheduler = new Scheduler("troupe-" + settings.id().name(), settings.workers());
+    this.scheduler = scheduler;
+    this.table = new ProcessTable(scheduler);
     this.reports = new Reports(clock);
     this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), table, reports);
   }
@@ -63,7 +66,13 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /** Starts an engine whose timers follow {@code clock}, which it closes in the end. */
   public static Engine start(EngineSettings settings, Clock clock) {
-    return new Engine(settings, clock);
+    var workers = new Scheduler("troupe-" + settings.id().name(), settings.workers());
+    return start(settings, clock, workers);
+  }
+
+  /** Starts an engine that has no thread of its own. It closes the other two in the end. */
+  public static Engine start(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
+    return new Engine(settings, clock, scheduler);
   }
 
   /** The process that the calling thread is running, if any. */
@@ -81,7 +90,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
   public static void aboutToBlock() {
-    Worker worker = Worker.current();
+    TaskThread worker = TaskThread.current();
     if (worker != null) {
       worker.detach();
     }
@@ -193,6 +202,15 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   @Override
   public void sleep(Duration duration) {
     Turn.ofCaller().sleep(this, Clock.nanos(duration));
+  }
+
+  /**
+   * Blocks the calling thread, which must hold no lock, until {@code wait} is opened or {@code
+   * nanos} have passed. A process waits by this node's clock, and a kill cuts its wait short with a
+   * {@link dev.troupe.process.KilledError}.
+   */
+  public void await(Wait wait, long nanos) {
+    Turn.ofCaller().await(wait, Patience.of(this, nanos));
   }
 
   /** Runs {@code task} on a worker, outside any process; or at once, if the workers have ended. */

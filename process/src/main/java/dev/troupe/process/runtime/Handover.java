@@ -1,7 +1,7 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.schedule.Task;
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.TaskThread;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ final class Handover implements Task {
   }
 
   @Override
-  public void run(Worker worker) {
+  public void run(TaskThread worker) {
     Letter first = letter;
     letter = null; // A busy run queue does not clear its slots.
     receiver.run(worker, first);

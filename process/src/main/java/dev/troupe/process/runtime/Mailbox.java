@@ -4,8 +4,8 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.Task;
+import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
-import dev.troupe.process.schedule.Worker;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.Predicate;
@@ -68,10 +68,10 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   abstract Class<?> kind();
 
   /** Takes a turn, which begins with {@code first} if there is one. */
-  abstract void run(Worker worker, @Nullable Letter first);
+  abstract void run(TaskThread worker, @Nullable Letter first);
 
   @Override
-  public final void run(Worker worker) {
+  public final void run(TaskThread worker) {
     run(worker, null);
   }
 

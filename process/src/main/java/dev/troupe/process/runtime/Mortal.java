@@ -6,7 +6,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Fields;
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.TaskThread;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** The process is gone and its names are free, but nobody has been told yet. */
   abstract void onBuried(Reason reason);
 
-  final void beginTurnOn(Worker worker) {
+  final void beginTurnOn(TaskThread worker) {
     runner = worker.number();
   }
 
@@ -61,7 +61,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** The turn that is running this process, or was a moment ago. */
   final @Nullable Turn turn() {
     int number = runner;
-    Worker worker = number == 0 ? null : engine.scheduler.worker(number);
+    TaskThread worker = number == 0 ? null : engine.scheduler.worker(number);
     return worker != null && worker.local() instanceof Turn turn ? turn : null;
   }
 

@@ -1,7 +1,7 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
-import dev.troupe.process.schedule.Worker;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.Clock;
 
@@ -11,7 +11,7 @@ import dev.troupe.process.time.Clock;
  */
 record Patience(Clock clock, boolean inProcess, long deadline) {
   static Patience of(Engine engine, long nanos) {
-    boolean inProcess = Worker.current() != null;
+    boolean inProcess = TaskThread.current() != null;
     return new Patience(
         engine.clock, inProcess, (inProcess ? engine.clock.now() : System.nanoTime()) + nanos);
   }

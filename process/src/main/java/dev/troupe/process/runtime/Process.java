@@ -7,7 +7,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.TaskThread;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ final class Process<M> extends Mortal<M> {
   }
 
   @Override
-  void run(Worker worker, @Nullable Letter first) {
+  void run(TaskThread worker, @Nullable Letter first) {
     Turn mine = Turn.of(worker);
     mine.process = this;
     beginTurnOn(worker);

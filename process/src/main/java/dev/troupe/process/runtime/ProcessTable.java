@@ -1,6 +1,6 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.schedule.Worker;
+import dev.troupe.process.schedule.TaskScheduler;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -23,16 +23,16 @@ final class ProcessTable {
   private static final long NEXT_USE = 1L << (STRIPE_BITS + SLOT_BITS);
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
+  private final TaskScheduler scheduler;
 
-  ProcessTable() {
+  ProcessTable(TaskScheduler scheduler) {
+    this.scheduler = scheduler;
     Arrays.setAll(stripes, Stripe::new);
   }
 
   /** Gives {@code pid} its number. */
   void add(LocalPid<?> pid) {
-    Worker worker = Worker.current();
-    long thread = worker != null ? worker.stripe() : Thread.currentThread().threadId();
-    stripeOf(thread & (LABELLED - 1)).add(pid);
+    stripeOf(scheduler.stripeOfCaller() & (LABELLED - 1)).add(pid);
   }
 
   void add(LocalPid<?> pid, String label) {

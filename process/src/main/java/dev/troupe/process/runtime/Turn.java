@@ -4,13 +4,14 @@ import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
-import dev.troupe.process.schedule.Worker;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Turn {
   private static final int SHORT_TURN_EFFORT = 32;
   private static final long OVERTIME_NANOS = 500_000;
 
-  final @Nullable Worker worker;
+  final @Nullable TaskThread worker;
   @Nullable Process<?> process;
 
   /** The letter whose handler is running. */
@@ -46,16 +47,16 @@ final class Turn {
   private int depth;
   private volatile @Nullable Wait waitingAt;
 
-  private Turn(@Nullable Worker worker) {
+  private Turn(@Nullable TaskThread worker) {
     this.worker = worker;
   }
 
   static Turn ofCaller() {
-    Worker worker = Worker.current();
+    TaskThread worker = TaskThread.current();
     return worker == null ? OUTSIDE : of(worker);
   }
 
-  static Turn of(Worker worker) {
+  static Turn of(TaskThread worker) {
     if (worker.local() instanceof Turn turn) {
       return turn;
     }
@@ -81,7 +82,7 @@ final class Turn {
     if (!behind) {
       return false;
     }
-    long now = System.nanoTime();
+    long now = Objects.requireNonNull(worker).nanoTime();
     if (nextLookAtClock == 0) {
       overtimeSince = now;
     }

@@ -16,11 +16,11 @@ public final class OwnThreads {
 
   /** Whether the calling thread is a worker, or has a {@link #marked} body. */
   public static boolean includeCaller() {
-    return Worker.current() != null || MARK.isBound();
+    return TaskThread.current() != null || MARK.isBound();
   }
 
   /** Whether the calling thread may be made to wait. A worker may, since another takes its seat. */
   public static boolean mayHoldCaller() {
-    return !MARK.isBound();
+    return TaskThread.current() != null || !MARK.isBound();
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * grows long, or when the watchdog finds tasks waiting. So light load keeps one core warm instead
  * of waking all of them, and an idle scheduler does nothing at all.
  */
-public final class Scheduler implements AutoCloseable {
+public final class Scheduler implements TaskScheduler {
   private static final int UNEVEN_BY = 128;
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
@@ -60,7 +60,7 @@ public final class Scheduler implements AutoCloseable {
     watchdog.start();
   }
 
-  /** Queues a task, from any thread. */
+  @Override
   public void submit(Task task) {
     Worker worker = Worker.current();
     if (worker != null && worker.scheduler == this) {
@@ -73,34 +73,42 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Queues a task for a worker that has nothing else to do. If there is none, it is slow to run.
    */
+  @Override
   public void submitBehind(Task task) {
     behind.add(task);
     wakeOne();
   }
 
-  /** Whether a task that the calling thread submitted now would have few others ahead of it. */
+  @Override
   public boolean runsNextTaskSoon() {
     Worker worker = Worker.current();
     return worker != null && worker.scheduler == this && worker.hasShortQueue();
   }
 
-  /** The worker that has this {@link Worker#number} at present. */
+  @Override
   public @Nullable Worker worker(int number) {
     return roster.get(number);
   }
 
-  /** Whether nothing runs or is about to, apart from tasks parked in a {@link Wait}. */
+  @Override
+  public long stripeOfCaller() {
+    Worker worker = Worker.current();
+    return worker != null ? worker.stripe() : Thread.currentThread().threadId();
+  }
+
+  @Override
   public boolean isQuiet() {
     long before = busy.get();
     return (int) before == 0 && !hasUnclaimedTasks() && busy.get() == before;
   }
 
   /** Whether no task is queued. Detached workers may still be running theirs. */
+  @Override
   public boolean isDrained() {
     return !hasUnclaimedTasks() && awake.get() == 0;
   }
 
-  /** Whether {@link #close} has been called. */
+  @Override
   public boolean isClosed() {
     return closed;
   }

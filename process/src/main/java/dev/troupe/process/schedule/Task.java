@@ -4,9 +4,9 @@ package dev.troupe.process.schedule;
 @FunctionalInterface
 public interface Task {
   /** Does the work on {@code worker}'s thread. */
-  void run(Worker worker);
+  void run(TaskThread worker);
 
-  /** Whose work this is, for {@link Worker#interrupt}. */
+  /** Whose work this is, for {@link TaskThread#interrupt}. */
   default Object owner() {
     return this;
   }

@@ -17,6 +17,7 @@ public final class Wait {
 
   private final AtomicReference<State> state = new AtomicReference<>(State.NEW);
   private final Thread thread = Thread.currentThread();
+  private final @Nullable TaskThread waiter = TaskThread.current();
   private final @Nullable Worker worker = Worker.current();
 
   /** Lets the waiter go on. Any thread may call this, any number of times. */
@@ -28,15 +29,15 @@ public final class Wait {
       worker.scheduler.onBusy();
     }
     if (state.compareAndSet(State.WAITING, State.OPEN)) {
-      LockSupport.unpark(thread);
+      unpark();
     } else if (worker != null) {
       worker.scheduler.onNotBusy();
     }
   }
 
   /**
-   * Blocks the thread that made this until it is opened or {@code nanos} of real time have passed.
-   * An interrupt is kept for later.
+   * Blocks the thread that made this until it is opened or {@code nanos} have passed. An interrupt
+   * is kept for later.
    */
   public void await(long nanos) {
     if (state.get() == State.OPEN) {
@@ -52,13 +53,11 @@ public final class Wait {
       worker.scheduler.onDetachedRests();
     }
     boolean interrupted = false;
-    long start = System.nanoTime();
+    long start = now();
     while (state.get() != State.OPEN) {
-      long left = nanos - (System.nanoTime() - start);
-      if (nanos == Long.MAX_VALUE) {
-        LockSupport.park(this);
-      } else if (left > 0) {
-        LockSupport.parkNanos(this, left);
+      long left = nanos - (now() - start);
+      if (left > 0) {
+        park(nanos == Long.MAX_VALUE ? nanos : left);
       } else {
         open();
       }
@@ -66,6 +65,34 @@ public final class Wait {
     }
     if (interrupted) {
       thread.interrupt();
+    }
+  }
+
+  static void parkCaller(long nanos) {
+    if (nanos == Long.MAX_VALUE) {
+      LockSupport.park();
+    } else {
+      LockSupport.parkNanos(nanos);
+    }
+  }
+
+  private long now() {
+    return waiter != null ? waiter.nanoTime() : System.nanoTime();
+  }
+
+  private void park(long nanos) {
+    if (waiter != null) {
+      waiter.park(nanos);
+    } else {
+      parkCaller(nanos);
+    }
+  }
+
+  private void unpark() {
+    if (waiter != null) {
+      waiter.unpark();
+    } else {
+      LockSupport.unpark(thread);
     }
   }
 }

@@ -2,7 +2,9 @@ package dev.troupe.process.schedule;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,11 +13,10 @@ import org.slf4j.LoggerFactory;
  * A virtual thread that runs tasks from its queue for as long as it has a seat. Once detached it
  * finishes the task in hand and ends, so interrupting it can never hit another task.
  */
-public final class Worker {
+public final class Worker extends TaskThread {
   static final long DETACHED = -1;
 
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
-  private static final ThreadLocal<@Nullable Worker> CURRENT = new ThreadLocal<>();
   private static final VarHandle STEP = Fields.handle(MethodHandles.lookup(), "step", long.class);
   private static final VarHandle ASLEEP =
       Fields.handle(MethodHandles.lookup(), "asleep", boolean.class);
@@ -40,7 +41,6 @@ public final class Worker {
 
   private volatile boolean asleep;
   private @Nullable Task task;
-  private @Nullable Object local;
   private int number;
 
   /** The first worker of a seat. */
@@ -74,40 +74,51 @@ public final class Worker {
 
   /** The worker that the calling thread is, if any. */
   public static @Nullable Worker current() {
-    return CURRENT.get();
+    return TaskThread.current() instanceof Worker worker ? worker : null;
   }
 
-  /** Whether the calling thread is this worker. */
+  @Override
   public boolean isCurrent() {
     return thread == Thread.currentThread();
   }
 
-  /** Positive, and no other worker's for as long as this one runs. */
+  @Override
   public int number() {
     return number;
   }
 
   /** A number whose low bits tend to differ between the workers that run at the same time. */
-  public long stripe() {
+  long stripe() {
     return step == DETACHED ? thread.threadId() : seat;
   }
 
-  /** What tasks keep with this thread. */
-  public @Nullable Object local() {
-    return local;
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
   }
 
-  /** Keeps a value with this thread. */
-  public void setLocal(Object value) {
-    local = value;
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  protected void park(long nanos) {
+    Wait.parkCaller(nanos);
+  }
+
+  @Override
+  protected void unpark() {
+    LockSupport.unpark(thread);
   }
 
   /** Hands the seat on, because the calling task is about to block. */
+  @Override
   public void detach() {
     detachAt(step, 0);
   }
 
-  /** Interrupts this worker if, and only if, it is still running a task of {@code victim}. */
+  @Override
   public boolean interrupt(Object victim) {
     long seen = step;
     if (runs(victim)) {
@@ -183,7 +194,7 @@ public final class Worker {
   private Thread newThread(Runnable body) {
     return scheduler.newThread(
         () -> {
-          CURRENT.set(this);
+          setCurrent(this);
           number = scheduler.roster.add(this);
           try {
             body.run();

@@ -1,7 +1,8 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.schedule.TaskThread;
 import java.time.Duration;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 
 /** How often one child has failed, in all and in a row. */
 final class Failures {
@@ -22,7 +23,7 @@ final class Failures {
     inARow = hadRecovered ? 1 : inARow + 1;
     total++;
     running = false;
-    return backoff.delay(inARow, ThreadLocalRandom.current());
+    return backoff.delay(inARow, Objects.requireNonNull(TaskThread.current()).random());
   }
 
   int total() {

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Tells the time and rings alarms, in order of deadline and then of setting. */
-public abstract sealed class Clock implements AutoCloseable permits SystemClock, ManualClock {
+public abstract class Clock implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Clock.class);
 
   /** Some 70 years: longer delays are cut to this, so that deadlines cannot overflow. */
@@ -18,7 +18,7 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   private final Alarms[] stripes;
 
   /** Threads share a lock only if they share one of so many {@code stripes}. */
-  Clock(int stripes) {
+  protected Clock(int stripes) {
     this.stripes = Stream.generate(Alarms::new).limit(stripes).toArray(Alarms[]::new);
   }
 
@@ -41,9 +41,11 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
   @Override
   public void close() {}
 
-  void onAlarmSet(long deadline) {}
+  /** Called by the thread that has set an alarm. */
+  protected void onAlarmSet(long deadline) {}
 
-  final long nextDeadline() {
+  /** When the next alarm is due, or {@link Long#MAX_VALUE} if there is none. */
+  protected final long nextDeadline() {
     long next = Long.MAX_VALUE;
     for (Alarms stripe : stripes) {
       next = Math.min(next, stripe.nextDeadline());
@@ -51,7 +53,8 @@ public abstract sealed class Clock implements AutoCloseable permits SystemClock,
     return next;
   }
 
-  final void ringDue() {
+  /** Runs the actions of the alarms that are due. */
+  protected final void ringDue() {
     long now = now();
     List<Alarm> due = new ArrayList<>();
     for (Alarms stripe : stripes) {

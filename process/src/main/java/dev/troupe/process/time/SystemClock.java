@@ -30,7 +30,7 @@ public final class SystemClock extends Clock {
   }
 
   @Override
-  void onAlarmSet(long deadline) {
+  protected void onAlarmSet(long deadline) {
     if (deadline < wakeAt) {
       LockSupport.unpark(thread);
     }

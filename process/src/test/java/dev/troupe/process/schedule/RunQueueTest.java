@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RunQueueTest {
   private record Numbered(int number) implements Task {
     @Override
-    public void run(Worker worker) {}
+    public void run(TaskThread worker) {}
   }
 
   private static final int TASKS = 3_000_000;

@@ -1,0 +1,67 @@
+package dev.troupe.process.schedule;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread that a {@link Task} runs on, as the task sees it. Whatever would differ from one run
+ * to the next is asked of it: time, chance and blocking. So the simulator can replay a task
+ * exactly.
+ *
+ * <p>A real node loads only one subclass, {@link Worker}, so the compiler inlines these methods.
+ */
+public abstract class TaskThread {
+  private static final ThreadLocal<@Nullable TaskThread> CURRENT = new ThreadLocal<>();
+
+  private @Nullable Object local;
+
+  /** For a {@link TaskScheduler}. */
+  protected TaskThread() {}
+
+  /** What the calling thread is, if it runs tasks. */
+  public static @Nullable TaskThread current() {
+    return CURRENT.get();
+  }
+
+  /** Sets what {@link #current} gives the calling thread. */
+  protected static void setCurrent(@Nullable TaskThread thread) {
+    CURRENT.set(thread);
+  }
+
+  /** What tasks keep with this thread. */
+  public final @Nullable Object local() {
+    return local;
+  }
+
+  /** Keeps a value with this thread. */
+  public final void setLocal(Object value) {
+    local = value;
+  }
+
+  /** Whether this is the calling thread. */
+  public abstract boolean isCurrent();
+
+  /** Positive, and no other thread's of the same scheduler for as long as this one runs. */
+  public abstract int number();
+
+  /** The time by which a task measures how long it has run or waited. */
+  public abstract long nanoTime();
+
+  /** Chance, for the calling thread only. */
+  public abstract RandomGenerator random();
+
+  /** Lets other tasks go on, because the calling task is about to block. */
+  public abstract void detach();
+
+  /** Interrupts this thread if, and only if, it is still running a task of {@code victim}. */
+  public abstract boolean interrupt(Object victim);
+
+  /**
+   * Blocks the calling thread, which is this one, until {@link #unpark} or for so long. It may
+   * return early. {@link Long#MAX_VALUE} is for ever.
+   */
+  protected abstract void park(long nanos);
+
+  /** Ends a {@link #park}, from any thread. */
+  protected abstract void unpark();
+}
