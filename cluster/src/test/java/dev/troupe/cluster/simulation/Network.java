@@ -16,12 +16,22 @@ public final class Network {
   /** What a damage does to one packet: the nanoseconds that it adds, or {@link #LOST}. */
   private interface Effect {
     long on(Machine from, Machine to);
+
+    /** Whether it may do anything to such a packet. */
+    default boolean touches(Machine from, Machine to) {
+      return true;
+    }
   }
 
   private record Cut(long since, BiPredicate<Machine, Machine> blocks) implements Effect {
     @Override
     public long on(Machine from, Machine to) {
       return blocks.test(from, to) ? LOST : 0;
+    }
+
+    @Override
+    public boolean touches(Machine from, Machine to) {
+      return blocks.test(from, to);
     }
   }
 
@@ -84,6 +94,11 @@ public final class Network {
   /** Whether nothing is wrong with the network. */
   public boolean isHealthy() {
     return effects.isEmpty();
+  }
+
+  /** Whether no cut parts two machines in either direction, and no packets are lost or delayed. */
+  public boolean isHealthy(Machine one, Machine other) {
+    return effects.stream().noneMatch(it -> it.touches(one, other) || it.touches(other, one));
   }
 
   /**

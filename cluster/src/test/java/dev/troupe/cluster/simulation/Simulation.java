@@ -35,6 +35,7 @@ public final class Simulation {
 
   final Timeline timeline = new Timeline();
   final Trace trace = new Trace();
+  final Coroutines coroutines = new Coroutines();
   private final Codec codec = new Codec();
   private final long seed;
   private final SplittableRandom random;
@@ -42,6 +43,8 @@ public final class Simulation {
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
   private @Nullable Scenario scenario;
+  private @Nullable Throwable reported;
+  private boolean stepsMayBlock;
 
   /** A cluster with no machines yet. */
   public Simulation(long seed) {
@@ -139,6 +142,14 @@ public final class Simulation {
     trace.step(now(), "---", what, detail);
   }
 
+  /**
+   * Makes the run fail at the end of this step. A check inside a process needs this, since what a
+   * process throws only ends that process.
+   */
+  public void fail(Throwable failure) {
+    reported = reported == null ? failure : reported;
+  }
+
   /** Counts a case, so that a report can show that it was reached. */
   public void count(String what) {
     counts.merge(what, 1L, Long::sum);
@@ -190,18 +201,39 @@ public final class Simulation {
   }
 
   private boolean run(Duration limit, BooleanSupplier done) {
+    if (coroutines.isDriving()) {
+      throw new IllegalStateException("A step cannot run the simulation. In a process, sleep");
+    }
     long deadline = now() + limit.toNanos();
     try {
-      while (!done.getAsBoolean()) {
-        if (!timeline.runNext(deadline)) {
-          return false;
-        }
-        scenario().checkSafety();
+      BooleanSupplier step = () -> !done.getAsBoolean() && step(deadline);
+      boolean goesOn = true;
+      while (goesOn && !stepsMayBlock) {
+        goesOn = step.getAsBoolean();
       }
-      return true;
+      if (goesOn) {
+        coroutines.drive(step);
+      }
+      return done.getAsBoolean();
     } catch (AssertionError | RuntimeException | StackOverflowError failure) {
       throw violation(failure.toString(), failure);
     }
+  }
+
+  private boolean step(long deadline) {
+    if (!timeline.runNext(deadline)) {
+      return false;
+    }
+    if (reported != null) {
+      throw new AssertionError(reported.getMessage(), reported);
+    }
+    scenario().checkSafety();
+    return true;
+  }
+
+  /** Steps run on the caller's thread, which is faster, until a node has processes. */
+  void allowBlocking() {
+    stepsMayBlock = true;
   }
 
   Violation violation(String what, @Nullable Throwable cause) {

@@ -51,13 +51,18 @@ public final class StateService implements AutoCloseable {
     state = new NodeState(gateway, codec);
   }
 
+  /** Installs the protocol over any storage, for the processes of an engine. */
+  public StateService(
+      Hosts hosts, Storage storage, int copies, Codec codec, Engine engine, PidMapping pids) {
+    this(hosts, storage, copies, codec, new EnginePort(engine, pids));
+  }
+
   /**
    * Installs the protocol on a real node. Its store in {@code folder} opens when the hosts start.
    */
   public static StateService open(
       Hosts hosts, Path folder, int copies, Codec codec, Engine engine, PidMapping pids) {
-    return new StateService(
-        hosts, new RocksStorage(folder), copies, codec, new EnginePort(engine, pids));
+    return new StateService(hosts, new RocksStorage(folder), copies, codec, engine, pids);
   }
 
   /** What the application uses. */

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The state's disk on a simulated machine. */
-final class SimulatedStorage extends MemoryStorage implements SimulatedStore {
+public final class SimulatedStorage extends MemoryStorage implements SimulatedStore {
   private static final long[] MEMORY_BYTES = {512 << 10, 8 << 10, 1 << 10};
 
   private final long memoryBytes;

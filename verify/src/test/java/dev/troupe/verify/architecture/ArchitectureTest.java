@@ -143,6 +143,9 @@ class ArchitectureTest {
     List<String> offences =
         CLASSES.stream()
             .filter(resideInAnyPackage(PROTOCOLS))
+            // It keeps the stacks of blocked processes, on threads of which only one runs at a
+            // time.
+            .filter(type -> !type.getName().startsWith("dev.troupe.cluster.simulation.Coroutines"))
             .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
             .filter(call -> OUTSIDE_WORLD.matcher(call.getTarget().getFullName()).matches())
             .map(call -> call.getDescription())

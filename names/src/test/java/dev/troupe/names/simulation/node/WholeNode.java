@@ -1,0 +1,95 @@
+package dev.troupe.names.simulation.node;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Names;
+import dev.troupe.names.runtime.NamesService;
+import dev.troupe.process.Processes;
+import dev.troupe.state.State;
+import dev.troupe.state.service.StateService;
+import dev.troupe.state.simulation.SimulatedStorage;
+import java.util.concurrent.CompletableFuture;
+
+/** One start of a simulated node, as an application sees it. Its parts are those of a real one. */
+public final class WholeNode {
+  private final SimulatedNode simulated;
+  private final SimulatedProcesses processes;
+  private final StateService state;
+  private final NamesService names;
+  private final CompletableFuture<?> serving;
+
+  WholeNode(Simulation simulation, SimulatedNode node) {
+    simulated = node;
+    processes = SimulatedProcesses.install(simulation, node);
+    var engine = processes.engine();
+    var remote = processes.remote();
+    var storage = SimulatedStorage.of(node.machine());
+    state = new StateService(node, storage, Group.HOMES, remote.codec(), engine, remote::pidOf);
+    names = new NamesService(node, engine, remote::pidOf, state.ownState());
+    serving = CompletableFuture.allOf(names.whenServing(), state.whenReady());
+  }
+
+  /** The whole node that runs on a simulated one. */
+  public static WholeNode of(SimulatedNode node) {
+    return node.part(WholeNode.class);
+  }
+
+  /** For pausing it, and for its machine. */
+  public SimulatedNode simulated() {
+    return simulated;
+  }
+
+  /** Its own processes. */
+  public Processes processes() {
+    return processes.engine();
+  }
+
+  /** The other nodes, and where the types of messages are registered. */
+  public Cluster cluster() {
+    return processes.remote();
+  }
+
+  /** Shared state. */
+  public State state() {
+    return state.state();
+  }
+
+  /** Names and kept processes. */
+  public Names names() {
+    return names;
+  }
+
+  /** A kept process of a kind that this node has declared. */
+  @SuppressWarnings("unchecked") // Names are untyped between nodes anyway.
+  public <M> Kept<M> kept(String kind, String id) {
+    return (Kept<M>)
+        names.kinds().stream()
+            .filter(declared -> declared.kind().equals(kind))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(this + " has no kind '" + kind + "'"))
+            .get(id);
+  }
+
+  /** Whether it is in the view, grants names and has caught up with shared state. */
+  public boolean isReady() {
+    return serving.isDone() && simulated.view().isPresent();
+  }
+
+  /** Hands its kept processes to other nodes, and hosts none from now on. */
+  public CompletableFuture<?> drain() {
+    return names.drain();
+  }
+
+  long settledView() {
+    return Math.min(state.settledView(), names.settledView());
+  }
+
+  @Override
+  public String toString() {
+    return simulated.toString();
+  }
+}
