@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.stream.Stream;
+import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.LinkedHashSet;
@@ -32,6 +33,9 @@ final class Peer {
   private final SequencedSet<Long> incarnations = new LinkedHashSet<>();
   private volatile @Nullable Session session;
 
+  /** Whether the other node is known to have opened its end of the session's stream. */
+  private boolean established;
+
   Peer(Peers peers, int index) {
     this.peers = peers;
     this.index = index;
@@ -42,6 +46,16 @@ final class Peer {
   @Nullable Session sessionWith(NodeId node) {
     Session open = session;
     return open != null && open.node.incarnation() == node.incarnation() ? open : null;
+  }
+
+  /**
+   * The session that may take a new link or monitor. Hold the lock.
+   *
+   * <p>A watch promises a signal for whatever the other node fails to send here. So it cannot hold
+   * while that node may still be without a session, and dropping messages.
+   */
+  @Nullable Session establishedWith(NodeId node) {
+    return established ? sessionWith(node) : null;
   }
 
   @Nullable Session session() {
@@ -55,30 +69,43 @@ final class Peer {
   synchronized Reason whyUnreachable(NodeId node) {
     boolean replaced =
         node.name().equals(peers.engine.id().name())
-            || (session != null && incarnations.contains(node.incarnation()));
+            || (established && incarnations.contains(node.incarnation()));
     return replaced ? Reason.NO_PROCESS : Reason.NO_CONNECTION;
   }
 
-  /** The network's thread only. */
+  /**
+   * From now on messages are sent, since the other end may take watches before this one does. The
+   * network's thread only.
+   */
   Session open(Stream stream) {
     pacer.finish();
     Session opened = new Session(this, stream);
     synchronized (this) {
-      incarnations.addLast(opened.node.incarnation());
+      session = opened;
+    }
+    return opened;
+  }
+
+  /** From now on links and monitors hold. The network's thread only, before the first frame. */
+  void establish(Member member) {
+    synchronized (this) {
+      incarnations.addLast(member.id().incarnation());
       if (incarnations.size() > REMEMBERED_INCARNATIONS) {
         incarnations.removeFirst();
       }
-      session = opened;
+      established = true;
     }
     while (refusals.get() > 0) {
       Thread.yield(); // A watch's firing is brief, like holding the lock.
     }
-    peers.events.publish(new NodeEvent.Up(stream.peer()));
-    return opened;
+    peers.events.publish(new NodeEvent.Up(member));
   }
 
-  /** From now on nothing is added to the session's tables. */
-  synchronized void detach() {
+  /** From now on nothing is added to the session's tables. Returns whether it was established. */
+  synchronized boolean detach() {
+    boolean wasEstablished = established;
     session = null;
+    established = false;
+    return wasEstablished;
   }
 }

@@ -75,7 +75,7 @@ final class RemotePid<M> extends AnyPid<M> {
     }
     Reason unreachable;
     synchronized (peer) {
-      Session session = session();
+      Session session = peer.establishedWith(node);
       if (session != null) {
         session.watched.add(this, watch);
         return;
@@ -101,7 +101,7 @@ final class RemotePid<M> extends AnyPid<M> {
   @Override
   public boolean linkFrom(AnyPid<?> local) {
     synchronized (peer) {
-      Session session = session();
+      Session session = peer.establishedWith(node);
       if (session != null) {
         session.links.link(local, this);
       } else {

@@ -74,6 +74,11 @@ final class Session implements Receiver {
   }
 
   @Override
+  public void onEstablished() {
+    peer.establish(stream.peer());
+  }
+
+  @Override
   public void onFrame(byte[] bytes, int offset, int length) {
     int valueLength = addresses.wrap(bytes, offset, length).readInt();
     addresses.skip(valueLength);
@@ -89,8 +94,11 @@ final class Session implements Receiver {
 
   @Override
   public void onEnded(Ending ending) {
-    peer.detach();
+    boolean wasEstablished = peer.detach();
     credits.close();
+    if (!wasEstablished) {
+      return; // It has taken no link or monitor, and nobody has been told of it.
+    }
     Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
     peer.pacer.run(
         List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator()));

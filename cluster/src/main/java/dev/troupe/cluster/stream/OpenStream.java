@@ -53,6 +53,7 @@ final class OpenStream implements Stream {
   private volatile boolean flushedInLastTick;
 
   private Carrier carrier;
+  private boolean established;
   private boolean finished;
   private long stamp;
   private long peersStamp;
@@ -228,7 +229,16 @@ final class OpenStream implements Stream {
     endIfUnanswered(heardAt);
   }
 
+  /** The peer says nothing on a stream until its own channels have been given that stream. */
+  private void establish() {
+    if (!established && isOpen()) {
+      established = true;
+      Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onEstablished);
+    }
+  }
+
   void onStatus(Control.Status status) {
+    establish();
     peersStamp = Math.max(peersStamp, status.stamp());
     roundTrips.onStatus(status);
     if (status.echo() > stamp) {
@@ -252,6 +262,7 @@ final class OpenStream implements Stream {
   }
 
   void onSegment(Lane lane, long position, byte[] bytes, int offset, int length) {
+    establish();
     boolean delivered = false;
     try {
       inboxes[lane.ordinal()].accept(position, bytes, offset, length);

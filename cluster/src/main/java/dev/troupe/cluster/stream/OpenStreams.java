@@ -57,13 +57,15 @@ final class OpenStreams implements OpenStream.Owner {
     if (streams.putIfAbsent(peer.name(), stream) != null) {
       throw new IllegalStateException("a stream to " + peer.name() + " is still open");
     }
-    stream.attach(carrier);
     LOG.debug("{} opened a stream to {}", settings.self().id(), peer.id());
     try {
       servers.forEach((channel, opened) -> stream.setReceiver(channel, opened.apply(stream)));
     } catch (RuntimeException failure) {
       stream.end("it could not be set up: " + failure);
       throw failure;
+    } finally {
+      // Last, since the first packet tells the peer that this end no longer drops anything.
+      stream.attach(carrier);
     }
   }
 

@@ -6,6 +6,14 @@ package dev.troupe.cluster.stream;
  */
 public interface Receiver {
   /**
+   * The other end has opened the stream too, so whatever is sent there from now on arrives here, or
+   * else the stream ends. The two ends never open at the same instant, and until this call the
+   * other node may still be dropping what it has for this one. It comes before the first frame, and
+   * not at all if the stream ends first.
+   */
+  default void onEstablished() {}
+
+  /**
    * The next frame of some lane. The bytes are valid only during the call. Throw if they cannot be
    * decoded: the stream then ends, with the exception's message as the reason.
    */

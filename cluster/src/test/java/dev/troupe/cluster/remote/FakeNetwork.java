@@ -43,6 +43,8 @@ final class FakeNetwork implements AfterEachCallback {
   Wire connect(TestNode near, TestNode far) {
     wires.removeIf(wire -> !wire.near.isOpen() && !wire.far.isOpen());
     wires.add(new Wire(new FakeStream(near, far.self()), new FakeStream(far, near.self())));
+    wires.getLast().near.receiver.onEstablished();
+    wires.getLast().far.receiver.onEstablished();
     return wires.getLast();
   }
 

@@ -20,11 +20,17 @@ public final class Recorder {
     new SplittableRandom(1).nextBytes(NOISE);
   }
 
+  private final Channel channel;
   private final List<End> ends = new CopyOnWriteArrayList<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
 
   public Recorder(Streams streams) {
-    streams.serve(Channel.PROCESSES, this::open);
+    this(streams, Channel.PROCESSES);
+  }
+
+  public Recorder(Streams streams, Channel channel) {
+    this.channel = channel;
+    streams.serve(channel, this::open);
   }
 
   private End open(Stream stream) {
@@ -84,8 +90,8 @@ public final class Recorder {
       }
       boolean accepted =
           unhurried
-              ? stream.sendUnhurried(lane, Channel.PROCESSES, frame.array(), 0, length)
-              : stream.send(lane, Channel.PROCESSES, frame.array(), 0, length);
+              ? stream.sendUnhurried(lane, channel, frame.array(), 0, length)
+              : stream.send(lane, channel, frame.array(), 0, length);
       sent.addAndGet(lane.ordinal(), accepted ? 1 : 0);
       return accepted;
     }

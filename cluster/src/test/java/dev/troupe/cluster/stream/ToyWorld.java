@@ -52,8 +52,18 @@ final class ToyWorld {
   }
 
   Node start(String name, Address address) {
-    var node = new Node(new Member(new NodeId(name, nodes.size()), address, "zone"));
+    return start(name, address, Channel.PROCESSES, _ -> {});
+  }
+
+  /** A node whose channel for processes is left to {@code serve}, and not to its recorder. */
+  Node start(String name, Consumer<Streams> serve) {
+    return start(name, new Address(name, 1), Channel.PROTOCOLS, serve);
+  }
+
+  private Node start(String name, Address address, Channel recorded, Consumer<Streams> serve) {
+    var node = new Node(new Member(new NodeId(name, nodes.size()), address, "zone"), recorded);
     nodes.add(node);
+    serve.accept(node.board);
     node.board.start();
     return node;
   }
@@ -106,7 +116,8 @@ final class ToyWorld {
 
   /** A connection to a node from a test, which speaks for itself. */
   Connection connectAsStranger(Node to, Connection.Listener listener) {
-    var stranger = new Node(new Member(new NodeId("?", -1), new Address("?", 1), "zone"));
+    var stranger =
+        new Node(new Member(new NodeId("?", -1), new Address("?", 1), "zone"), Channel.PROCESSES);
     stranger.connect(to.address(), _ -> listener);
     return sockets.getLast();
   }
@@ -133,10 +144,10 @@ final class ToyWorld {
     private boolean paused;
     boolean dead;
 
-    private Node(Member member) {
+    private Node(Member member, Channel recorded) {
       this.member = member;
       board = new Switchboard(settings.apply(StreamSettings.of("test", member)), this);
-      recorder = new Recorder(board);
+      recorder = new Recorder(board, recorded);
     }
 
     Address address() {
