@@ -33,6 +33,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
+- [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
 
 **Operating**
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.

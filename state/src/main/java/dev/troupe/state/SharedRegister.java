@@ -9,8 +9,15 @@ import java.util.Set;
 public interface SharedRegister<T> extends Shared<Set<T>, Set<T>> {
   /**
    * Replaces the values that this node wrote since it started, or that the nodes in its reach have.
+   *
+   * <p>If another version of the application wrote them, they may have fields or enum constants
+   * that this version does not know. Those are kept, at the same place in the new value. Where
+   * there is no such place, the write is refused with {@link WriteOutcome.Why#UNKNOWN_PARTS}.
    */
   Write set(T value);
+
+  /** Like {@link #set}, but erases whatever this version does not know, such as a retired field. */
+  Write overwrite(T value);
 
   /** Removes the values. */
   Write clear();

@@ -19,6 +19,11 @@ public sealed interface WriteOutcome {
     OVERLOADED,
     /** The key holds another type. */
     WRONG_TYPE,
+    /**
+     * A register holds fields or constants that only another version of the application knows, and
+     * the new value has no place for them. See {@link SharedRegister#set}.
+     */
+    UNKNOWN_PARTS,
     /** The write exceeds one of the limits in {@link State}. */
     TOO_LARGE
   }

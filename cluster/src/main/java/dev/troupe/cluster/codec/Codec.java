@@ -1,8 +1,11 @@
 package dev.troupe.cluster.codec;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Flaw;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,7 @@ public final class Codec {
 
   final Registry registry = new Registry();
   final PidFormat pids;
+  private final UnknownParts unknownParts = new UnknownParts(registry);
 
   /** A codec that refuses pids. */
   public Codec() {
@@ -100,6 +104,52 @@ public final class Codec {
       throw Expected.mismatch(type, value);
     }
     return type.cast(Objects.requireNonNull(value));
+  }
+
+  /**
+   * Like {@link #decode(byte[], Class)}, for a value that another version may have stored. An enum
+   * constant that is unknown here reads as if it had not been written: a field has its default, and
+   * a collection lacks the element. {@link #withUnknownPartsOf} keeps it.
+   */
+  public <T> T decodeStored(byte[] bytes, Class<T> type) {
+    try {
+      return decode(bytes, type);
+    } catch (DecodeException unreadable) {
+      Tree visible = unknownParts.visible(Tree.parse(bytes));
+      if (visible == null) {
+        throw unreadable;
+      }
+      return decode(visible.encode().toArray(), type);
+    }
+  }
+
+  /**
+   * The bytes to store in place of some values, so that nothing is erased that only another version
+   * knows: {@code written}, with their unknown fields and constants at the same places.
+   *
+   * @throws DecodeException if one has no place there, or the values disagree about one
+   */
+  public Bytes withUnknownPartsOf(List<Bytes> replaced, Bytes written) {
+    List<Tree> stored = replaced.stream().map(value -> Tree.parse(value.toArray())).toList();
+    if (stored.stream().allMatch(unknownParts::isKnown)) {
+      return written;
+    }
+    Tree next = Tree.parse(written.toArray());
+    List<Bytes> results =
+        stored.stream()
+            .map(old -> Objects.requireNonNull(unknownParts.carryOver(old, next, "the value")))
+            .map(Tree::encode)
+            .distinct()
+            .toList();
+    if (results.size() > 1) {
+      throw new DecodeException("concurrent values differ in what only another version knows");
+    }
+    return results.getFirst();
+  }
+
+  /** The name of the registered type with this {@linkplain DecodeException#unregisteredType id}. */
+  public Optional<String> nameOf(int type) {
+    return Optional.ofNullable(registry.find(type)).map(format -> format.type.getName());
   }
 
   static Flaw tooLarge() {

@@ -24,6 +24,11 @@ final class EnumFormat extends NamedFormat {
     out.writeByte(Kind.ENUM).writeInt(id).writeInt(hashes[((Enum<?>) value).ordinal()]);
   }
 
+  /** Whether it has a constant whose name has this hash. */
+  boolean has(int hash) {
+    return Arrays.stream(hashes).anyMatch(each -> each == hash);
+  }
+
   @Override
   Object read(int kind, Input in, Codec codec, int depth) {
     checkKind(kind, Kind.ENUM);

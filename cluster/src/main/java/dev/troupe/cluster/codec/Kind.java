@@ -65,6 +65,9 @@ final class Kind {
   static final int OFFSET_DATE_TIME = 43;
   static final int ZONED_DATE_TIME = 44;
 
+  /** How many bytes the tag of a field takes. */
+  static final int TAG_BYTES = 3;
+
   /** Closes a record. No tag begins with this byte. */
   static final int END = 0xFF;
 

@@ -8,7 +8,10 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * The encoding of one record. Each direction is one composed method handle, which the JIT compiles
@@ -17,6 +20,7 @@ import java.util.List;
 final class RecordFormat extends NamedFormat {
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
+  private final Map<Integer, Component> components = new HashMap<>();
 
   RecordFormat(Shape.Composite shape) {
     super(shape.type());
@@ -26,6 +30,7 @@ final class RecordFormat extends NamedFormat {
       throw new IllegalArgumentException(
           "Two fields of " + type.getName() + " have the same tag; rename the newer one");
     }
+    byTag.forEach(component -> components.put(tag(component), component));
     writeFields = writer(byTag);
     readFields = reader(shape, byTag);
   }
@@ -57,6 +62,20 @@ final class RecordFormat extends NamedFormat {
     }
     Skipper.skipFields(in, depth);
     return record;
+  }
+
+  /** Whether it has a field with this tag. */
+  boolean has(int tag) {
+    return components.containsKey(tag);
+  }
+
+  String nameOf(int tag) {
+    return type.getSimpleName() + "." + Objects.requireNonNull(components.get(tag)).name();
+  }
+
+  /** Whether a field that was not written reads as something empty, and not as null. */
+  boolean isEmptyByDefault(int tag) {
+    return Expected.absent(Objects.requireNonNull(components.get(tag)).type()) != null;
   }
 
   private static int tag(Component component) {

@@ -54,14 +54,12 @@ final class Registry {
   NamedFormat get(int id) {
     NamedFormat format = find(id);
     if (format == null) {
-      throw new DecodeException(
-          "The type with id %08x is not registered here; its sender may be of another version"
-              .formatted(id));
+      throw DecodeException.unregistered(id);
     }
     return format;
   }
 
-  private @Nullable NamedFormat find(int id) {
+  @Nullable NamedFormat find(int id) {
     @Nullable NamedFormat[] slots = table;
     for (int probe = id; ; probe++) {
       NamedFormat format = slots[probe & (slots.length - 1)];

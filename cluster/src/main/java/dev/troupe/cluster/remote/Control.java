@@ -32,6 +32,12 @@ sealed interface Control {
   /** A message that {@code to} sent to {@code from} could not be read. */
   record Lost(long from, long to) implements Control {}
 
+  /** A message had a type that is not registered here, and only its id is on the wire. */
+  record AskTypeName(int type) implements Control {}
+
+  /** Answers an {@link AskTypeName}. */
+  record TypeName(int type, String name) implements Control {}
+
   record AskRoom(long to) implements Control {}
 
   /** How much may follow the {@link AskRoom} that this answers. */

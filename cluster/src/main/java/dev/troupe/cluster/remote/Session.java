@@ -16,17 +16,10 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.MailboxRoom;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
 final class Session implements Receiver {
-  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
-  private static final int MAX_PROBLEMS_LOGGED = 16;
-
   final Peer peer;
   final NodeId node;
   final LinkTable links;
@@ -37,11 +30,11 @@ final class Session implements Receiver {
   private final Peers peers;
   private final Stream stream;
   private final WatcherTable watchers;
+  private final UnreadableMessages problems;
 
   // The network's thread only.
   private final Input value = new Input();
   private final Input addresses = new Input();
-  private final Set<String> problemsLogged = new HashSet<>();
 
   Session(Peer peer, Stream stream) {
     this.peer = peer;
@@ -52,6 +45,7 @@ final class Session implements Receiver {
     this.watched = new WatchedTable(this::send, this::later);
     this.watchers = new WatcherTable(this::send);
     this.credits = new Credits(this::send, this::later);
+    this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.throttle = new Throttle(stream);
   }
 
@@ -112,7 +106,7 @@ final class Session implements Receiver {
       message = peers.codec.decode(value, Object.class);
       weight = Messages.weigh(message);
     } catch (DecodeException | InvalidMessageException unreadable) {
-      log(String.valueOf(unreadable.getMessage()));
+      problems.onUnreadable(unreadable);
       while (addresses.remaining() > 0) {
         long receiver = addresses.readVarint();
         send(new Control.Lost(receiver, sender));
@@ -147,6 +141,8 @@ final class Session implements Receiver {
           peers.local(to).exitFrom(remote(from), reason);
       case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
       case Control.Lost(long from, long to) -> signalLoss(to, from);
+      case Control.AskTypeName question -> problems.onQuestion(question);
+      case Control.TypeName answer -> problems.onAnswer(answer);
       case Control.AskRoom(long to) -> send(shareOfRoom(to));
       case Control.Room room -> credits.onRoom(room);
     }
@@ -180,16 +176,6 @@ final class Session implements Receiver {
     int shares = Math.max(1, peers.events.reachable().size());
     return new Control.Room(
         number, Math.ceilDiv(room.messages(), shares), Math.ceilDiv(room.bytes(), shares));
-  }
-
-  private void log(String problem) {
-    if (problemsLogged.size() < MAX_PROBLEMS_LOGGED && problemsLogged.add(problem)) {
-      LOG.warn(
-          "A message from {} cannot be read, so it and any like it are dropped, and the links and"
-              + " monitors between sender and receiver fire: {}",
-          node,
-          problem);
-    }
   }
 
   private AnyPid<?> remote(long number) {

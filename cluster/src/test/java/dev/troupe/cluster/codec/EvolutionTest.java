@@ -41,7 +41,7 @@ class EvolutionTest {
           new Post("hi", null, 1L << 40, List.of(), "", 0, Optional.empty()));
       """;
 
-  private record Version(Codec codec, List<?> samples) {
+  record Version(Codec codec, List<?> samples) {
     byte[] write(int sample) {
       return codec.encode(samples.get(sample));
     }
@@ -97,7 +97,7 @@ class EvolutionTest {
         .hasMessageContaining(expected);
   }
 
-  private static Version compile(Path folder, String members)
+  static Version compile(Path folder, String members)
       throws IOException, ReflectiveOperationException {
     Path source = Files.createDirectories(folder).resolve("Chat.java");
     Files.writeString(source, "import java.util.*; public sealed interface Chat {" + members + "}");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.transport.Warnings;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -114,6 +115,18 @@ class RemoteMessagesTest extends TwoNodes {
     b.engine.kill(bob.pid);
     assertThat(arrivals(amy)).containsExactly(bob.exit(KILLED), bob.down(KILLED));
     assertThat(arrivals(ann)).isEmpty();
+  }
+
+  @Test
+  void bothNodesLogTheNameOfATypeThatIsNotRegistered() {
+    try (var warnings = new Warnings()) {
+      ann.run(_ -> ann.see(bob).send(new Novelty()));
+      network.settle();
+
+      assertThat(warnings.all())
+          .filteredOn(line -> line.contains(Novelty.class.getName()))
+          .hasSize(2);
+    }
   }
 
   @Test

@@ -9,11 +9,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.LoggerFactory;
 
 /** Collects what is logged as a warning or worse, until closed. */
-final class Warnings extends AppenderBase<ILoggingEvent> implements AutoCloseable {
+public final class Warnings extends AppenderBase<ILoggingEvent> implements AutoCloseable {
   private final Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
   private final List<ILoggingEvent> events = new CopyOnWriteArrayList<>();
 
-  Warnings() {
+  /** Starts collecting. */
+  public Warnings() {
     start();
     root.addAppender(this);
   }
@@ -24,6 +25,11 @@ final class Warnings extends AppenderBase<ILoggingEvent> implements AutoCloseabl
       event.prepareForDeferredProcessing();
       events.add(event);
     }
+  }
+
+  /** The lines from all threads. */
+  public List<String> all() {
+    return events.stream().map(ILoggingEvent::getFormattedMessage).toList();
   }
 
   /** The lines from one node's network thread. */

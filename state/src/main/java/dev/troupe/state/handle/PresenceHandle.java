@@ -44,7 +44,8 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
         .forEach(
             row ->
                 entries.put(
-                    location.owner(row), location.codec().decode(Attendee.metadata(row), type)));
+                    location.owner(row),
+                    location.codec().decodeStored(Attendee.metadata(row), type)));
     return Map.copyOf(entries);
   }
 

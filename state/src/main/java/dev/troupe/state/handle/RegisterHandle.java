@@ -1,5 +1,9 @@
 package dev.troupe.state.handle;
 
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.message.Scalar;
+import dev.troupe.process.message.Shape;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Row;
@@ -7,6 +11,7 @@ import dev.troupe.state.write.Mutation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Each row holds one value. */
 final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegister<T> {
@@ -19,8 +24,18 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
 
   @Override
   public Write set(T value) {
-    return location.write(
-        new Mutation.Replace(location.key(), location.place(), location.encode(type.cast(value))));
+    // A string or a number has no parts, so there is no need to fetch the old value.
+    return replace(value, Shape.of(type) instanceof Scalar ? null : location.codec());
+  }
+
+  @Override
+  public Write overwrite(T value) {
+    return replace(value, null);
+  }
+
+  private Write replace(T value, @Nullable Codec codec) {
+    Bytes encoded = location.encode(type.cast(value));
+    return location.write(new Mutation.Replace(location.key(), location.place(), encoded, codec));
   }
 
   @Override
@@ -31,7 +46,7 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
   @Override
   Set<T> value(List<Row> rows) {
     return Row.latest(rows).stream()
-        .map(row -> location.codec().decode(row.value().toArray(), type))
+        .map(row -> location.codec().decodeStored(row.value().toArray(), type))
         .collect(Collectors.toUnmodifiableSet());
   }
 }

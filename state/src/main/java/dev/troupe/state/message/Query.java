@@ -26,12 +26,19 @@ public record Query(
     /** A write that takes away only its own node's rows. */
     ADD,
     /** A write that takes away what it finds, and so needs the traces too. */
-    REMOVE
+    REMOVE,
+    /** Like a removal, but it keeps parts of the old values, and so needs those. */
+    REPLACE
   }
 
-  /** Whether a write asks, which needs no values, and for which any node's rows are of use. */
+  /** Whether a write asks, for which any node's rows are of use. */
   public boolean observing() {
     return purpose != Purpose.READ;
+  }
+
+  /** Whether the rows are wanted with their values. */
+  public boolean needsValues() {
+    return purpose == Purpose.READ || purpose == Purpose.REPLACE;
   }
 
   /** The work of answering, in the same measure as that of storing. */

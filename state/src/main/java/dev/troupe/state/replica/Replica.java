@@ -124,7 +124,7 @@ public final class Replica {
 
   private static Answer answer(Store store, int shard, Query query, boolean isRead) {
     Optional<List<Row>> traces =
-        query.purpose() == Query.Purpose.REMOVE
+        query.purpose() == Query.Purpose.REMOVE || query.purpose() == Query.Purpose.REPLACE
             ? store.rows().tracesAround(shard, query.key(), query.scope())
             : Optional.of(List.of());
     if (traces.isEmpty()) {
@@ -134,7 +134,12 @@ public final class Replica {
         store
             .rows()
             .within(
-                shard, query.key(), query.scope(), query.from(), query.limit(), !query.observing());
+                shard,
+                query.key(),
+                query.scope(),
+                query.from(),
+                query.limit(),
+                query.needsValues());
     Ledger ledger = store.ledger(shard);
     return new Answer(
         query.id(),

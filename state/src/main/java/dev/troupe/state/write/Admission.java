@@ -50,7 +50,7 @@ public final class Admission {
       case Add(var key, var places) ->
           order.enter(key, places.size() == 1 ? places.getFirst() : null, true);
       case Increment(var key, var place, var _) -> order.enter(key, place, true);
-      case Replace(var key, var place, var _) -> order.enter(key, place, false);
+      case Replace(var key, var place, var _, var _) -> order.enter(key, place, false);
       case Remove(var key, var scope, var isLeaf, var _) ->
           order.enter(key, isLeaf ? scope : null, false);
       // These observe nothing, so it is enough that they start in order.

@@ -1,10 +1,12 @@
 package dev.troupe.state.write;
 
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.state.fact.Delta;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What an application asks to be written, before it has dots. */
 public sealed interface Mutation {
@@ -37,8 +39,12 @@ public sealed interface Mutation {
     }
   }
 
-  /** Adds a row, and removes those observed at its place. */
-  record Replace(String key, Bytes place, Bytes value) implements Mutation {
+  /**
+   * Adds a row, and removes those observed at its place.
+   *
+   * @param codec if given, what it does not know in the old values is kept in the new one
+   */
+  record Replace(String key, Bytes place, Bytes value, @Nullable Codec codec) implements Mutation {
     @Override
     public int bytes() {
       return key.length() + place.length() + value.length();

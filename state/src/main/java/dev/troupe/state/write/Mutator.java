@@ -1,5 +1,6 @@
 package dev.troupe.state.write;
 
+import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a mutation into a delta: observes what it replaces, gives its rows dots, and writes it.
@@ -101,15 +103,16 @@ public final class Mutator {
 
   private void replace(int shard, Replace replace, Consumer<Ending> done) {
     Optional<Dots> own = ownValues.at(shard, new Spot(replace.key(), replace.place()));
+    Row carrying = ownValues.carrying(new Spot(replace.key(), replace.place()));
     observe(
         replace,
         Scan.all(replace.key(), replace.place()),
-        Bytes.EMPTY,
+        carrying == null ? Bytes.EMPTY : Dots.of(List.of(carrying)).encode(),
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         done,
         seen -> {
           if (own.isPresent() || seen.hasSeenAll()) {
-            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), done);
+            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, done);
           } else {
             done.accept(
                 Ending.declined(replace, WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen)));
@@ -118,12 +121,28 @@ public final class Mutator {
   }
 
   private void replaceObserved(
-      int shard, Replace replace, Answer seen, Dots own, Consumer<Ending> done) {
-    Row row = mint.row(replace.key(), replace.place(), mint.next(shard), replace.value());
+      int shard,
+      Replace replace,
+      Answer seen,
+      Dots own,
+      @Nullable Row carrying,
+      Consumer<Ending> done) {
+    Bytes value;
+    try {
+      value = CarriedValue.of(replace, seen, carrying);
+    } catch (DecodeException wouldErase) {
+      done.accept(new Ending(CarriedValue.refusal(replace, wouldErase), replace));
+      return;
+    }
+    Row row = mint.row(replace.key(), replace.place(), mint.next(shard), value);
     Dots replaced = Dots.of(seen.slice().rows());
     replaced.addAll(own);
     own.add(row.writer(), row.counter());
-    ownValues.put(shard, new Spot(replace.key(), replace.place()), own);
+    ownValues.put(
+        shard,
+        new Spot(replace.key(), replace.place()),
+        own,
+        value.equals(replace.value()) ? null : row);
     Delta completing = traces.completing(shard, List.of(row), seen.traces());
     write(
         replace,
@@ -226,7 +245,11 @@ public final class Mutator {
       Consumer<Answer> then) {
     scan.observe(
         reader,
-        mutation instanceof Increment ? Purpose.ADD : Purpose.REMOVE,
+        switch (mutation) {
+          case Increment _ -> Purpose.ADD;
+          case Replace replace when replace.codec() != null -> Purpose.REPLACE;
+          default -> Purpose.REMOVE;
+        },
         probe,
         expected,
         seen -> {

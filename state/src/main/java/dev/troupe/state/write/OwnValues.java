@@ -1,9 +1,11 @@
 package dev.troupe.state.write;
 
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's rows in the registers that it has set last, so that its next {@code set} can name
@@ -13,7 +15,7 @@ import java.util.Optional;
 final class OwnValues {
   private static final int REMEMBERED = 100_000;
 
-  private record Standing(int shard, Dots dots) {}
+  private record Standing(int shard, Dots dots, @Nullable Row carrying) {}
 
   private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
   private final BitSet shardsWithForgotten = new BitSet();
@@ -27,8 +29,14 @@ final class OwnValues {
     return shardsWithForgotten.get(shard) ? Optional.empty() : Optional.of(new Dots());
   }
 
-  void put(int shard, Spot register, Dots dots) {
-    registers.putLast(register, new Standing(shard, dots));
+  /** The latest, if it has fields that only another version knows. See {@link CarriedValue}. */
+  @Nullable Row carrying(Spot register) {
+    Standing standing = registers.get(register);
+    return standing == null ? null : standing.carrying;
+  }
+
+  void put(int shard, Spot register, Dots dots, @Nullable Row carrying) {
+    registers.putLast(register, new Standing(shard, dots, carrying));
     if (registers.size() > REMEMBERED) {
       shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
     }

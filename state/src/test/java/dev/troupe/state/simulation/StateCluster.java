@@ -2,6 +2,7 @@ package dev.troupe.state.simulation;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
@@ -38,8 +39,13 @@ class StateCluster implements Scenario {
   public void boot(SimulatedNode node) {
     var processes = node.attach(new StandIns(node.id()));
     var storage = SimulatedStorage.of(node.machine());
-    node.attach(new StateService(node, storage, copies, simulation.codec(), processes));
+    node.attach(new StateService(node, storage, copies, codecForValues(), processes));
     seats.onBoot(node);
+  }
+
+  /** The codec with which a node that is starting reads and writes the application's values. */
+  Codec codecForValues() {
+    return simulation.codec();
   }
 
   @Override

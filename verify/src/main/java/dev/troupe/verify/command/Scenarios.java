@@ -9,6 +9,7 @@ import dev.troupe.names.simulation.NamesScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
+import dev.troupe.state.simulation.UpgradeScenario;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class Scenarios {
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
     all.put("siege", SiegeScenario::new);
+    all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("stack", StackScenario::new);
     all.put(

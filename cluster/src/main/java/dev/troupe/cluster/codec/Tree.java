@@ -1,0 +1,101 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** An encoded value, taken apart without the help of its classes. No constructor runs for it. */
+sealed interface Tree {
+  /** A number, string, pid or the like, as it is encoded. */
+  record Leaf(Bytes encoded) implements Tree {}
+
+  /** A constant of an enum, by the hashes of the two names. */
+  record Constant(int type, int name) implements Tree {}
+
+  /** A record, with the fields that do not hold their default, by tag. */
+  record Fields(int type, SortedMap<Integer, Tree> fields) implements Tree {}
+
+  /** An optional, a list, a set or a map, as {@code kind} says. A map's items are entries. */
+  record Items(int kind, List<Tree> items) implements Tree {}
+
+  /** One entry of a map. */
+  record Entry(Tree key, Tree value) implements Tree {}
+
+  /** Throws {@link DecodeException} if the bytes are damaged. */
+  static Tree parse(byte[] bytes) {
+    Input in = new Input().wrap(bytes, 0, bytes.length);
+    Tree tree = parse(in, 0);
+    if (in.remaining() > 0) {
+      throw new DecodeException(in.remaining() + " bytes follow the value");
+    }
+    return tree;
+  }
+
+  private static Tree parse(Input in, int depth) {
+    int start = in.advance(0);
+    int kind = in.readByte();
+    switch (kind) {
+      case Kind.ENUM -> {
+        return new Constant(in.readInt(), in.readInt());
+      }
+      case Kind.RECORD -> {
+        var record = new Fields(in.readInt(), new TreeMap<>());
+        while (in.peekByte() != Kind.END) {
+          int tag = in.peekInt() >>> Byte.SIZE;
+          in.advance(Kind.TAG_BYTES);
+          record.fields.put(tag, parse(in, Readers.deeper(depth)));
+        }
+        in.readByte();
+        return record;
+      }
+      case Kind.OPTIONAL, Kind.LIST, Kind.SET, Kind.MAP -> {
+        var items = new ArrayList<Tree>();
+        for (int left = in.readCount(); left > 0; left--) {
+          Tree item = parse(in, Readers.deeper(depth));
+          items.add(kind == Kind.MAP ? new Entry(item, parse(in, depth + 1)) : item);
+        }
+        return new Items(kind, items);
+      }
+      default -> {
+        Skipper.skip(kind, in, depth);
+        return new Leaf(Bytes.copyOf(in.array(), start, in.advance(0) - start));
+      }
+    }
+  }
+
+  /** The bytes that the codec would write for this value. */
+  default Bytes encode() {
+    var out = new Output();
+    writeTo(out);
+    return Bytes.copyOf(out.array(), 0, out.size());
+  }
+
+  private void writeTo(Output out) {
+    switch (this) {
+      case Leaf(Bytes encoded) -> out.write(encoded);
+      case Constant(int type, int name) -> out.writeByte(Kind.ENUM).writeInt(type).writeInt(name);
+      case Fields(int type, var fields) -> {
+        out.writeByte(Kind.RECORD).writeInt(type);
+        fields.forEach(
+            (tag, value) -> {
+              out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
+              value.writeTo(out);
+            });
+        out.writeByte(Kind.END);
+      }
+      case Items(int kind, var items) -> {
+        out.writeByte(kind).writeVarint(items.size());
+        var encoded = items.stream().map(Tree::encode);
+        (kind == Kind.LIST ? encoded : encoded.sorted(Comparator.naturalOrder()))
+            .forEachOrdered(out::write);
+      }
+      case Entry(Tree key, Tree value) -> {
+        key.writeTo(out);
+        value.writeTo(out);
+      }
+    }
+  }
+}

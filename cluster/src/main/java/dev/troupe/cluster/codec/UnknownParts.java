@@ -1,0 +1,183 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.cluster.codec.Tree.Constant;
+import dev.troupe.cluster.codec.Tree.Entry;
+import dev.troupe.cluster.codec.Tree.Fields;
+import dev.troupe.cluster.codec.Tree.Items;
+import dev.troupe.cluster.codec.Tree.Leaf;
+import dev.troupe.process.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deals with the parts of a stored value that only another version of the application knows:
+ * fields, enum constants and types. It works on bytes, and runs none of the application's code.
+ *
+ * <p>Invariant: {@link #carryOver} either puts every unknown part of the stored value at the same
+ * place in the new value, or throws. Places are the same field of the same record, the same key of
+ * a map, and an element of a list or set whose known parts have not changed.
+ */
+final class UnknownParts {
+  private final Registry registry;
+
+  UnknownParts(Registry registry) {
+    this.registry = registry;
+  }
+
+  /** Whether this version knows every field, constant and type in a value. */
+  boolean isKnown(Tree value) {
+    return switch (value) {
+      case Leaf _ -> true;
+      case Constant(int type, int name) ->
+          registry.find(type) instanceof EnumFormat format && format.has(name);
+      case Fields(int type, var fields) ->
+          registry.find(type) instanceof RecordFormat format
+              && fields.keySet().stream().allMatch(format::has)
+              && fields.values().stream().allMatch(this::isKnown);
+      case Items(_, var items) -> items.stream().allMatch(this::isKnown);
+      case Entry(Tree key, Tree held) -> isKnown(key) && isKnown(held);
+    };
+  }
+
+  /**
+   * A value as this version reads it: without unknown fields and constants. Unknown types stay, and
+   * make it unreadable, since the application may merely have forgotten to register one.
+   *
+   * @return null if the value is an unknown constant, or an entry with one as its key or value
+   */
+  @Nullable Tree visible(Tree value) {
+    return switch (value) {
+      case Leaf _ -> value;
+      case Constant constant ->
+          registry.find(constant.type()) == null || isKnown(constant) ? value : null;
+      case Fields record ->
+          registry.find(record.type()) instanceof RecordFormat format
+              ? visibleFields(record, format)
+              : value;
+      case Items(int kind, var items) -> {
+        var shown = new ArrayList<Tree>();
+        for (Tree item : items) {
+          if (visible(item) instanceof Tree known) {
+            shown.add(known);
+          }
+        }
+        yield new Items(kind, shown);
+      }
+      case Entry entry ->
+          visible(entry.key()) instanceof Tree key && visible(entry.value()) instanceof Tree held
+              ? new Entry(key, held)
+              : null;
+    };
+  }
+
+  private Fields visibleFields(Fields record, RecordFormat format) {
+    var shown = new TreeMap<Integer, Tree>();
+    record
+        .fields()
+        .forEach(
+            (tag, field) -> {
+              // A collection that has become empty is left out, as the codec leaves out defaults.
+              if (format.has(tag)
+                  && visible(field) instanceof Tree known
+                  && !(isEmpty(known) && !isEmpty(field) && format.isEmptyByDefault(tag))) {
+                shown.put(tag, known);
+              }
+            });
+    return new Fields(record.type(), shown);
+  }
+
+  /**
+   * The value that replaces {@code stored}: {@code written}, with what is unknown in the former.
+   *
+   * @param written null for a field that holds its default
+   * @param where names the place, for the exception
+   * @throws DecodeException if an unknown part has no place in the new value
+   */
+  @Nullable Tree carryOver(Tree stored, @Nullable Tree written, String where) {
+    if (isKnown(stored)) {
+      return written;
+    }
+    Tree shown = visible(stored);
+    if (written == null ? shown == null || isEmpty(shown) : isSame(shown, written)) {
+      return stored;
+    }
+    return switch (stored) {
+      case Fields old
+          when written instanceof Fields next
+              && next.type() == old.type()
+              && registry.find(old.type()) instanceof RecordFormat format ->
+          carryOverFields(old, next, format);
+      case Items old when written instanceof Items next && next.kind() == old.kind() ->
+          carryOverItems(old, next.items(), where);
+      case Items old when written == null -> carryOverItems(old, List.of(), where);
+      case Entry old when written instanceof Entry next && shown != null ->
+          new Entry(old.key(), Objects.requireNonNull(carryOver(old.value(), next.value(), where)));
+      default -> throw noPlace(where);
+    };
+  }
+
+  private Fields carryOverFields(Fields stored, Fields written, RecordFormat format) {
+    var merged = new TreeMap<>(written.fields());
+    stored
+        .fields()
+        .forEach(
+            (tag, field) ->
+                merged.compute(
+                    tag,
+                    (_, next) ->
+                        format.has(tag) ? carryOver(field, next, format.nameOf(tag)) : field));
+    return new Fields(stored.type(), merged);
+  }
+
+  private Items carryOverItems(Items stored, List<Tree> written, String where) {
+    Map<Bytes, Queue<Integer>> places = new HashMap<>();
+    for (int index = 0; index < written.size(); index++) {
+      places
+          .computeIfAbsent(identity(stored, written.get(index)), _ -> new ArrayDeque<>())
+          .add(index);
+    }
+    var merged = new ArrayList<>(written);
+    for (Tree item : stored.items()) {
+      Tree shown = visible(item);
+      Queue<Integer> candidates = places.get(identity(stored, shown != null ? shown : item));
+      Integer place = candidates == null ? null : candidates.poll();
+      if (place != null) {
+        merged.set(place, Objects.requireNonNull(carryOver(item, written.get(place), where)));
+      } else if (shown == null && (stored.kind() == Kind.SET || stored.kind() == Kind.MAP)) {
+        merged.add(item);
+      } else if (!isKnown(item)) {
+        throw noPlace(where);
+      }
+    }
+    return new Items(stored.kind(), merged);
+  }
+
+  /** What an item is recognised by in the new value. */
+  private static Bytes identity(Items container, Tree item) {
+    if (container.kind() == Kind.OPTIONAL) {
+      return Bytes.EMPTY;
+    }
+    return (item instanceof Entry entry ? entry.key() : item).encode();
+  }
+
+  /** Compares bytes, since a set's elements may have changed their order. */
+  private static boolean isSame(@Nullable Tree one, Tree other) {
+    return one != null && one.encode().equals(other.encode());
+  }
+
+  private static boolean isEmpty(Tree value) {
+    return value instanceof Items(_, var items) && items.isEmpty();
+  }
+
+  private static DecodeException noPlace(String where) {
+    return new DecodeException(
+        where + " holds a field, constant or type that only another version knows");
+  }
+}

@@ -1,0 +1,71 @@
+package dev.troupe.cluster.remote;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.process.NodeId;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs why messages between two nodes cannot be read, once for each reason. A message carries only
+ * a hash of its type's name, so the name of an unknown type is fetched from the sender.
+ * Thread-safe.
+ */
+final class UnreadableMessages {
+  private static final Logger LOG = LoggerFactory.getLogger(UnreadableMessages.class);
+  private static final int MAX_LINES = 48;
+
+  private final NodeId peer;
+  private final Codec codec;
+  private final Consumer<Control> out;
+  private final Set<String> logged = new HashSet<>();
+
+  UnreadableMessages(NodeId peer, Codec codec, Consumer<Control> out) {
+    this.peer = peer;
+    this.codec = codec;
+    this.out = out;
+  }
+
+  void onUnreadable(RuntimeException problem) {
+    if (onLost(String.valueOf(problem.getMessage()))
+        && problem instanceof DecodeException failure) {
+      failure.unregisteredType().ifPresent(type -> out.accept(new Control.AskTypeName(type)));
+    }
+  }
+
+  /** Returns whether this is the first loss for that reason. */
+  boolean onLost(String reason) {
+    return warnOnce(
+        ("A message from %s cannot be read, so it and any like it are dropped, and the links and"
+                + " monitors between sender and receiver fire: %s")
+            .formatted(peer, reason));
+  }
+
+  void onQuestion(Control.AskTypeName question) {
+    codec
+        .nameOf(question.type())
+        .ifPresent(
+            name -> {
+              warnOnce(
+                  "%s has not registered %s, and drops messages with it".formatted(peer, name));
+              out.accept(new Control.TypeName(question.type(), name));
+            });
+  }
+
+  void onAnswer(Control.TypeName answer) {
+    warnOnce(
+        "The type with id %08x that %s sends is %s; register it here, or deploy the version that has it"
+            .formatted(answer.type(), peer, answer.name()));
+  }
+
+  private synchronized boolean warnOnce(String line) {
+    boolean isNew = logged.size() < MAX_LINES && logged.add(line);
+    if (isNew) {
+      LOG.warn(line);
+    }
+    return isNew;
+  }
+}

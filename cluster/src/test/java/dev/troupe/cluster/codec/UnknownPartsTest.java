@@ -1,0 +1,84 @@
+package dev.troupe.cluster.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.troupe.cluster.codec.EvolutionTest.Version;
+import dev.troupe.process.Bytes;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An old version replaces values that a new one has stored. Each test names samples by index. */
+class UnknownPartsTest {
+  private static final String OLD =
+      """
+      enum Mood { CALM, LOUD }
+      record Part(int id) {}
+      record Box(int n, Optional<Part> part, List<Part> parts, Set<Mood> moods) implements Chat {}
+      record Other() implements Chat {}
+      Optional<Part> NONE = Optional.empty();
+      List<Chat> SAMPLES = List.of(
+          new Box(2, Optional.of(new Part(9)), List.of(new Part(5), new Part(1)), Set.of(Mood.LOUD)),
+          new Box(1, NONE, List.of(new Part(1)), Set.of()),
+          new Box(1, Optional.of(new Part(1)), List.of(new Part(2)), Set.of()),
+          new Other());
+      """;
+  private static final String NEW =
+      """
+      enum Mood { CALM, LOUD, QUIET }
+      record Part(int id, String label) {}
+      record Box(int n, Optional<Part> part, List<Part> parts, Set<Mood> moods) implements Chat {}
+      record Added() implements Chat {}
+      List<Chat> SAMPLES = List.of(
+          new Box(1, Optional.of(new Part(1, "a")), List.of(new Part(1, "b")), Set.of(Mood.QUIET)),
+          new Box(2, Optional.of(new Part(9, "a")), List.of(new Part(5, ""), new Part(1, "b")),
+              Set.of(Mood.QUIET, Mood.LOUD)),
+          new Box(1, Optional.of(new Part(1, "z")), List.of(new Part(1, "b")), Set.of(Mood.QUIET)),
+          new Added());
+      """;
+
+  private static Version older;
+  private static Version newer;
+
+  @BeforeAll
+  static void compileBoth(@TempDir Path folder) throws Exception {
+    older = EvolutionTest.compile(folder.resolve("old"), OLD);
+    newer = EvolutionTest.compile(folder.resolve("new"), NEW);
+  }
+
+  @Test
+  void anUnknownConstantReadsAsIfItWereNotThere() {
+    assertThat(older.codec().decodeStored(newer.write(0), Object.class))
+        .hasToString("Box[n=1, part=Optional[Part[id=1]], parts=[Part[id=1]], moods=[]]");
+  }
+
+  @Test
+  void unknownPartsKeepTheirPlacesInTheNewValue() {
+    assertThat(replace(0, 0).toArray()).isEqualTo(newer.write(1));
+  }
+
+  @Test
+  void aWriteIsRefusedWhereTheyHaveNoPlace() {
+    assertThatThrownBy(() -> replace(1, 0)).hasMessageContaining("Box.part holds");
+    assertThatThrownBy(() -> replace(2, 0)).hasMessageContaining("Box.parts holds");
+    assertThatThrownBy(() -> replace(3, 0)).hasMessageContaining("the value holds");
+    assertThatThrownBy(() -> replace(0, 3)).hasMessageContaining("the value holds");
+  }
+
+  @Test
+  void aWriteIsRefusedIfConcurrentValuesDifferInThem() {
+    assertThat(replace(0, 0, 1).toArray()).isEqualTo(newer.write(1));
+    assertThatThrownBy(() -> replace(0, 0, 2)).hasMessageContaining("concurrent values differ");
+  }
+
+  private static Bytes replace(int written, int... stored) {
+    return older
+        .codec()
+        .withUnknownPartsOf(
+            Arrays.stream(stored).mapToObj(sample -> Bytes.copyOf(newer.write(sample))).toList(),
+            Bytes.copyOf(older.write(written)));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.process.Bytes;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Trace;
+import dev.troupe.state.message.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a register's {@code set} stores: its value, and the fields and constants of the values it
+ * replaces that only another version of the application knows. So no upgrade erases a new field.
+ */
+final class CarriedValue {
+  private CarriedValue() {}
+
+  /**
+   * The bytes to store.
+   *
+   * @param own this node's last row there, if that has unknown parts. The write replaces it even
+   *     while it is out of reach, so it counts unless {@code seen} says that it has been removed
+   * @throws DecodeException if something would be erased
+   */
+  static Bytes of(Mutation.Replace replace, Answer seen, @Nullable Row own) {
+    Codec codec = replace.codec();
+    if (codec == null) {
+      return replace.value();
+    }
+    // A replica that lags may still show a row that a later write has replaced.
+    var removed = new Dots();
+    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
+    var rows = new ArrayList<>(seen.slice().rows());
+    if (own != null && seen.removed().length() == 0) {
+      rows.add(own);
+    }
+    List<Row> live =
+        rows.stream().filter(row -> !removed.contains(row.writer(), row.counter())).toList();
+    List<Bytes> replaced =
+        Row.latest(live.isEmpty() ? rows : live).stream().map(Row::value).distinct().toList();
+    return codec.withUnknownPartsOf(replaced, replace.value());
+  }
+
+  static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {
+    return new WriteOutcome.Refused(
+        WriteOutcome.Why.UNKNOWN_PARTS,
+        "in '%s', %s, and this write would erase it. Write from a node of that version, or use overwrite"
+            .formatted(replace.key(), problem.getMessage()));
+  }
+}
