@@ -34,6 +34,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
+- [Resetting counters](resetting-counters.md): how a reset undoes exactly what it has observed, with a bounded number of rows.
 
 **Operating**
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.

@@ -13,6 +13,9 @@ public interface SharedCounter extends Shared<Long, Long> {
     return add(1);
   }
 
-  /** Goes back to zero, but a node that adds concurrently may keep all of its share. */
+  /**
+   * Undoes every {@link #add} that it observes. Only amounts that are added concurrently stay, and
+   * concurrent resets never subtract an amount twice.
+   */
   Write reset();
 }

@@ -67,6 +67,13 @@ public final class Dots {
     return dots;
   }
 
+  /** A writer's dots with the counters from {@code from} up to, but without, {@code to}. */
+  public static Dots range(long writer, int from, int to) {
+    var dots = new Dots();
+    dots.put(writer, RoaringBitmap.bitmapOfRange(from, to));
+    return dots;
+  }
+
   /** The dots of some rows. */
   public static Dots of(List<Row> rows) {
     var dots = new Dots();

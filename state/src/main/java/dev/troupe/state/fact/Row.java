@@ -30,7 +30,7 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
     }
     var latest = new LinkedHashMap<Bytes, Row>();
     for (Row each : rows) {
-      Row row = each.isDisplaced() ? each.asWritten() : each;
+      Row row = each.asWritten();
       latest.merge(row.position(), row, (one, other) -> one.counter > other.counter ? one : other);
     }
     return List.copyOf(latest.values());
@@ -45,7 +45,11 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
         && place.asBuffer().getLong(at + Long.BYTES) == counter;
   }
 
-  private Row asWritten() {
+  /** The row at the place where it was written, even if it has been displaced since. */
+  Row asWritten() {
+    if (!isDisplaced()) {
+      return this;
+    }
     Bytes written = Bytes.copyOf(place.toArray(), 0, place.length() - 2 * Long.BYTES);
     return new Row(key, written, writer, counter, value);
   }

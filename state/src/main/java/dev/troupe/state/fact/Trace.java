@@ -2,6 +2,8 @@ package dev.troupe.state.fact;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.State;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,9 +41,45 @@ public final class Trace {
     return traceKey.substring(KEYS.length());
   }
 
+  /** The value of a trace: the dots that a delta removes, and the baselines that go with that. */
+  public static Bytes value(Dots dots, List<Row> baselines) {
+    var out = new ByteArrayOutputStream();
+    write(out, dots.encode());
+    for (Row baseline : baselines) {
+      write(out, baseline.place());
+      Varints.writeFixed(out, baseline.writer());
+      Varints.write(out, baseline.counter());
+      write(out, baseline.value());
+    }
+    return Bytes.copyOf(out.toByteArray());
+  }
+
   /** The dots that a trace names. */
   public static Dots dots(Row trace) {
-    return Dots.decode(trace.value());
+    return Dots.decode(read(trace.value().asBuffer()));
+  }
+
+  /** The {@linkplain Baseline baselines} without which a trace's dots must not be removed. */
+  public static List<Row> baselines(Row trace) {
+    ByteBuffer in = trace.value().asBuffer();
+    var _ = read(in);
+    var baselines = new ArrayList<Row>();
+    while (in.hasRemaining()) {
+      String key = Baseline.keyFor(subject(trace.key()));
+      baselines.add(new Row(key, read(in), in.getLong(), Varints.read(in), read(in)));
+    }
+    return baselines;
+  }
+
+  private static void write(ByteArrayOutputStream out, Bytes bytes) {
+    Varints.write(out, bytes.length());
+    out.writeBytes(bytes.toArray());
+  }
+
+  private static Bytes read(ByteBuffer in) {
+    byte[] bytes = new byte[Varints.read(in)];
+    in.get(bytes);
+    return Bytes.copyOf(bytes);
   }
 
   /** The place of a trace. Its writer's {@code serial} keeps it from displacing another. */

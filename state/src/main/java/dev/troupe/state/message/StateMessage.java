@@ -2,6 +2,8 @@ package dev.troupe.state.message;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Share;
 import dev.troupe.state.store.Supply;
 import java.util.List;
 
@@ -25,6 +27,19 @@ public sealed interface StateMessage {
 
   /** The disk failed, or is too far behind. The entries may or may not be on it. */
   record NotStored(long batch) implements StateMessage {}
+
+  /** A home has these new baselines of the receiver's shares of counters. */
+  record CloseShares(List<Row> baselines) implements StateMessage {}
+
+  /**
+   * Answers a {@link CloseShares}.
+   *
+   * @param unknown the shares that an earlier start of the sender wrote
+   */
+  record SharesClosed(List<Entry> entries, List<Share> unknown) implements StateMessage {
+    /** Any row that the share got after its baseline has one of the encoded {@code laterDots}. */
+    public record Entry(int shard, Share share, Bytes laterDots) {}
+  }
 
   /** Asks for rows. */
   record Ask(List<Query> queries) implements StateMessage {}

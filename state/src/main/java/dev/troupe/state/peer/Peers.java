@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,6 @@ public final class Peers {
   private final Set<NodeId> late = new HashSet<>();
   private List<Member> membersInReach = List.of();
   private boolean aboutToGo;
-  private long epoch;
   private volatile View view = new View(0, Map.of(), Set.of(), List.of());
 
   /** Before any view or stream. */
@@ -86,6 +86,11 @@ public final class Peers {
     return member != null && member.id().equals(node);
   }
 
+  /** Whichever start of a node is in reach, if any is. */
+  public Optional<NodeId> named(String name) {
+    return Optional.ofNullable(inReach.get(name)).map(Member::id);
+  }
+
   /** Whether readers here see a row: the entry of a process needs its node to be in reach. */
   public boolean shows(Row row) {
     return !Row.isEphemeral(row.writer()) || isInReach(Attendee.of(row).node());
@@ -96,13 +101,7 @@ public final class Peers {
     return membersInReach;
   }
 
-  /** A number that changes whenever the view does, or who is in reach. */
-  public long epoch() {
-    return epoch;
-  }
-
   private void recount() {
-    epoch++;
     membersInReach =
         inReach.values().stream().filter(node -> view.members().containsKey(node.name())).toList();
   }

@@ -13,6 +13,7 @@ import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Answers;
 import dev.troupe.state.message.StateMessage.Ask;
 import dev.troupe.state.message.StateMessage.Census;
+import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Holdings;
@@ -22,6 +23,7 @@ import dev.troupe.state.message.StateMessage.NotStored;
 import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.message.StateMessage.Pull;
 import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.SharesClosed;
 import dev.troupe.state.message.StateMessage.Stored;
 import dev.troupe.state.message.StateMessage.Supplies;
 import dev.troupe.state.message.StateMessage.Updates;
@@ -37,6 +39,7 @@ import dev.troupe.state.repair.Offerer;
 import dev.troupe.state.repair.Orphans;
 import dev.troupe.state.repair.Puller;
 import dev.troupe.state.repair.Traffic;
+import dev.troupe.state.replica.Baselines;
 import dev.troupe.state.replica.Feeds;
 import dev.troupe.state.replica.Replica;
 import dev.troupe.state.replica.Settler;
@@ -70,6 +73,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final StoreQueue queue;
   private final Replica replica;
   private final Feeds feeds;
+  private final Baselines baselines;
   private final Sweeper sweeper;
   private final Settler settler;
   private final Orphans orphans;
@@ -117,6 +121,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     catchUp = new CatchUp(host, peers, traffic);
     replica = new Replica(host, peers, queue, catchUp::isCaughtUp);
     feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
+    baselines = new Baselines(host, peers, queue);
     sweeper = new Sweeper(host, peers, queue);
     settler = new Settler(host, queue);
     offerer = new Offerer(host, peers, queue, traffic, copies);
@@ -151,6 +156,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     @Override
     public void onCommitted(List<KeyChange> changes) {
       feeds.onCommitted(changes);
+      baselines.onCommitted(changes);
     }
   }
 
@@ -234,6 +240,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case Put put -> replica.onPut(from, put);
       case Stored stored -> writer.onStored(from, stored);
       case NotStored failure -> writer.onNotStored(from, failure);
+      case CloseShares request -> mutator.onCloseShares(from, request);
+      case SharesClosed answer -> baselines.onClosed(answer);
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
       case Answers(var answers) -> answers.forEach(answer -> reader.onAnswer(from, answer));
       case ListKeys request -> replica.onListKeys(from, request);
@@ -257,6 +265,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     peers.onUp(peer);
     disturbances.onPeerUp();
     mirrors.onPeerUp();
+    baselines.onPeerUp(peer.id());
     offerer.onPeerUp(peer.id());
   }
 
@@ -264,6 +273,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onPeerDown(NodeId peer) {
     peers.onDown(peer);
     feeds.onPeerDown(peer);
+    baselines.onPeerDown(peer);
     catchUp.onPeerDown(peer);
     offerer.distrust(peer);
     puller.onPeerDown(peer);

@@ -4,8 +4,10 @@ import static dev.troupe.state.State.RESERVED_PREFIX;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Table;
+import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Share;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.memory.RowTree;
 import java.util.ArrayList;
@@ -58,7 +60,7 @@ public final class Rows {
         next = isNewPlace ? row.place() : row.position();
         return false;
       }
-      rows.add(withValues ? row : row.withoutValue());
+      rows.add(withValues || Share.isRowOfAny(row) ? row : row.withoutValue());
       room -= rows.getLast().bytes();
       return true;
     }
@@ -72,17 +74,54 @@ public final class Rows {
    * Up to {@code limit} rows within {@code scope}, and at least one if there is any.
    *
    * @param from the position to start at, or empty for the first
+   * @param forReader whether the rows have their values, with the baselines of counters taken off.
+   *     Otherwise only the rows of counters have values, and those are as they were written
    */
   public Slice within(
-      int shard, String key, Bytes scope, Bytes from, int limit, boolean withValues) {
+      int shard, String key, Bytes scope, Bytes from, int limit, boolean forReader) {
     Shard held = shards.get(shard);
     if (held == null) {
       return Slice.EMPTY;
     }
-    var found = new Gatherer(limit, withValues);
+    var found = new Gatherer(limit, forReader);
     gather(held, key, scope, from, found);
+    if (forReader
+        && found.rows.stream().anyMatch(Share::isRowOfAny)
+        && !first(held, Baseline.keyFor(key), scope, 1).isEmpty()) {
+      found.rows.replaceAll(row -> Share.isRowOfAny(row) ? lessBaseline(held, row) : row);
+    }
     boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
     return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
+  }
+
+  /** The rows of a counter's share, as a reader gets them. */
+  public List<Row> of(int shard, Share share) {
+    return within(shard, share.key(), share.place(), Bytes.EMPTY, Integer.MAX_VALUE, true)
+        .rows()
+        .stream()
+        .filter(row -> row.writer() == share.writer())
+        .toList();
+  }
+
+  /** All baselines of a counter's share. */
+  public List<Row> baselines(int shard, Share share) {
+    Shard held = shards.get(shard);
+    return held == null ? List.of() : baselines(held, share, Integer.MAX_VALUE);
+  }
+
+  private Row lessBaseline(Shard held, Row row) {
+    List<Row> highest = baselines(held, Share.of(row), 1);
+    return highest.isEmpty() ? row : Baseline.subtract(highest.getFirst(), row);
+  }
+
+  private List<Row> baselines(Shard held, Share share, int limit) {
+    return first(held, Baseline.keyFor(share.key()), Baseline.scope(share), limit);
+  }
+
+  private List<Row> first(Shard held, String key, Bytes scope, int limit) {
+    var found = new Gatherer(limit, true);
+    gather(held, key, scope, Bytes.EMPTY, found);
+    return found.rows;
   }
 
   /** The traces of all removals that may have touched a scope, unless they are too many to send. */

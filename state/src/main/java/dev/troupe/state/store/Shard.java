@@ -139,7 +139,7 @@ final class Shard {
 
   private void put(byte[] entry, Row row) {
     byte[] value = Layout.rowValue(row);
-    watched.onAdded(row);
+    watched.onAdded(number, row);
     if (recent.hasRoom(entry, value)) {
       recent.add(entry, value);
       log.addRow(entry, value);

@@ -143,7 +143,7 @@ public final class Store {
       changed.removeFirst().prepareCommit(stepBytes);
     }
     batch.commit();
-    return watched.takeChanges();
+    return watched.takeChanges(rows);
   }
 
   /**

@@ -1,16 +1,22 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Share;
 import dev.troupe.state.index.Index;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The keys that somebody follows, and what has changed under them since the last commit. */
+/**
+ * The keys that somebody follows, and what has changed under them since the last commit. New
+ * {@linkplain Baseline baselines} are reported whether or not anybody follows their key.
+ */
 final class Watched {
   private final Index<String, String> keys = new Index<>(key -> key);
+  private final Map<Share, Integer> shardsOfChangedShares = new LinkedHashMap<>();
   private Map<String, KeyChange> changes = new LinkedHashMap<>();
 
   void set(String key, boolean watching) {
@@ -21,9 +27,22 @@ final class Watched {
     }
   }
 
-  void onAdded(Row row) {
-    if (keys.get(row.key()) != null) {
+  void onAdded(int shard, Row row) {
+    if (Baseline.is(row)) {
       changeOf(row.key()).added().add(row);
+      onChanged(shard, Baseline.share(row));
+    } else if (keys.get(row.key()) != null) {
+      if (Share.isRowOfAny(row)) {
+        onChanged(shard, Share.of(row));
+      } else {
+        changeOf(row.key()).added().add(row);
+      }
+    }
+  }
+
+  private void onChanged(int shard, Share share) {
+    if (keys.get(share.key()) != null) {
+      shardsOfChangedShares.put(share, shard);
     }
   }
 
@@ -34,7 +53,11 @@ final class Watched {
     }
   }
 
-  List<KeyChange> takeChanges() {
+  /** What a share's row counts for depends on its baselines, so it is read after the commit. */
+  List<KeyChange> takeChanges(Rows committed) {
+    shardsOfChangedShares.forEach(
+        (share, shard) -> changeOf(share.key()).added().addAll(committed.of(shard, share)));
+    shardsOfChangedShares.clear();
     if (changes.isEmpty()) {
       return List.of();
     }

@@ -46,6 +46,12 @@ final class Mint {
     return Dots.of(writer(serial), counter(serial));
   }
 
+  /** All dots in a shard that one of this writer's ids has used so far, from a counter on. */
+  Dots dotsFrom(int shard, long writer, int counter) {
+    long next = minted[shard];
+    return Dots.range(writer, counter, writer(next) == writer ? counter(next) : 1 << COUNTER_BITS);
+  }
+
   private static int counter(long serial) {
     return (int) (serial & ((1 << COUNTER_BITS) - 1));
   }

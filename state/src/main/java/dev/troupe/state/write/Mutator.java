@@ -3,6 +3,7 @@ package dev.troupe.state.write;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
@@ -10,6 +11,8 @@ import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query.Purpose;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
@@ -52,7 +55,12 @@ public final class Mutator {
 
   /** With fewer than {@code copies} members in reach, mutations are refused. */
   public Mutator(
-      Host<?> host, Peers peers, Reader reader, Writer writer, Attendance attendance, int copies) {
+      Host<StateMessage> host,
+      Peers peers,
+      Reader reader,
+      Writer writer,
+      Attendance attendance,
+      int copies) {
     this.peers = peers;
     this.reader = reader;
     this.writer = writer;
@@ -60,13 +68,18 @@ public final class Mutator {
     this.copies = copies;
     mint = new Mint(host.random(), false);
     traces = new Traces(host, writer, mint);
-    tallies = new Tallies(peers, mint, traces);
+    tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
   }
 
   /** The size of all deltas so far, each counted once. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  /** A home asks for some of this node's shares of counters to be closed. */
+  public void onCloseShares(NodeId from, CloseShares request) {
+    tallies.close(from, request.baselines());
   }
 
   void apply(Mutation mutation, Consumer<Ending> done) {
@@ -175,7 +188,7 @@ public final class Mutator {
   private void removeObserved(int shard, Remove remove, Answer seen, Consumer<Ending> done) {
     Slice slice = seen.slice();
     Delta completing = traces.completing(shard, List.of(), seen.traces());
-    Delta delta = traces.removing(completing, remove.key(), remove.scope(), Dots.of(slice.rows()));
+    Delta delta = traces.removingObserved(completing, remove.key(), remove.scope(), slice.rows());
     var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), slice.next());
     writtenBytes += delta.bytes();
     send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), done);
@@ -190,25 +203,28 @@ public final class Mutator {
         : doubt;
   }
 
+  /** Only the first increment of a share observes anything, and only to check the key's type. */
   private void increment(int shard, Increment increment, Consumer<Ending> done) {
-    observe(
+    if (tallies.isOpen(increment)) {
+      addToShare(shard, increment, done);
+    } else {
+      var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1);
+      observe(
+          increment, scan, Bytes.EMPTY, Bytes.EMPTY, done, _ -> addToShare(shard, increment, done));
+    }
+  }
+
+  private void addToShare(int shard, Increment increment, Consumer<Ending> done) {
+    Delta delta = tallies.add(shard, increment);
+    write(
         increment,
-        new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1),
-        tallies.latestDot(increment),
-        Bytes.EMPTY,
-        done,
-        seen -> {
-          Delta delta = tallies.add(shard, increment, seen);
-          write(
-              increment,
-              delta,
-              false,
-              ending -> {
-                if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
-                  tallies.onAcknowledged(increment, delta);
-                }
-                done.accept(ending);
-              });
+        delta,
+        false,
+        ending -> {
+          if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
+            tallies.onAcknowledged(increment, delta);
+          }
+          done.accept(ending);
         });
   }
 
@@ -320,7 +336,8 @@ public final class Mutator {
 
   private Delta withoutDisplaced(Delta delta, Dots displaced) {
     Row row = delta.rows().getFirst();
-    boolean isOnlyRow = delta.rows().stream().filter(each -> !Trace.is(each)).count() == 1;
+    boolean isOnlyRow =
+        delta.rows().stream().filter(each -> each.key().equals(row.key())).count() == 1;
     return traces.removing(delta, row.key(), isOnlyRow ? row.place() : Bytes.EMPTY, displaced);
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
@@ -24,7 +25,7 @@ final class OwnWrites {
 
   void onAcknowledged(Delta delta) {
     for (Row row : delta.rows()) {
-      if (Trace.is(row) && !mint.isOwn(row.writer())) {
+      if ((Trace.is(row) || Baseline.is(row)) && !mint.isOwn(row.writer())) {
         continue;
       }
       Dots dots = byShard.computeIfAbsent(delta.shard(), _ -> new Dots());

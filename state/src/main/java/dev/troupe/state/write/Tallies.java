@@ -1,98 +1,122 @@
 package dev.troupe.state.write;
 
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.message.Answer;
+import dev.troupe.state.fact.Share;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.SharesClosed;
 import dev.troupe.state.peer.Peers;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
- * This node's shares of counters. A share is a run of rows at one place, each holding the total so
- * far and removing those before it, so any delta may be repeated and the newest one is enough.
+ * The running totals of this node's open {@linkplain Share shares} of counters.
  *
- * <p>A share that is forgotten here simply stays as it is, and the next increment starts another.
- * That is also what happens when no home can say whether the counter was reset.
+ * <p>Invariant: each row of a share holds the sum of all the share's increments so far, whatever
+ * resets there have been. So an increment need not know of them, and any delta may be repeated.
+ *
+ * <p>A share is closed by forgetting it. It stays as it is, and the next increment opens another.
  */
 final class Tallies {
   private static final int REMEMBERED = 100_000;
-  private static final long NEVER = -1;
 
-  private static final class Share {
-    final long first;
-    long latest;
+  /** Time for the rows that are on their way to reach the home that is answered. */
+  private static final Duration BEFORE_ANSWERING = Duration.ofSeconds(1);
+
+  private static final class Tally {
+    final Share share;
     long total;
 
-    /** The {@linkplain Peers#epoch epoch} in which it was begun, if no home has answered since. */
-    long homelessIn = NEVER;
-
-    /** Rows of the run, and their traces, that are not yet known to be removed on three disks. */
+    /** Rows of the share, and their traces, that are not yet known to be removed on three disks. */
     final Dots standing = new Dots();
 
-    Share(long first) {
-      this.first = first;
+    Tally(Share share) {
+      this.share = share;
     }
   }
 
+  private final Host<StateMessage> host;
   private final Peers peers;
   private final Mint mint;
   private final Traces traces;
-  private final LinkedHashMap<Spot, Share> shares = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Spot, Tally> open = new LinkedHashMap<>(16, 0.75f, true);
 
-  Tallies(Peers peers, Mint mint, Traces traces) {
+  Tallies(Host<StateMessage> host, Peers peers, Mint mint, Traces traces) {
+    this.host = host;
     this.peers = peers;
     this.mint = mint;
     this.traces = traces;
   }
 
-  /** The dot of the newest total, encoded; or nothing. */
-  Bytes latestDot(Mutation.Increment increment) {
-    Share share = shares.get(counter(increment));
-    return share == null ? Bytes.EMPTY : mint.dot(share.latest).encode();
+  /** Whether this node has an open share of the counter. */
+  boolean isOpen(Mutation.Increment increment) {
+    return open.containsKey(counter(increment));
   }
 
-  /**
-   * The delta that adds to a share.
-   *
-   * @param seen tells whether a former {@link #latestDot} is removed. If that is still the latest
-   *     then somebody has reset the counter, and the share starts from zero
-   */
-  Delta add(int shard, Mutation.Increment increment, Answer seen) {
+  /** The delta that adds to this node's share. */
+  Delta add(int shard, Mutation.Increment increment) {
     long serial = mint.next(shard);
-    Share share = shares.get(counter(increment));
-    if (share == null
-        || mint.writer(share.first) != mint.writer(serial)
-        || seen.removed().equals(latestDot(increment))
-        || !(seen.caughtUp() || share.homelessIn == peers.epoch())) {
-      share = new Share(serial);
-      shares.put(counter(increment), share);
-      if (shares.size() > REMEMBERED) {
-        shares.pollFirstEntry();
+    Tally tally = open.get(counter(increment));
+    if (tally == null || tally.share.writer() != mint.writer(serial)) {
+      Bytes place = Places.withNumber(increment.place(), serial);
+      tally = new Tally(new Share(increment.key(), place, mint.writer(serial)));
+      open.put(counter(increment), tally);
+      if (open.size() > REMEMBERED) {
+        open.pollFirstEntry();
       }
     }
-    share.homelessIn = seen.caughtUp() ? NEVER : peers.epoch();
-    share.latest = serial;
-    share.total += increment.amount();
-    Bytes place = Places.withNumber(increment.place(), share.first);
-    Row row = mint.row(increment.key(), place, serial, Places.withNumber(Bytes.EMPTY, share.total));
+    tally.total += increment.amount();
+    Bytes value = Share.value(tally.total, peers.self().name());
+    Row row = mint.row(increment.key(), tally.share.place(), serial, value);
     Delta delta =
         traces.removing(
             new Delta(shard, List.of(row), Bytes.EMPTY),
             increment.key(),
             increment.place(),
-            share.standing);
-    share.standing.addAll(Dots.of(delta.rows()));
+            tally.standing);
+    tally.standing.addAll(Dots.of(delta.rows()));
     return delta;
   }
 
   void onAcknowledged(Mutation.Increment increment, Delta delta) {
-    Share share = shares.get(counter(increment));
-    if (share != null) {
-      share.standing.removeAll(Dots.decode(delta.removed()));
+    Tally tally = open.get(counter(increment));
+    if (tally != null) {
+      tally.standing.removeAll(Dots.decode(delta.removed()));
     }
+  }
+
+  /** Closes the shares that a home has new baselines of, so that it may remove those in time. */
+  void close(NodeId home, List<Row> baselines) {
+    var closed = new ArrayList<SharesClosed.Entry>();
+    var unknown = new ArrayList<Share>();
+    for (Row baseline : baselines) {
+      Share share = Baseline.share(baseline);
+      if (mint.isOwn(share.writer())) {
+        closed.add(close(share, Baseline.observed(baseline)));
+      } else {
+        unknown.add(share);
+      }
+    }
+    var answer = new SharesClosed(List.copyOf(closed), List.copyOf(unknown));
+    host.schedule(BEFORE_ANSWERING, () -> host.send(home, Lane.BULK, answer));
+  }
+
+  private SharesClosed.Entry close(Share share, int observed) {
+    open.computeIfPresent(
+        new Spot(share.key(), share.counterPlace()),
+        (_, tally) -> tally.share.equals(share) ? null : tally);
+    int shard = peers.view().shardOf(share.key());
+    Dots later = mint.dotsFrom(shard, share.writer(), observed);
+    return new SharesClosed.Entry(shard, share, later.encode());
   }
 
   private static Spot counter(Mutation.Increment increment) {

@@ -1,17 +1,23 @@
 package dev.troupe.state.write;
 
+import static java.util.Comparator.comparingInt;
+
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Share;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.peer.Alarm;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Gives this node's removals their {@linkplain Trace traces}, and takes those away once they are
@@ -34,12 +40,35 @@ final class Traces {
 
   /** The delta that also removes {@code dots}, all of which lie within a scope, and says so. */
   Delta removing(Delta delta, String key, Bytes scope, Dots dots) {
+    return removing(delta, key, scope, dots, List.of());
+  }
+
+  /** The same for rows that were observed. Each counter's share among them gets a baseline. */
+  Delta removingObserved(Delta delta, String key, Bytes scope, List<Row> observed) {
+    var newest = new LinkedHashMap<Share, Row>();
+    for (Row row : observed) {
+      if (Share.isRowOfAny(row)) {
+        newest.merge(Share.of(row), row, BinaryOperator.maxBy(comparingInt(Row::counter)));
+      }
+    }
+    var baselines = new ArrayList<Row>();
+    for (Row row : newest.values()) {
+      long serial = mint.next(delta.shard());
+      baselines.add(
+          mint.row(Baseline.keyFor(key), Baseline.place(row, serial), serial, row.value()));
+    }
+    return removing(delta, key, scope, Dots.of(observed), baselines);
+  }
+
+  private Delta removing(Delta delta, String key, Bytes scope, Dots dots, List<Row> baselines) {
     if (dots.isEmpty()) {
       return delta;
     }
     var rows = new ArrayList<>(delta.rows());
+    rows.addAll(baselines);
     long serial = mint.next(delta.shard());
-    rows.add(mint.row(Trace.keyFor(key), Trace.place(scope, serial), serial, dots.encode()));
+    Bytes value = Trace.value(dots, baselines);
+    rows.add(mint.row(Trace.keyFor(key), Trace.place(scope, serial), serial, value));
     Dots removed = Dots.decode(delta.removed());
     removed.addAll(dots);
     Dots erased = spent.remove(delta.shard());
@@ -59,6 +88,7 @@ final class Traces {
     Dots done = spent.get(shard);
     for (Row trace : observed) {
       if (done == null || !done.contains(trace.writer(), trace.counter())) {
+        all.addAll(Trace.baselines(trace));
         all.add(trace);
         removed.addAll(Trace.dots(trace));
       }
