@@ -34,7 +34,8 @@ public interface Recipient<M> {
    * is not cancelled.
    *
    * @param request makes the request from a pid that admits one reply
-   * @throws CallFailedException on a timeout, or if the receiver is dead, dies or is unreachable
+   * @throws CallFailedException on a timeout, or if the receiver is dead, dies or is unreachable.
+   *     Also if the caller is a plain thread and is interrupted; it then stays interrupted.
    */
   <R> R call(Function<Pid<R>, ? extends M> request, Duration timeout);
 

@@ -6,6 +6,7 @@ import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.message.Opaque;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 
 /** Which nodes are within reach, and who wants to know. Its lock keeps the events in one order. */
 final class NodeEvents {
-  private final class Subscription<M> extends Watch implements Monitor {
+  private final class Subscription<M> extends Watch implements Monitor, Opaque {
     private final AnyPid<M> subscriber;
     private final Function<NodeEvent, ? extends M> asMessage;
 

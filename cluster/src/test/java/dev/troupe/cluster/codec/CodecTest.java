@@ -9,8 +9,8 @@ import dev.troupe.cluster.codec.Samples.Mood;
 import dev.troupe.cluster.codec.Samples.Post;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
-import dev.troupe.process.Timer;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.message.Opaque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -58,7 +58,7 @@ class CodecTest {
     record Declared(ArrayList<String> names) {}
     codec.register(Declared.class);
     assertRefused(new Box<>(List.of(1, new Stranger(1))), "Box.content[1] is a", "not registered");
-    assertRefused(new Box<Timer>(() -> true), "Box.content is a", "cannot leave its node");
+    assertRefused(new Box<>(new Opaque() {}), "Box.content is a", "cannot leave its node");
     assertRefused(new Box<>(new int[1]), "Box.content is a int[]; use List.copyOf");
     assertRefused(new Box<Object>(Collections.singleton(null)), "Box.content[element] is null");
     assertRefused(new Declared(new ArrayList<>()), "Declared.names", "declare it as a List");

@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.message.Opaque;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class Samples {
 
   private record Reply() {}
 
-  record Address(NodeId node, long number) implements Pid<Reply> {
+  record Address(NodeId node, long number) implements Pid<Reply>, Opaque {
     @Override
     public void send(Reply message) {}
 

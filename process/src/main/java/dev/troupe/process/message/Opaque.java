@@ -1,7 +1,8 @@
 package dev.troupe.process.message;
 
 /**
- * Marks one of the runtime's own messages that is not looked into, because it holds code or other
- * things that cannot be checked. It weighs a small constant and never leaves its node.
+ * Marks one of the runtime's own objects that is safe to share and is not looked into: a pid, name,
+ * monitor or timer, or a message that holds code. It weighs a small constant. Only a pid may leave
+ * its node.
  */
 public interface Opaque {}

@@ -19,6 +19,8 @@ final class RecordScale {
       methodType(long.class, long.class, Object.class, int.class, Set.class);
   private static final MethodHandle ADD_NAMED =
       find(Scale.class, "addNamed", STEP.insertParameterTypes(0, String.class));
+  private static final MethodHandle ADD_HANDLE =
+      find(Scale.class, "addHandle", STEP.insertParameterTypes(0, String.class));
   private static final MethodHandle SUM =
       find(Long.class, "sum", methodType(long.class, long.class, long.class));
 
@@ -63,7 +65,6 @@ final class RecordScale {
     }
     return switch (Shape.of(type)) {
       case Shape.Constants _ -> 0;
-      case Shape.Handle _ -> Scale.HANDLE_WEIGHT;
       case Scalar scalar when Scale.isFixed(scalar) -> scalar.weight;
       default -> -1;
     };
@@ -78,8 +79,9 @@ final class RecordScale {
       return MethodHandles.dropArguments(
           MethodHandles.filterArguments(SUM, 1, weight), 2, int.class, Set.class);
     }
+    MethodHandle add = Shape.of(type) instanceof Shape.Handle ? ADD_HANDLE : ADD_NAMED;
     return MethodHandles.filterArguments(
-        ADD_NAMED.bindTo("." + component.name()),
+        add.bindTo("." + component.name()),
         1,
         component.getter().asType(methodType(Object.class, Object.class)));
   }

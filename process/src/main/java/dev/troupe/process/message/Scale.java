@@ -20,7 +20,7 @@ final class Scale {
   static final long QUICK_LIMIT = 256 << 10;
 
   /** What a handle or an opaque message counts for. */
-  static final int HANDLE_WEIGHT = 24;
+  private static final int HANDLE_WEIGHT = 24;
 
   private static final int WORTH_REMEMBERING = 1 << 10;
   private static final int SHORT_STRING = 512;
@@ -154,6 +154,14 @@ final class Scale {
       sum = addNamed("[value]", sum, entry.getValue(), depth, seen);
     }
     return sum;
+  }
+
+  /** A shortcut for a field that is declared as a handle, and so nearly always holds a real one. */
+  static long addHandle(
+      String step, long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+    return value instanceof Opaque
+        ? total + HANDLE_WEIGHT
+        : addNamed(step, total, value, depth, seen);
   }
 
   static long addNamed(

@@ -24,8 +24,8 @@ final class Shapes extends ClassValue<Shape> {
   static final Shapes INSTANCE = new Shapes();
 
   private static final Map<Class<?>, Shape> BUILT_IN = builtIn();
-  private static final List<Class<?>> LOCAL_HANDLES =
-      List.of(Opaque.class, Recipient.class, Monitor.class, Timer.class);
+  private static final List<Class<?>> HANDLES =
+      List.of(Recipient.class, Monitor.class, Timer.class);
 
   @Override
   protected Shape computeValue(Class<?> type) {
@@ -33,16 +33,22 @@ final class Shapes extends ClassValue<Shape> {
     if (builtIn != null) {
       return builtIn;
     }
-    if (Pid.class.isAssignableFrom(type)) {
-      return Shape.Handle.PID;
-    }
-    if (LOCAL_HANDLES.stream().anyMatch(handle -> handle.isAssignableFrom(type))) {
-      return Shape.Handle.LOCAL;
+    if (isHandle(type)) {
+      return Pid.class.isAssignableFrom(type) ? Shape.Handle.PID : Shape.Handle.LOCAL;
     }
     if (Enum.class.isAssignableFrom(type) && type != Enum.class) {
-      return new Shape.Constants(type.isEnum() ? type : type.getSuperclass());
+      return Enums.shapeOf(type.isEnum() ? type : type.getSuperclass());
     }
     return type.isRecord() ? composite(type) : refused(type);
+  }
+
+  /** Anybody can implement a handle's interface, so only the runtime's own classes count. */
+  private static boolean isHandle(Class<?> type) {
+    return Opaque.class.isAssignableFrom(type) || (type.isInterface() && claimsToBeHandle(type));
+  }
+
+  private static boolean claimsToBeHandle(Class<?> type) {
+    return HANDLES.stream().anyMatch(handle -> handle.isAssignableFrom(type));
   }
 
   /** The JDK does not name its immutable collections, so they are known by examples. */
@@ -99,6 +105,9 @@ final class Shapes extends ClassValue<Shape> {
   }
 
   private static String replacementFor(Class<?> type) {
+    if (claimsToBeHandle(type)) {
+      return "a pid, name, monitor or timer that Troupe made";
+    }
     if (type == byte[].class) {
       return "Bytes.copyOf";
     }

@@ -25,6 +25,8 @@ final class Call<R> extends Phantom<R> {
    */
   private static final Duration BRIEF = Duration.ofSeconds(5);
 
+  private static final Reason INTERRUPTED = new Reason.Failed("the calling thread was interrupted");
+
   private final Destination<?> target;
   private final Turn turn = Turn.ofCaller();
   private final @Nullable Process<?> caller = turn.process;
@@ -70,8 +72,13 @@ final class Call<R> extends Phantom<R> {
     }
     Patience patience = Patience.of(call.engine, Clock.nanos(timeout));
     call.send(bound, request, true);
-    call.turn.await(wait, patience);
-    return switch (call.settle(new Outcome.Failed<>(Reason.TIMEOUT))) {
+    if (patience.inProcess()) {
+      call.turn.await(wait, patience);
+    } else {
+      wait.awaitUnlessInterrupted(patience.left());
+    }
+    Reason unanswered = patience.isInterrupted() ? INTERRUPTED : Reason.TIMEOUT;
+    return switch (call.settle(new Outcome.Failed<>(unanswered))) {
       case Outcome.Replied<R>(R value) -> value;
       case Outcome.Failed<R>(Reason reason) -> throw call.failure(reason);
     };

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
+import dev.troupe.process.message.Opaque;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import java.util.function.Function;
  * <p>{@link #deliver}, {@link #watch} and {@link #unwatch} come from any thread and must not block,
  * since the calling process cannot be buried until they return.
  */
-public abstract class Destination<M> implements Recipient<M> {
+public abstract class Destination<M> implements Recipient<M>, Opaque {
   private static final long FIRST_RETRY_NANOS = 100_000;
   private static final long LONGEST_RETRY_NANOS = 20_000_000;
 

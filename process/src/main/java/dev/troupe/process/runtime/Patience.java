@@ -31,7 +31,12 @@ record Patience(Clock clock, boolean inProcess, long deadline) {
     }
   }
 
-  private long left() {
+  /** Whether the waiter is an application's thread, which has been asked to stop waiting. */
+  boolean isInterrupted() {
+    return !inProcess && Thread.currentThread().isInterrupted();
+  }
+
+  long left() {
     return deadline - (inProcess ? clock.now() : System.nanoTime());
   }
 }

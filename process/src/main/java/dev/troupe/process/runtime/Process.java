@@ -22,7 +22,10 @@ final class Process<M> extends Mortal<M> {
   @Nullable AnyPid<?> parent;
 
   private Behavior<M> behavior;
+
+  /** A burial clears it, perhaps while a handler still runs. So read it once for each use. */
   private @Nullable Agenda agenda;
+
   private volatile @Nullable Startup startup;
   private boolean started;
   private boolean changedBehavior;
@@ -89,10 +92,12 @@ final class Process<M> extends Mortal<M> {
   }
 
   Agenda agenda() {
-    if (agenda == null) {
-      agenda = new Agenda(this);
+    Agenda held = agenda;
+    if (held == null) {
+      held = new Agenda(this);
+      agenda = held;
     }
-    return agenda;
+    return held;
   }
 
   void become(Behavior<M> next) {
@@ -102,8 +107,8 @@ final class Process<M> extends Mortal<M> {
 
   /** Puts what the last handler asked for at the front of the mailbox. */
   void reorder() {
-    if (agenda != null) {
-      agenda.reorder(changedBehavior);
+    if (agenda instanceof Agenda held) {
+      held.reorder(changedBehavior);
     }
     changedBehavior = false;
   }
@@ -111,8 +116,8 @@ final class Process<M> extends Mortal<M> {
   /** Something has been taken from the mailbox and handed to the behaviour. */
   void onActivity() {
     handled++;
-    if (agenda != null) {
-      agenda.cancelIdleTimeout();
+    if (agenda instanceof Agenda held) {
+      held.cancelIdleTimeout();
     }
   }
 
@@ -152,6 +157,7 @@ final class Process<M> extends Mortal<M> {
   @SuppressWarnings("unchecked") // It accepts anything.
   void onBuried(Reason reason) {
     behavior = (Behavior<M>) DEAD;
+    agenda = null;
     Startup unfinished = startup;
     if (unfinished != null) {
       unfinished.fail(reason);
@@ -245,21 +251,26 @@ final class Process<M> extends Mortal<M> {
   }
 
   private @Nullable Reason stopReason() {
-    return agenda == null ? null : agenda.stopReason();
+    return agenda instanceof Agenda held ? held.stopReason() : null;
   }
 
   /** Runs the stop hook, and returns the final reason. */
   private Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
     mine.handling = null;
+    Reason end = reason;
     try {
       if (started) {
         behavior.onStop(self, reason);
       }
-      if (agenda != null) {
-        agenda.sayFarewell();
+    } catch (Throwable thrown) {
+      end = crashed(mine, thrown);
+    }
+    try {
+      if (agenda instanceof Agenda held) {
+        held.sayFarewell();
       }
       beforeEnd();
-      return reason;
+      return end;
     } catch (Throwable thrown) {
       return crashed(mine, thrown);
     }

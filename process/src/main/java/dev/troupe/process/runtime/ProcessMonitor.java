@@ -4,12 +4,13 @@ import dev.troupe.process.Down;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Opaque;
 import dev.troupe.process.schedule.Fields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /** A monitor: one object, in the target's list of watches and in the watcher's list of ties. */
-final class ProcessMonitor extends Watch implements Monitor {
+final class ProcessMonitor extends Watch implements Monitor, Opaque {
   private static final int ACTIVE = 0;
   private static final int FIRED = 1;
   private static final int CANCELLED = 2;

@@ -1,6 +1,7 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Timer;
+import dev.troupe.process.message.Opaque;
 import dev.troupe.process.time.Alarm;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A timer. When due it goes into the mailbox itself, not its message, so that a cancellation still
  * works then, and a slow process never finds more than one tick of it waiting.
  */
-final class ProcessTimer extends Tie implements Timer {
+final class ProcessTimer extends Tie implements Timer, Opaque {
   private static final long ONCE = -1;
 
   /** A message, or an {@link Errand}. */

@@ -40,6 +40,17 @@ public final class Wait {
    * is kept for later.
    */
   public void await(long nanos) {
+    await(nanos, false);
+  }
+
+  /**
+   * Like {@link #await(long)}, but an interrupt ends the wait too. The thread stays interrupted.
+   */
+  public void awaitUnlessInterrupted(long nanos) {
+    await(nanos, true);
+  }
+
+  private void await(long nanos, boolean interruptible) {
     if (state.get() == State.OPEN) {
       return;
     }
@@ -56,7 +67,7 @@ public final class Wait {
     long start = now();
     while (state.get() != State.OPEN) {
       long left = nanos - (now() - start);
-      if (left > 0) {
+      if (left > 0 && !(interruptible && interrupted)) {
         park(nanos == Long.MAX_VALUE ? nanos : left);
       } else {
         open();

@@ -4,6 +4,7 @@ import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
+import dev.troupe.process.KilledError;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -44,7 +45,9 @@ final class Child {
       return refusal.reason().equals(Reason.NORMAL)
           ? ChildResult.Plain.DECLINED
           : new ChildResult.Failed(refusal.reason());
-    } catch (Exception thrown) {
+    } catch (KilledError supervisorIsDead) {
+      throw supervisorIsDead;
+    } catch (Throwable thrown) {
       // No process crashed, so the runtime has reported nothing.
       LOG.error("Child '{}' of {} could not be started", spec.id(), supervisor.pid(), thrown);
       return new ChildResult.Failed(Reason.Crashed.by(thrown));

@@ -2,6 +2,7 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Reason;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +31,9 @@ public record ChildPolicy(
 
   /** Checks the timeouts. */
   public ChildPolicy {
+    Objects.requireNonNull(restart, "restart");
+    Objects.requireNonNull(limit, "limit");
+    Objects.requireNonNull(backoff, "backoff");
     if (!startTimeout.isPositive() || shutdown.isNegative()) {
       throw new IllegalArgumentException(
           "A child needs a positive time to start and 0 or more to stop, not %s and %s"

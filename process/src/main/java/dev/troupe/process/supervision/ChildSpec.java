@@ -7,6 +7,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -43,6 +44,9 @@ public record ChildSpec(
 
   /** Checks that the settings fit together. */
   public ChildSpec {
+    Objects.requireNonNull(id, "id");
+    Objects.requireNonNull(starter, "starter");
+    Objects.requireNonNull(restart, "restart");
     if (shutdown.isNegative()) {
       throw new IllegalArgumentException("Child '%s' has a negative shutdown time".formatted(id));
     }

@@ -5,6 +5,7 @@ import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
+import dev.troupe.process.KilledError;
 import dev.troupe.process.Launch;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
@@ -123,7 +124,9 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     Launch<M> launch;
     try {
       launch = spec.launcher().launch(self, child.key);
-    } catch (Exception thrown) {
+    } catch (KilledError supervisorIsDead) {
+      throw supervisorIsDead;
+    } catch (Throwable thrown) {
       if (isWorthALine(++notLaunched)) {
         LOG.error(
             "Supervisor '{}' could not launch child '{}' ({} so far)",

@@ -5,6 +5,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Launch;
 import dev.troupe.process.SpawnOptions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -32,6 +33,11 @@ public record DynamicSupervisorSpec<K, M>(
 
   /** Checks the bound. */
   public DynamicSupervisorSpec {
+    Objects.requireNonNull(name, "name");
+    Objects.requireNonNull(launcher, "launcher");
+    Objects.requireNonNull(policy, "policy");
+    Objects.requireNonNull(limit, "limit");
+    Objects.requireNonNull(listener, "listener");
     if (maxChildren < 1) {
       throw new IllegalArgumentException("maxChildren must be positive, not " + maxChildren);
     }

@@ -79,7 +79,10 @@ public final class Supervisor {
     return change(reply -> new Change.Add(child, reply));
   }
 
-  /** Stops a child, which stays down until it or its group is restarted. Its spec is kept. */
+  /**
+   * Stops a child, which stays down until it or its group is restarted. Its spec is kept. If it was
+   * waiting for a restart, the siblings that its {@link Strategy} restarts with it stay down too.
+   */
   public CompletableFuture<ChildResult> stopChild(String id) {
     return change(reply -> new Change.Stop(id, reply));
   }

@@ -189,6 +189,10 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   private ChildResult stop(Context<Request> self, Child child) {
+    if (child.state() == State.RESTARTING) {
+      // Those that depend on it were stopped along with it, and must not start without it.
+      spec.strategy().affected(children, child).forEach(sibling -> sibling.awaited = null);
+    }
     child.stop(self);
     forgetIfTemporary(child);
     return Plain.DONE;

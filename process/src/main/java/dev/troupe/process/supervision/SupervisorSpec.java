@@ -2,6 +2,7 @@ package dev.troupe.process.supervision;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What a {@link Supervisor} keeps running, and how.
@@ -21,6 +22,11 @@ public record SupervisorSpec(
     boolean registered) {
   /** Checks that no two children share an id. */
   public SupervisorSpec {
+    Objects.requireNonNull(name, "name");
+    Objects.requireNonNull(strategy, "strategy");
+    Objects.requireNonNull(limit, "limit");
+    Objects.requireNonNull(backoff, "backoff");
+    Objects.requireNonNull(autoShutdown, "autoShutdown");
     children = List.copyOf(children);
     var ids = new HashSet<String>();
     for (ChildSpec child : children) {

@@ -188,14 +188,14 @@ class LifecycleTest extends SupervisorFixture {
   }
 
   @Test
-  void s39_stoppingAChildDuringItsBackoffKeepsItDownButNotItsGroup() {
+  void s39_stoppingAChildDuringItsBackoffKeepsItAndThoseAfterItDown() {
     Supervisor supervisor =
         start(tree(REST_FOR_ONE, "a", "b").withBackoff(new Backoff(SECOND, SECOND, 0)));
     workers.crash("a");
     assertThat(testbed.await(supervisor.removeChild("a"))).isEqualTo(Plain.RESTARTING);
     supervisor.stopChild("a");
     testbed.advance(SECOND);
-    assertThat(states(supervisor)).containsExactly("a:STOPPED", "b:RUNNING");
+    assertThat(states(supervisor)).containsExactly("a:STOPPED", "b:STOPPED");
   }
 
   private Supervisor startWithTwoSignificant(AutoShutdown when) {

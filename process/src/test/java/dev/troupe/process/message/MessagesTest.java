@@ -5,13 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.Monitor;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
 import dev.troupe.process.Timer;
+import dev.troupe.process.testing.Probe;
+import dev.troupe.process.testing.Testbed;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -45,9 +53,9 @@ class MessagesTest {
 
   @Test
   void acceptsEveryImmutableKind() {
-    record Local(int number, Colour colour, Timer timer, Instant when) {}
+    record Local(int number, Colour colour, @Nullable Timer timer, Instant when) {}
     Stream.of(
-            new Local(1, Colour.RED, () -> true, Instant.EPOCH),
+            new Local(1, Colour.RED, null, Instant.EPOCH),
             new Post(1, "hello", List.of("a", "b", "c").subList(1, 3)),
             new Spec(() -> {}),
             new Pair(null, null),
@@ -90,6 +98,73 @@ class MessagesTest {
     assertRefused(new Masked(new ArrayList<>()), "Masked.names is a java.util.ArrayList");
     assertRefused(new Box<>(Collections.unmodifiableList(new ArrayList<>())), "use List.copyOf");
     assertRefused(new Box<>(new BigInteger("1") {}), "Box.content is a");
+  }
+
+  @Test
+  void refusesAnEnumWhoseConstantsCanChange() {
+    enum Counting {
+      ONE;
+      int uses;
+    }
+    enum Collecting {
+      ONE {
+        final List<String> seen = new ArrayList<>();
+      }
+    }
+    record Typed(Counting counting) {}
+    assertRefused(Counting.ONE, "whose field 'uses' can change");
+    assertRefused(new Typed(Counting.ONE), "Typed.counting is a");
+    assertRefused(new Box<>(Collecting.ONE), "whose field 'seen' can change");
+  }
+
+  @Test
+  void acceptsAnEnumWithConstantFields() {
+    enum Stage {
+      LAST(null),
+      FIRST(LAST);
+
+      final @Nullable Stage next;
+      final List<Duration> waits = List.of(Duration.ZERO);
+      final Function<String, String> edit = String::strip;
+      final ChronoUnit unit = ChronoUnit.DAYS;
+      final Class<?> type = String.class;
+
+      Stage(@Nullable Stage next) {
+        this.next = next;
+      }
+    }
+    assertThat(Messages.weigh(Stage.FIRST)).isZero();
+  }
+
+  @Test
+  void refusesHandlesThatTheRuntimeDidNotMake() {
+    record Typed(@Nullable Timer timer, @Nullable Monitor monitor, @Nullable Recipient<?> to) {}
+    Timer timer = () -> true;
+    Monitor monitor = () -> true;
+    var pid =
+        (Pid<?>)
+            Proxy.newProxyInstance(
+                Pid.class.getClassLoader(), new Class<?>[] {Pid.class}, (_, _, _) -> null);
+    assertRefused(new Typed(timer, null, null), "Typed.timer is a lambda; use a pid, name,");
+    assertRefused(new Typed(null, monitor, null), "Typed.monitor is a");
+    assertRefused(new Typed(null, null, pid), "Typed.to is a");
+    assertRefused(new Box<>(timer), "Box.content is a");
+    assertRefused(pid, "that Troupe made");
+  }
+
+  @Test
+  void acceptsTheRuntimesOwnHandles() {
+    record Typed(Timer timer, Monitor monitor, Recipient<?> name, Pid<?> pid) {}
+    try (Testbed testbed = Testbed.withVirtualTime()) {
+      Probe<String> probe = testbed.probe();
+      var handles =
+          new Typed(
+              probe.get(self -> self.sendAfter(Duration.ofDays(1), "later")),
+              probe.monitor(probe.pid()),
+              testbed.processes().localName("name", String.class),
+              probe.pid());
+      assertThat(Messages.weigh(handles)).isLessThan(200);
+    }
   }
 
   @Test

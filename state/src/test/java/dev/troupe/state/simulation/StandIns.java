@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.message.Opaque;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.gateway.ProcessPort;
 import java.time.Duration;
@@ -27,7 +28,7 @@ final class StandIns implements ProcessPort {
     this.node = node;
   }
 
-  private final class StandIn<M> implements Pid<M> {
+  private final class StandIn<M> implements Pid<M>, Opaque {
     private final Attendee address;
 
     StandIn(NodeId at, long number) {
