@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -148,6 +149,20 @@ public final class Simulation {
    */
   public void fail(Throwable failure) {
     reported = reported == null ? failure : reported;
+  }
+
+  /** Runs checks where what they throw would be swallowed, and {@link #fail}s if they throw. */
+  public void guard(Runnable checks) {
+    try {
+      checks.run();
+    } catch (AssertionError | RuntimeException failure) {
+      fail(failure);
+    }
+  }
+
+  /** Runs {@linkplain #guard guarded} checks on the value of a future, unless that fails. */
+  public <T> void then(CompletionStage<T> future, Consumer<T> checks) {
+    future.thenAccept(value -> guard(() -> checks.accept(value)));
   }
 
   /** Counts a case, so that a report can show that it was reached. */

@@ -35,6 +35,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,7 +72,24 @@ public final class NamesService implements Names, AutoCloseable {
    */
   public NamesService(
       Hosts hosts, Engine engine, BiFunction<NodeId, Long, Pid<?>> pids, @Nullable State state) {
-    Ledger ledger = state == null ? new NoLedger() : new StateLedger(state, this::shards);
+    this(
+        shards -> state == null ? new NoLedger() : new StateLedger(state, shards),
+        hosts,
+        engine,
+        pids);
+  }
+
+  /**
+   * Installs the protocol over any ledger of kept processes.
+   *
+   * @param ledgers makes the ledger from what will tell the number of shards
+   */
+  public NamesService(
+      Function<IntSupplier, Ledger> ledgers,
+      Hosts hosts,
+      Engine engine,
+      BiFunction<NodeId, Long, Pid<?>> pids) {
+    Ledger ledger = ledgers.apply(this::shards);
     protocol =
         hosts.install(
             NamesProtocol.NAME,

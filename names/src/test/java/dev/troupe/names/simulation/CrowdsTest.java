@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
@@ -15,8 +17,6 @@ import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Kind;
-import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Answer;
@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,10 +59,20 @@ class CrowdsTest implements Scenario {
 
   @Override
   public void boot(SimulatedNode node) {
-    node.install(
-        NamesProtocol.NAME,
-        NamesMessage.class,
-        host -> new NamesProtocol(tapped(host), new ScriptedLedger(), (_, _, then) -> then.run()));
+    var hosts =
+        new Hosts() {
+          @Override
+          public <M, P extends Protocol<M>> P install(
+              String name, Class<M> messages, Function<Host<M>, P> make) {
+            return node.install(name, messages, host -> make.apply(tapped(host)));
+          }
+
+          @Override
+          public void publish(View view) {
+            node.publish(view);
+          }
+        };
+    NamesLoad.install(simulation, node, hosts, new ScriptedLedger());
   }
 
   @Override
@@ -106,6 +117,7 @@ class CrowdsTest implements Scenario {
   @Test
   void anHeirIsToldOfAllOrphansAtOnceButRemindedOnlySlowly() {
     int orphans = 10_000;
+    stage.declare(simulation.machine(HOST).node(), "lamp", KeepAliveOptions.DEFAULT, _ -> won++);
     on(HOST, host -> startLamps(host, orphans));
     simulation.runUntil(ofSeconds(10), () -> won == orphans);
     simulation.runFor(ofSeconds(2));
@@ -139,17 +151,9 @@ class CrowdsTest implements Scenario {
   }
 
   private void startLamps(NamesProtocol host, int count) {
-    host.keeper.declare(new Kind("lamp", KeepAliveOptions.DEFAULT, this::spawn, _ -> {}));
     for (int id = 0; id < count; id++) {
       host.seeker.use("lamp/" + id, Placement.NEAR_CALLER, _ -> {});
     }
-  }
-
-  private Puppet spawn(String name, Hold hold) {
-    var puppet = new Puppet(stage, simulation.machine(HOST).node(), name, (_, _) -> {});
-    puppet.begin(hold);
-    won++;
-    return puppet;
   }
 
   private void on(int node, Consumer<NamesProtocol> step) {
@@ -159,7 +163,7 @@ class CrowdsTest implements Scenario {
 
   /** The same host, but it notes each summons and claim that is sent. */
   @SuppressWarnings("unchecked")
-  private Host<NamesMessage> tapped(Host<NamesMessage> host) {
+  private <M> Host<M> tapped(Host<M> host) {
     InvocationHandler tap =
         (_, method, arguments) -> {
           if (method.getName().equals("send") && arguments[2] instanceof NamesMessage.Batch batch) {
@@ -167,7 +171,7 @@ class CrowdsTest implements Scenario {
           }
           return method.invoke(host, arguments);
         };
-    return (Host<NamesMessage>)
+    return (Host<M>)
         Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, tap);
   }
 

@@ -8,8 +8,6 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Kind;
-import dev.troupe.names.lock.Hold;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Keys;
 import java.time.Duration;
@@ -57,14 +55,11 @@ public final class Cycles implements Scenario {
 
   @Override
   public void boot(SimulatedNode node) {
-    NamesProtocol protocol = NamesLoad.protocolOf(node);
-    var kind =
-        new Kind(
-            KIND,
-            KeepAliveOptions.DEFAULT,
-            (name, hold) -> spawn(node, name, hold),
-            escalation -> check(false, "%s", escalation));
-    protocol.site.soon(() -> protocol.keeper.declare(kind));
+    stage.declare(
+        node,
+        KIND,
+        KeepAliveOptions.DEFAULT,
+        holder -> checkNotRunningIfStopped(lamps.get(Integer.parseInt(Keys.id(holder.name())))));
   }
 
   @Override
@@ -92,15 +87,6 @@ public final class Cycles implements Scenario {
     for (Lamp lamp : lamps) {
       check(lamp.should != Should.RUN || mayAct(lamp), "%s does not run", lamp.name);
     }
-  }
-
-  private Puppet spawn(SimulatedNode node, String name, Hold hold) {
-    NamesProtocol protocol = NamesLoad.protocolOf(node);
-    var puppet =
-        new Puppet(stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
-    puppet.begin(hold);
-    checkNotRunningIfStopped(lamps.get(Integer.parseInt(Keys.id(name))));
-    return puppet;
   }
 
   private void switchOne() {
@@ -143,6 +129,6 @@ public final class Cycles implements Scenario {
   }
 
   private boolean mayAct(Lamp lamp) {
-    return stage.holders(lamp.name).stream().anyMatch(Puppet::mayAct);
+    return stage.holders(lamp.name).stream().anyMatch(NameHolder::mayAct);
   }
 }

@@ -7,7 +7,6 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Kind;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
@@ -43,22 +42,14 @@ final class Herd {
   }
 
   void declareOn(SimulatedNode node) {
-    NamesProtocol protocol = NamesLoad.protocolOf(node);
-    var kind =
-        new Kind(
-            KIND,
-            OPTIONS,
-            (name, hold) -> {
-              check(!stopped.contains(name), "%s was stopped, but starts on %s", name, node);
-              var puppet =
-                  new Puppet(
-                      stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
-              puppet.begin(hold);
-              simulation.count("kept processes spawned");
-              return puppet;
-            },
-            escalation -> check(false, "%s", escalation));
-    protocol.site.soon(() -> protocol.keeper.declare(kind));
+    stage.declare(
+        node,
+        KIND,
+        OPTIONS,
+        holder -> {
+          check(!stopped.contains(holder.name()), "%s was stopped, but starts", holder);
+          simulation.count("kept processes spawned");
+        });
   }
 
   void start() {
@@ -81,7 +72,7 @@ final class Herd {
   }
 
   private boolean isRunningOnce(String name) {
-    List<Puppet> holders = stage.holders(name);
+    List<NameHolder> holders = stage.holders(name);
     return holders.size() == 1 && holders.getFirst().mayAct();
   }
 
@@ -143,8 +134,8 @@ final class Herd {
 
   private void crashOne(NamesProtocol protocol) {
     stage.all().stream()
-        .filter(puppet -> puppet.protocol == protocol && Keys.isKept(puppet.name))
+        .filter(holder -> holder.protocol() == protocol && Keys.isKept(holder.name()))
         .findFirst()
-        .ifPresent(puppet -> puppet.evict(new Reason.Failed("on purpose")));
+        .ifPresent(holder -> holder.end(new Reason.Failed("on purpose")));
   }
 }

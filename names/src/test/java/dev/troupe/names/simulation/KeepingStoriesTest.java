@@ -14,10 +14,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Kind;
-import dev.troupe.names.lock.Hold;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.wire.NamesMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,14 +48,9 @@ class KeepingStoriesTest implements Scenario {
 
   @Override
   public void boot(SimulatedNode node) {
-    NamesProtocol protocol =
-        node.install(
-            NamesProtocol.NAME,
-            NamesMessage.class,
-            host -> new NamesProtocol(host, ledger, (_, _, then) -> then.run()));
-    var kind = new Kind("lamp", options, (name, hold) -> spawn(node, name, hold), _ -> {});
+    NamesLoad.install(simulation, node, node, ledger);
     if (node.machine().index() >= HOST) {
-      protocol.site.soon(() -> protocol.keeper.declare(kind));
+      stage.declare(node, "lamp", options, _ -> spawned++);
     }
   }
 
@@ -217,16 +209,7 @@ class KeepingStoriesTest implements Scenario {
     simulation.runFor(ofSeconds(10));
 
     assertThat(stage.all()).hasSize(80);
-    assertThat(stage.all().stream().anyMatch(it -> it.node == joiner)).isEqualTo(rebalancing);
-  }
-
-  private Puppet spawn(SimulatedNode node, String name, Hold hold) {
-    NamesProtocol protocol = NamesLoad.protocolOf(node);
-    var puppet =
-        new Puppet(stage, node, name, (self, why) -> protocol.keeper.onDeath(name, self, why));
-    puppet.begin(hold);
-    spawned++;
-    return puppet;
+    assertThat(stage.all().stream().anyMatch(it -> it.node() == joiner)).isEqualTo(rebalancing);
   }
 
   private void use(int node) {

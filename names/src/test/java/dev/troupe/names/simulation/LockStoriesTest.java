@@ -9,11 +9,9 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
-import dev.troupe.names.directory.Registrar;
+import dev.troupe.names.Registration;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.lock.Hold;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.wire.NamesMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +27,7 @@ import org.junit.jupiter.api.Test;
  * up. Nodes 0 to 3 are replicas; node 4 holds the name and node 5 wants it.
  */
 class LockStoriesTest implements Scenario {
-  private static final String NAME = "/crown";
+  private static final String NAME = "crown";
   private static final int HOLDER = 4;
   private static final int RIVAL = 5;
 
@@ -39,10 +37,7 @@ class LockStoriesTest implements Scenario {
 
   @Override
   public void boot(SimulatedNode node) {
-    node.install(
-        NamesProtocol.NAME,
-        NamesMessage.class,
-        host -> new NamesProtocol(host, new FlakyLedger(simulation), (_, _, then) -> then.run()));
+    NamesLoad.install(simulation, node, node, new FlakyLedger(simulation));
   }
 
   @Override
@@ -62,7 +57,7 @@ class LockStoriesTest implements Scenario {
 
   @Test
   void replicasThatRestartGrantNothingWhileTheOldHolderMayAct() {
-    Puppet holder = win(HOLDER);
+    NameHolder holder = win(HOLDER);
     simulation.network().isolate(simulation.machine(HOLDER));
 
     for (Machine replica : machines(0, 1)) {
@@ -79,7 +74,7 @@ class LockStoriesTest implements Scenario {
   void aHolderThatMissesTwoChangesOfItsGroupIsGoneBeforeTheNewGroupGrants() {
     simulation.network().cut(List.of(machines(HOLDER), machines(2, 3, RIVAL)));
     simulation.runFor(Duration.ofSeconds(4));
-    Puppet holder = win(HOLDER);
+    NameHolder holder = win(HOLDER);
 
     View grown = nextView("n0", "n1", "n2", "n3");
     publish(grown, 0, 1, 2, 3, RIVAL);
@@ -99,7 +94,7 @@ class LockStoriesTest implements Scenario {
     simulation.runFor(Duration.ofSeconds(4));
     publish(nextView("n0", "n1", "n2", "n3", "n5"), 0, 1, 2, 3, 4, 5);
     simulation.runFor(Duration.ofSeconds(4));
-    Puppet holder = win(HOLDER);
+    NameHolder holder = win(HOLDER);
 
     // The holder is late to see that node 0 has been dropped, and so still has its grant.
     View without = nextView("n1", "n2", "n3", "n5");
@@ -126,7 +121,7 @@ class LockStoriesTest implements Scenario {
   void aSlowLookUpDoesNotMissAHolderThatTradesOneSeatForAnother() {
     var fromFirst = simulation.network().cut(List.of(machines(HOLDER), machines(0)));
     simulation.runFor(Duration.ofSeconds(4));
-    Puppet holder = win(HOLDER);
+    NameHolder holder = win(HOLDER);
     simulation.network().cut(List.of(machines(HOLDER), machines(2)));
     simulation.network().cut(List.of(machines(RIVAL), machines(1)));
     simulation.runFor(Duration.ofSeconds(1));
@@ -135,19 +130,33 @@ class LockStoriesTest implements Scenario {
     simulation.machine(2).node().pause(Duration.ofMillis(2300));
     List<Sighting> found = new ArrayList<>();
     NamesProtocol rival = simulation.machine(RIVAL).node().part(NamesProtocol.class);
-    rival.site.soon(() -> rival.seeker.find(NAME, false, found::add));
+    rival.site.soon(() -> rival.seeker.find(holder.name(), false, found::add));
     simulation.runFor(Duration.ofMillis(10));
     fromFirst.heal();
     simulation.runUntil(Duration.ofSeconds(5), () -> !found.isEmpty());
 
     assertThat(holder.isAlive()).isTrue();
-    assertThat(found).containsExactly(new Sighting.Found(holder.node.id(), holder.number()));
+    assertThat(found)
+        .containsExactly(new Sighting.Found(holder.node().id(), holder.pid().number()));
   }
 
-  private Puppet win(int index) {
-    var applicant = new Persistent(simulation.machine(index).node());
-    applicant.apply();
-    simulation.runUntil(Duration.ofSeconds(15), applicant::mayAct);
+  @Test
+  void aPausedHolderMayNotActOnceItsRivalHasWonThoughItStillLives() {
+    NameHolder holder = win(HOLDER);
+    holder.node().pause(Duration.ofSeconds(20));
+
+    win(RIVAL);
+
+    assertThat(holder.isAlive()).isTrue();
+    assertThat(holder.mayAct()).isFalse();
+  }
+
+  private NameHolder win(int index) {
+    NameHolder applicant = stage.applicant(simulation.machine(index).node(), NAME);
+    applyUntilHeld(applicant);
+    simulation.runUntil(
+        Duration.ofSeconds(15),
+        () -> stage.holders(applicant.name()).contains(applicant) && applicant.mayAct());
     return applicant;
   }
 
@@ -171,26 +180,14 @@ class LockStoriesTest implements Scenario {
     return IntStream.of(indexes).mapToObj(simulation::machine).toList();
   }
 
-  private final class Persistent extends Puppet implements Registrar.Applicant {
-    Persistent(SimulatedNode node) {
-      super(stage, node, NAME, (_, _) -> {});
-    }
-
-    void apply() {
-      protocol.site.soon(() -> protocol.registrar.register(NAME, this));
-    }
-
-    @Override
-    public void onHeld(Hold hold) {
-      begin(hold);
-    }
-
-    @Override
-    public void onDenied(Sighting rival) {
-      apply();
-    }
-
-    @Override
-    public void onUnregistered() {}
+  private void applyUntilHeld(NameHolder applicant) {
+    stage.register(
+        applicant,
+        NAME,
+        outcome -> {
+          if (!(outcome instanceof Registration.Held)) {
+            applyUntilHeld(applicant);
+          }
+        });
   }
 }

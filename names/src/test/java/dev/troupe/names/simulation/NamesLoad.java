@@ -2,12 +2,14 @@ package dev.troupe.names.simulation;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.keeping.Ledger;
 import dev.troupe.names.protocol.NamesProtocol;
-import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.runtime.NamesService;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -35,12 +37,16 @@ public class NamesLoad implements Scenario {
     return node.part(NamesProtocol.class);
   }
 
+  /** Gives a booting node real processes, and names for them whose protocol {@code hosts} run. */
+  static void install(Simulation simulation, SimulatedNode node, Hosts hosts, Ledger ledger) {
+    var processes = SimulatedProcesses.install(simulation, node);
+    node.attach(
+        new NamesService(_ -> ledger, hosts, processes.engine(), processes.remote()::pidOf));
+  }
+
   @Override
   public void boot(SimulatedNode node) {
-    node.install(
-        NamesProtocol.NAME,
-        NamesMessage.class,
-        host -> new NamesProtocol(host, ledgers.apply(node), (_, _, then) -> then.run()));
+    install(simulation, node, node, ledgers.apply(node));
     herd.declareOn(node);
   }
 

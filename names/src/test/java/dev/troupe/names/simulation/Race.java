@@ -4,14 +4,15 @@ import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.names.directory.Registrar;
+import dev.troupe.names.Registration;
 import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.lock.Hold;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,15 +21,17 @@ import java.util.stream.IntStream;
 /** All nodes try to register the same few names at the same moments, and look them up. */
 final class Race {
   private static final List<String> NAMES =
-      IntStream.range(0, 6).mapToObj(i -> Keys.registered("prize-" + i)).toList();
+      IntStream.range(0, 6).mapToObj(i -> "prize-" + i).toList();
 
   /** A registration ends within 5 s of its node's own time, unless that node is paused. */
   private static final Duration TO_ANSWER = Duration.ofSeconds(5);
 
+  private static final Duration HALF_OF_GRACE = Duration.ofMillis(50);
+
   private final Simulation simulation;
   private final Stage stage;
   private final Map<String, Long> lastWon = new HashMap<>();
-  private final Set<Racer> unanswered = new LinkedHashSet<>();
+  private final Set<NameHolder> leaving = new HashSet<>();
   private boolean brief;
 
   Race(Simulation simulation, Stage stage) {
@@ -44,7 +47,7 @@ final class Race {
   /** Ends the long reigns, so that every name has to be won again. */
   void hurry() {
     brief = true;
-    NAMES.forEach(name -> stage.holders(name).forEach(this::kill));
+    NAMES.forEach(name -> holders(name).forEach(this::kill));
   }
 
   void checkEveryNameWasWonSince(long time) {
@@ -55,8 +58,7 @@ final class Race {
     String name = simulation.pick(NAMES);
     for (SimulatedNode node : simulation.nodes()) {
       if (simulation.random().nextInt(4) > 0) {
-        var racer = new Racer(node, name);
-        racer.protocol.site.soon(racer::apply);
+        NamesLoad.protocolOf(node).site.soon(() -> new Racer(node, name).apply());
       }
     }
   }
@@ -70,77 +72,86 @@ final class Race {
     var protocol = NamesLoad.protocolOf(simulation.pick(simulation.nodes()));
     protocol.site.soon(
         () -> {
-          List<Puppet> before = stage.holders(name).stream().filter(Puppet::mayAct).toList();
-          protocol.seeker.find(name, false, sighting -> checkSighting(before, sighting));
+          List<NameHolder> before = holders(name).stream().filter(NameHolder::mayAct).toList();
+          protocol.seeker.find(
+              Keys.registered(name), false, sighting -> checkSighting(before, sighting));
         });
   }
 
-  private void checkSighting(List<Puppet> before, Sighting sighting) {
-    for (Puppet holder : before) {
-      if (holder.mayAct() && !((Racer) holder).leaving && !(sighting instanceof Sighting.Unsure)) {
-        var truth = new Sighting.Found(holder.node.id(), holder.number());
+  private void checkSighting(List<NameHolder> before, Sighting sighting) {
+    for (NameHolder holder : before) {
+      if (holder.mayAct() && !leaving.contains(holder) && !(sighting instanceof Sighting.Unsure)) {
+        var truth = new Sighting.Found(holder.node().id(), holder.pid().number());
         check(sighting.equals(truth), "a look-up gave %s, though %s held it", sighting, holder);
         simulation.count("holders found");
       }
     }
   }
 
-  private void kill(Puppet puppet) {
-    puppet.protocol.site.soon(() -> puppet.evict(Reason.KILLED));
+  private List<NameHolder> holders(String name) {
+    return stage.holders(Keys.registered(name));
   }
 
-  private final class Racer extends Puppet implements Registrar.Applicant {
-    boolean leaving;
+  private void kill(NameHolder holder) {
+    holder.protocol().site.soon(() -> holder.end(Reason.KILLED));
+  }
+
+  private final class Racer {
+    private final String name;
+    private final NameHolder process;
+    private final NamesProtocol protocol;
+    private boolean answered;
 
     Racer(SimulatedNode node, String name) {
-      super(stage, node, name, (self, _) -> self.protocol.registrar.onDeath(name, (Racer) self));
+      this.name = name;
+      process = stage.applicant(node, name);
+      protocol = process.protocol();
     }
 
     void apply() {
-      unanswered.add(this);
-      protocol.registrar.register(name, this);
-      protocol.site.after(
-          TO_ANSWER, () -> protocol.site.after(Duration.ofMillis(100), this::checkAnswered));
+      stage.register(process, name, this::onAnswer);
+      // The time runs from when the protocol gets the request. The grace is in two halves, so that
+      // one of them is left after a pause.
+      Site site = protocol.site;
+      Runnable secondHalf = () -> site.after(HALF_OF_GRACE, this::checkAnswered);
+      site.soon(() -> site.after(TO_ANSWER, () -> site.after(HALF_OF_GRACE, secondHalf)));
     }
 
-    @Override
-    public void onHeld(Hold hold) {
-      answered("names held");
-      begin(hold);
-      lastWon.put(name, simulation.now());
+    private void onAnswer(Registration<Object> outcome) {
+      answered = true;
+      if (outcome instanceof Registration.Held) {
+        simulation.count("names held");
+        lastWon.put(name, simulation.now());
+        protocol.site.soon(this::reign);
+      } else {
+        simulation.count(outcome instanceof Registration.Taken ? "names taken" : "no majority");
+        process.end(Reason.NORMAL);
+      }
+    }
+
+    /** The token is taken on the protocol's thread, since a future may tell of it much later. */
+    private void reign() {
       protocol.directory.fence(
-          name, number(), token -> token.ifPresent(it -> stage.onToken(this, it)));
+          process.name(),
+          process.pid().number(),
+          token -> token.ifPresent(it -> stage.onToken(process, it)));
       boolean lasts = !brief && simulation.random().nextInt(4) == 0;
       long millis = simulation.random().nextLong(lasts ? 30_000 : 1_000);
       protocol.site.after(Duration.ofMillis(millis), this::end);
     }
 
-    @Override
-    public void onDenied(Sighting rival) {
-      answered(rival instanceof Sighting.Found ? "names taken" : "no majority");
-    }
-
-    @Override
-    public void onUnregistered() {
-      resign();
-    }
-
     private void end() {
-      leaving = true;
       if (simulation.random().nextBoolean()) {
-        evict(Reason.NORMAL);
+        process.end(Reason.NORMAL);
       } else {
-        protocol.registrar.unregister(name, number(), _ -> {});
+        leaving.add(process);
+        protocol.registrar.unregister(
+            process.name(), process.pid().number(), _ -> stage.exit(process));
       }
     }
 
-    private void answered(String outcome) {
-      check(unanswered.remove(this), "%s was answered twice", this);
-      simulation.count(outcome);
-    }
-
     private void checkAnswered() {
-      check(!unanswered.contains(this), "%s has had no answer", this);
+      check(answered, "%s has had no answer", process);
     }
   }
 }
