@@ -8,6 +8,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
 - [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
+- [Counting a lost node once](counting-a-lost-node-once.md): how a supervisor tells many deaths of one cause from a loop.
 
 **Between nodes**
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.

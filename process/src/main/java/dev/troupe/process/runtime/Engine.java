@@ -88,6 +88,14 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return ProcessTable.mayBeBornAs(AnyPid.of(pid).number(), label);
   }
 
+  /**
+   * Whether a local process died of a signal that began on another node, directly or through a
+   * chain of links, or crashed because a call found another node out of reach.
+   */
+  public static boolean isVictimOfAnotherNode(Pid<?> pid) {
+    return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();
+  }
+
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
   public static void aboutToBlock() {
     TaskThread worker = TaskThread.current();

@@ -36,6 +36,9 @@ abstract class Mortal<M> extends Mailbox<M> {
   private @Nullable Tie ties;
   private boolean trapping;
 
+  /** Whether its death began on another node. It is set before {@code fate}, which publishes it. */
+  private boolean victimOfAnotherNode;
+
   Mortal(Engine engine, MailboxLimit limit) {
     super(engine, limit);
   }
@@ -67,6 +70,19 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   final boolean isAlive() {
     return fate == null;
+  }
+
+  /**
+   * The process is about to die of something that happened on another node, or on the way there.
+   */
+  final void blameAnotherNode() {
+    if (fate == null) {
+      victimOfAnotherNode = true;
+    }
+  }
+
+  final boolean isVictimOfAnotherNode() {
+    return fate != null && victimOfAnotherNode;
   }
 
   final void requireAlive() {
@@ -207,6 +223,10 @@ abstract class Mortal<M> extends Mailbox<M> {
     } else if (trapping) {
       post(Letter.notice(new Exit(sender, reason)));
     } else if (reason != Reason.NORMAL) {
+      if (!sender.node().equals(node())
+          || (sender instanceof Mortal<?> local && local.isVictimOfAnotherNode())) {
+        blameAnotherNode();
+      }
       terminate(reason);
     }
   }

@@ -1,6 +1,7 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Behavior;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
 import dev.troupe.process.MailboxLimit;
@@ -277,6 +278,9 @@ final class Process<M> extends Mortal<M> {
   }
 
   private Reason crashed(Turn mine, Throwable thrown) {
+    if (thrown instanceof CallFailedException call && call.reason() == Reason.NO_CONNECTION) {
+      blameAnotherNode();
+    }
     try {
       return report(mine, thrown);
     } catch (RuntimeException | StackOverflowError _) {

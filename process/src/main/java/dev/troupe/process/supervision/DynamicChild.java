@@ -4,10 +4,8 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Timer;
 import dev.troupe.process.supervision.Children.State;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +22,7 @@ final class DynamicChild<K, M> {
     final List<Pid<Boolean>> awaitingStop = new ArrayList<>(0);
   }
 
-  private record History(RestartBudget budget, Failures failures) {}
+  record History(RestartBudget budget, Failures failures) {}
 
   final K key;
 
@@ -103,14 +101,12 @@ final class DynamicChild<K, M> {
     }
   }
 
-  /** Counts a failure. Returns the wait before the restart, or nothing if it is one too many. */
-  Optional<Duration> failed(long now, ChildPolicy policy) {
+  /** Its failures so far. Only ask once it has failed, since this makes room for them. */
+  History history(RestartLimit limit) {
     if (history == null) {
-      history = new History(new RestartBudget(policy.limit()), new Failures());
+      history = new History(new RestartBudget(limit), new Failures());
     }
-    return history.budget.spend(now)
-        ? Optional.of(history.failures.childFailed(now, policy.backoff()))
-        : Optional.empty();
+    return history;
   }
 
   boolean everStarted() {

@@ -22,8 +22,9 @@ import org.slf4j.LoggerFactory;
  * The behaviour behind a {@link DynamicSupervisor}. No handler blocks.
  *
  * <p>Invariant: a key has at most one process, since the last is known to be gone before the next
- * is launched. A child that is not running has one deadline, so nobody waits for it for ever. The
- * end of a process is reported once: by its launch if it never started, otherwise by its link.
+ * is launched. A child that is not running has one deadline, or waits behind others that have one,
+ * so nobody waits for it for ever. The end of a process is reported once: by its launch if it never
+ * started, otherwise by its link.
  */
 final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelled {
   private static final Logger LOG = LoggerFactory.getLogger(DynamicSupervisor.class);
@@ -41,6 +42,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   private final ChildPolicy policy;
   private final Restarts restarts;
   private final ChildTable<K, M> children = new ChildTable<>();
+  private final RestartWindow<DynamicChild<K, M>> window = new RestartWindow<>();
   private boolean shuttingDown;
   private long givenUp;
   private long notLaunched;
@@ -78,6 +80,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       case Keyed.Stop<K, M>(K key, var reply) -> stop(self, key, reply);
       case Keyed.Deadline<K, M>(var child) -> onDeadline(self, child);
     }
+    launchWaiting(self);
   }
 
   @Override
@@ -88,6 +91,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       // behind.
       confirmStart(self, child, child.pid);
       onDeath(self, child, exit.reason());
+      launchWaiting(self);
     } else if (Escalation.isFromParent(self, exit)) {
       shutDown(self, exit.reason());
     }
@@ -99,6 +103,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     DynamicChild<K, M> child = children.withPid(down.pid());
     if (child != null) {
       onDeath(self, child, down.reason());
+      launchWaiting(self);
     }
   }
 
@@ -116,6 +121,16 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       reply.send(new Outcome.Replied<>(child.pid));
     } else {
       child.awaitStart(reply);
+      if (window.skipQueue(child)) {
+        launch(self, child);
+      }
+    }
+  }
+
+  /** Ends each turn in which a restart may have become due, or may have made room for another. */
+  private void launchWaiting(Context<Request> self) {
+    for (DynamicChild<K, M> next; !shuttingDown && (next = window.next()) != null; ) {
+      launch(self, next);
     }
   }
 
@@ -145,10 +160,12 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
         _ -> {
           self.link(pid); // In case the launcher forgot, which would leave the child unwatched.
           confirmStart(self, child, pid);
+          launchWaiting(self);
         },
         failure -> {
           if (!shuttingDown && pid.equals(child.pid)) {
             onDeath(self, child, reasonOf(failure));
+            launchWaiting(self);
           }
         });
   }
@@ -158,6 +175,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
         && pid.equals(child.pid)
         && child.state() == State.STARTING
         && !child.isOverdue()) {
+      window.remove(child);
       child.started(pid, self.processes().nanoTime());
       spec.listener().onStarted(child.key, pid);
     }
@@ -187,7 +205,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
 
   private void onDeadline(Context<Request> self, DynamicChild<K, M> child) {
     if (child.pid == null) {
-      launch(self, child);
+      window.add(child, child.history(policy.limit()).failures().isRepeating());
     } else {
       child.markOverdue();
       self.monitor(child.pid);
@@ -196,7 +214,9 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   private void onDeath(Context<Request> self, DynamicChild<K, M> child, Reason signalled) {
+    boolean loss = RestartBudget.isLoss(child.pid, signalled);
     children.setPid(child, null);
+    window.remove(child);
     boolean starting = child.state() == State.STARTING;
     Reason reason = starting && child.isOverdue() ? Reason.TIMEOUT : signalled;
     if (child.state() == State.STOPPING) {
@@ -207,7 +227,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       forget(child, reason);
       spec.listener().onEnded(child.key, reason);
     } else {
-      restart(self, child, reason);
+      restart(self, child, reason, loss);
     }
   }
 
@@ -220,17 +240,20 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     askedSince.forEach(caller -> start(self, child.key, caller));
   }
 
-  private void restart(Context<Request> self, DynamicChild<K, M> child, Reason reason) {
-    Optional<Duration> delay = child.failed(self.processes().nanoTime(), policy);
-    if (delay.isEmpty()) {
+  private void restart(
+      Context<Request> self, DynamicChild<K, M> child, Reason reason, boolean loss) {
+    long now = self.processes().nanoTime();
+    DynamicChild.History history = child.history(policy.limit());
+    if (!history.budget().spend(now)) {
       giveUpOn(child, reason);
       return;
     }
-    Optional<Reason> givingUp = restarts.spend(self, child.key, reason);
+    Optional<Reason> givingUp = restarts.spend(self, child.key, reason, loss, history.failures());
     if (givingUp.isPresent()) {
       shutDown(self, givingUp.get());
     } else {
-      child.enter(State.RESTARTING, self.sendAfter(delay.get(), new Keyed.Deadline<>(child)));
+      Duration delay = history.failures().childFailed(now, policy.backoff());
+      child.enter(State.RESTARTING, self.sendAfter(delay, new Keyed.Deadline<>(child)));
       spec.listener().onRestarting(child.key, reason);
     }
   }

@@ -8,6 +8,7 @@ import java.util.Objects;
 final class Failures {
   private int total;
   private int inARow;
+  private int withoutAGoodPeriod;
   private boolean running;
   private long runningSince;
 
@@ -16,17 +17,33 @@ final class Failures {
     runningSince = now;
   }
 
+  /**
+   * The child is to be restarted. Returns how often that has been so since it last ran for a whole
+   * period of {@code limit}. Time that it spent waiting for its restart does not count as running.
+   */
+  int countRestart(long now, RestartLimit limit) {
+    withoutAGoodPeriod = hasRunFor(limit.period(), now) ? 1 : withoutAGoodPeriod + 1;
+    return withoutAGoodPeriod;
+  }
+
   /** Counts a failure, and returns how long the child stays down. */
   Duration childFailed(long now, Backoff backoff) {
-    boolean hadRecovered =
-        running && Duration.ofNanos(now - runningSince).compareTo(backoff.max()) >= 0;
-    inARow = hadRecovered ? 1 : inARow + 1;
+    inARow = hasRunFor(backoff.max(), now) ? 1 : inARow + 1;
     total++;
     running = false;
     return backoff.delay(inARow, Objects.requireNonNull(TaskThread.current()).random());
   }
 
+  /** Whether it has been restarted more than once without a good period in between. */
+  boolean isRepeating() {
+    return withoutAGoodPeriod > 1;
+  }
+
   int total() {
     return total;
+  }
+
+  private boolean hasRunFor(Duration time, long now) {
+    return running && Duration.ofNanos(now - runningSince).compareTo(time) >= 0;
   }
 }

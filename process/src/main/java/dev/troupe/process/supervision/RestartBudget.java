@@ -1,22 +1,49 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Engine;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** The restarts of a sliding period, counted against a limit. For supervisors of your own. */
+/**
+ * The restarts of a sliding period, counted against a limit. For supervisors of your own.
+ *
+ * <p>A limit is there to stop loops. When a node is lost, any number of children may die once each,
+ * and none of them is looping. So such deaths, called <i>losses</i>, share one restart, much as a
+ * group of siblings does. A child that goes on dying pays in full, whatever it dies of.
+ */
 public final class RestartBudget {
+  /** Two, because the nodes of a zone are not all missed in the same instant. */
+  private static final int SHARED_IN_A_ROW = 2;
+
   private final RestartLimit limit;
   private final ArrayDeque<Long> recent = new ArrayDeque<>(1);
+
+  /** When the restart was spent that children's first losses share, and that for their second. */
+  private @Nullable Long @Nullable [] sharedSince;
 
   /** A budget of which nothing is spent. */
   public RestartBudget(RestartLimit limit) {
     this.limit = limit;
   }
 
+  /**
+   * Whether a child died of trouble with another node, and not of a fault of its own: it lost its
+   * connection or its name, or a signal from another node ended it, perhaps through other links.
+   *
+   * @param child the process that died, if there was one
+   */
+  public static boolean isLoss(@Nullable Pid<?> child, Reason reason) {
+    return reason == Reason.NO_CONNECTION
+        || reason == Reason.NAME_LOST
+        || (child != null && Engine.isVictimOfAnotherNode(child));
+  }
+
   /** Counts a restart at {@code now}, in nanoseconds. Returns false if it is one too many. */
   public boolean spend(long now) {
-    long period = TimeUnit.NANOSECONDS.convert(limit.period());
-    while (!recent.isEmpty() && now - recent.getFirst() > period) {
+    while (!recent.isEmpty() && hasExpired(recent.getFirst(), now)) {
       recent.removeFirst();
     }
     if (recent.size() == limit.restarts()) {
@@ -24,5 +51,31 @@ public final class RestartBudget {
     }
     recent.addLast(now);
     return true;
+  }
+
+  /**
+   * Like {@link #spend}, after a {@linkplain #isLoss loss}. Within a period, the first failures of
+   * all children together count as one restart, and their second failures as another.
+   *
+   * @param inARow how often this child has failed since it last ran for a whole period, from 1
+   */
+  public boolean spendOnLoss(long now, int inARow) {
+    if (inARow > SHARED_IN_A_ROW) {
+      return spend(now);
+    }
+    if (sharedSince == null) {
+      sharedSince = new Long[SHARED_IN_A_ROW];
+    }
+    @Nullable Long[] shared = sharedSince;
+    if (shared[inARow - 1] instanceof Long since && !hasExpired(since, now)) {
+      return true;
+    }
+    boolean allowed = spend(now);
+    shared[inARow - 1] = allowed ? now : null;
+    return allowed;
+  }
+
+  private boolean hasExpired(long spentAt, long now) {
+    return now - spentAt > TimeUnit.NANOSECONDS.convert(limit.period());
   }
 }

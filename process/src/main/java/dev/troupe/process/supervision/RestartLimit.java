@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * At most {@code restarts} restarts within any {@code period}. Every attempt counts, at the moment
- * of the failure that calls for it.
+ * of the failure that calls for it. Children that die because another node was lost count together
+ * as one, unless they keep dying: see {@link RestartBudget}.
  */
 public record RestartLimit(int restarts, Duration period) {
   /** One restart in five seconds, as in OTP. */

@@ -23,9 +23,15 @@ final class Restarts {
 
   /**
    * Counts a restart. If it is one too many, returns the reason that the supervisor must end with.
+   *
+   * @param loss see {@link RestartBudget#isLoss}
+   * @param history the child's failures before this one
    */
-  Optional<Reason> spend(Context<?> supervisor, Object child, Reason failure) {
-    if (budget.spend(supervisor.processes().nanoTime())) {
+  Optional<Reason> spend(
+      Context<?> supervisor, Object child, Reason failure, boolean loss, Failures history) {
+    long now = supervisor.processes().nanoTime();
+    int inARow = history.countRestart(now, limit);
+    if (loss ? budget.spendOnLoss(now, inARow) : budget.spend(now)) {
       RestartTally.of(supervisor.pid()).add(name, child, failure);
       return Optional.empty();
     }

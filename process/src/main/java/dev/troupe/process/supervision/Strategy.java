@@ -1,5 +1,6 @@
 package dev.troupe.process.supervision;
 
+import java.util.Collection;
 import java.util.List;
 
 /** Who is restarted when a child fails. Siblings stop in reverse order, then all start in order. */
@@ -13,10 +14,10 @@ public enum Strategy {
   /** All children. */
   ONE_FOR_ALL;
 
-  <T> List<T> affected(List<T> children, T failed) {
+  <T> List<T> affected(Collection<T> children, T failed) {
     return switch (this) {
       case ONE_FOR_ONE -> List.of(failed);
-      case REST_FOR_ONE -> List.copyOf(children.subList(children.indexOf(failed), children.size()));
+      case REST_FOR_ONE -> children.stream().dropWhile(child -> child != failed).toList();
       case ONE_FOR_ALL -> List.copyOf(children);
     };
   }

@@ -9,7 +9,8 @@ import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.supervision.ChildResult.Plain;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -36,11 +37,29 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   /** The backoff is over for the children that await this very object. */
-  static final class Resume implements Request {}
+  static final class Resume implements Request {
+    private final List<Child> group;
+    private final boolean afterLoss;
+
+    Resume(List<Child> group, boolean afterLoss) {
+      this.group = group;
+      this.afterLoss = afterLoss;
+    }
+  }
+
+  /** It is the turn of the first restart in the queue. */
+  private record Next() implements Request {}
 
   private final SupervisorSpec spec;
   private final Restarts restarts;
-  private final List<Child> children = new ArrayList<>();
+  private final OrderedChildren children = new OrderedChildren();
+
+  /**
+   * The restarts after a lost node, which may be as many as the children. They take turns with the
+   * mailbox, so that deaths and requests are seen meanwhile. One {@link Next} is under way while
+   * any waits.
+   */
+  private final Deque<Resume> queue = new ArrayDeque<>();
 
   SupervisorProcess(SupervisorSpec spec) {
     this.spec = spec;
@@ -57,7 +76,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     self.trapExits(true);
     for (ChildSpec child : spec.children()) {
       if (append(self, child) instanceof ChildResult.Failed(Reason reason)) {
-        stopInReverse(self, children);
+        stopAll(self);
         self.stop(
             new Reason.Failed(
                 "Child '%s' of supervisor '%s' did not start: %s"
@@ -70,12 +89,15 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   @Override
   public void onMessage(Context<Request> self, Request request) {
     switch (request) {
+      case Resume resume when resume.afterLoss -> enqueue(self, resume);
       case Resume resume -> resume(self, resume);
+      case Next _ -> resumeNext(self);
       case Change change -> change.reply().send(apply(self, change));
       case Request.ListChildren(int limit, var reply) ->
           reply.send(
               new Children(
-                  children.size(), children.stream().limit(limit).map(Child::describe).toList()));
+                  children.all().size(),
+                  children.all().stream().limit(limit).map(Child::describe).toList()));
       case Request.Stop(var reply) -> self.stopAndReply(Reason.SHUTDOWN, reply, true);
       default -> throw new IllegalArgumentException("Not for this type of supervisor: " + request);
     }
@@ -83,9 +105,9 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   @Override
   public void onExit(Context<Request> self, Exit exit) {
-    Optional<Child> child = children.stream().filter(c -> exit.pid().equals(c.pid)).findFirst();
+    Optional<Child> child = children.ended(exit.pid());
     if (child.isPresent()) {
-      onChildDeath(self, child.get(), exit.reason());
+      onChildDeath(self, child.get(), exit);
     } else if (Escalation.isFromParent(self, exit)) {
       self.stop(exit.reason());
     }
@@ -93,13 +115,16 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   @Override
   public void onStop(Context<Request> self, Reason reason) {
-    stopInReverse(self, children);
+    stopAll(self);
   }
 
-  private void onChildDeath(Context<Request> self, Child child, Reason reason) {
-    child.pid = null;
-    if (child.spec.restart().test(reason)) {
-      restart(self, child, reason, self::continueWith);
+  private void stopAll(Context<Request> self) {
+    children.stopInReverse(self, List.copyOf(children.all()));
+  }
+
+  private void onChildDeath(Context<Request> self, Child child, Exit exit) {
+    if (child.spec.restart().test(exit.reason())) {
+      restart(self, child, exit.reason(), isLoss(self, exit), self::continueWith);
       return;
     }
     forgetIfTemporary(child);
@@ -108,26 +133,44 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     }
   }
 
+  /** A child that lives on another node also ends, with a plain shutdown, when that node stops. */
+  private static boolean isLoss(Context<?> self, Exit exit) {
+    return RestartBudget.isLoss(exit.pid(), exit.reason())
+        || (exit.reason() == Reason.SHUTDOWN && !exit.pid().node().equals(self.pid().node()));
+  }
+
   private boolean workIsDone() {
     return switch (spec.autoShutdown()) {
       case NEVER -> false;
       case ANY_SIGNIFICANT -> true;
       case ALL_SIGNIFICANT ->
-          children.stream().noneMatch(c -> c.spec.significant() && c.state() != State.STOPPED);
+          children.all().stream()
+              .noneMatch(c -> c.spec.significant() && c.state() != State.STOPPED);
     };
   }
 
   private void restart(
-      Context<Request> self, Child failed, Reason reason, Consumer<Request> withoutDelay) {
-    Optional<Reason> givingUp = restarts.spend(self, failed.spec.id(), reason);
+      Context<Request> self,
+      Child failed,
+      Reason reason,
+      boolean loss,
+      Consumer<Request> withoutDelay) {
+    Optional<Reason> givingUp =
+        restarts.spend(self, failed.spec.id(), reason, loss, failed.failures);
     if (givingUp.isPresent()) {
       self.stop(givingUp.get());
       return;
     }
     long now = self.processes().nanoTime();
-    List<Child> group = spec.strategy().affected(children, failed);
-    stopInReverse(self, group);
-    var resume = new Resume();
+    List<Child> group = spec.strategy().affected(children.all(), failed);
+    for (Child sibling : group) {
+      if (loss && sibling.pid != null) {
+        // Or the siblings could take turns in dying, each for the first time.
+        sibling.failures.countRestart(now, spec.limit());
+      }
+    }
+    children.stopInReverse(self, group);
+    var resume = new Resume(group, loss);
     for (Child child : group) {
       child.awaited = resume;
       forgetIfTemporary(child);
@@ -140,11 +183,36 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     }
   }
 
+  /** A child that has failed before goes first, so that a loop shows. */
+  private void enqueue(Context<Request> self, Resume resume) {
+    if (queue.isEmpty()) {
+      self.sendAfter(Duration.ZERO, new Next());
+    }
+    if (resume.group.getFirst().failures.isRepeating()) {
+      queue.addFirst(resume);
+    } else {
+      queue.addLast(resume);
+    }
+  }
+
+  private void resumeNext(Context<Request> self) {
+    resume(self, queue.removeFirst());
+    if (!queue.isEmpty()) {
+      self.sendAfter(Duration.ZERO, new Next());
+    }
+  }
+
   private void resume(Context<Request> self, Resume resume) {
-    for (Child child : children) {
-      if (child.awaited == resume && child.start(self) instanceof ChildResult.Failed(var reason)) {
+    for (Child child : resume.group) {
+      if (child.awaited == resume
+          && children.start(self, child) instanceof ChildResult.Failed(var reason)) {
         // Through the mailbox, so that a child that never starts cannot keep the parent's exit out.
-        restart(self, child, reason, self.pid()::send);
+        restart(
+            self,
+            child,
+            reason,
+            RestartBudget.isLoss(null, reason),
+            later -> self.sendAfter(Duration.ZERO, later));
         return;
       }
     }
@@ -153,9 +221,11 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   private ChildResult apply(Context<Request> self, Change change) {
     return switch (change) {
       case Change.Add(ChildSpec child, _) -> add(self, child);
-      case Change.Stop(String id, _) -> find(id).map(c -> stop(self, c)).orElse(Plain.NOT_FOUND);
+      case Change.Stop(String id, _) ->
+          children.withId(id).map(c -> stop(self, c)).orElse(Plain.NOT_FOUND);
       case Change.Start(String id, _) ->
-          ifStopped(id, child -> groupIsRestarting() ? Plain.RESTARTING : child.start(self));
+          ifStopped(
+              id, child -> groupIsRestarting() ? Plain.RESTARTING : children.start(self, child));
       case Change.Remove(String id, _) -> ifStopped(id, this::remove);
     };
   }
@@ -166,7 +236,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     } catch (IllegalArgumentException misfit) {
       return new ChildResult.Failed(Reason.Crashed.by(misfit));
     }
-    if (find(child.id()).isPresent()) {
+    if (children.withId(child.id()).isPresent()) {
       return ifStopped(child.id(), _ -> Plain.ALREADY_PRESENT);
     }
     return groupIsRestarting() ? Plain.RESTARTING : append(self, child);
@@ -175,12 +245,12 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   /** Whether a child that started now could miss a sibling that it depends on. */
   private boolean groupIsRestarting() {
     return spec.strategy() != Strategy.ONE_FOR_ONE
-        && children.stream().anyMatch(child -> child.state() == State.RESTARTING);
+        && children.all().stream().anyMatch(child -> child.state() == State.RESTARTING);
   }
 
   private ChildResult append(Context<Request> self, ChildSpec childSpec) {
     var child = new Child(childSpec);
-    ChildResult result = child.start(self);
+    ChildResult result = children.start(self, child);
     if (result instanceof ChildResult.Started
         || (result == Plain.DECLINED && childSpec.restart() != Restart.TEMPORARY)) {
       children.add(child);
@@ -191,9 +261,9 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   private ChildResult stop(Context<Request> self, Child child) {
     if (child.state() == State.RESTARTING) {
       // Those that depend on it were stopped along with it, and must not start without it.
-      spec.strategy().affected(children, child).forEach(sibling -> sibling.awaited = null);
+      spec.strategy().affected(children.all(), child).forEach(sibling -> sibling.awaited = null);
     }
-    child.stop(self);
+    children.stopInReverse(self, List.of(child));
     forgetIfTemporary(child);
     return Plain.DONE;
   }
@@ -204,7 +274,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   private ChildResult ifStopped(String id, Function<Child, ChildResult> action) {
-    Child child = find(id).orElse(null);
+    Child child = children.withId(id).orElse(null);
     if (child == null) {
       return Plain.NOT_FOUND;
     }
@@ -214,17 +284,10 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
     return child.state() == State.RESTARTING ? Plain.RESTARTING : action.apply(child);
   }
 
-  private Optional<Child> find(String id) {
-    return children.stream().filter(child -> child.spec.id().equals(id)).findFirst();
-  }
-
   private void forgetIfTemporary(Child child) {
     if (child.spec.restart() == Restart.TEMPORARY) {
+      child.awaited = null;
       children.remove(child);
     }
-  }
-
-  private static void stopInReverse(Context<Request> self, List<Child> group) {
-    group.reversed().forEach(child -> child.stop(self));
   }
 }

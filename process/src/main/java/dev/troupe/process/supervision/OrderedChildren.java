@@ -1,0 +1,82 @@
+package dev.troupe.process.supervision;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Signal;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The children of a {@link SupervisorProcess} in their start order, found by id and by pid. They
+ * are started and stopped through this class, which keeps the index of pids.
+ */
+final class OrderedChildren {
+  private final Map<String, Child> byId = new LinkedHashMap<>();
+  private final Map<Pid<?>, Child> byPid = new HashMap<>();
+
+  Collection<Child> all() {
+    return byId.values();
+  }
+
+  Optional<Child> withId(String id) {
+    return Optional.ofNullable(byId.get(id));
+  }
+
+  void add(Child child) {
+    byId.put(child.spec.id(), child);
+  }
+
+  void remove(Child child) {
+    byId.remove(child.spec.id());
+  }
+
+  ChildResult start(Context<?> supervisor, Child child) {
+    ChildResult result = child.start(supervisor);
+    if (child.pid != null) {
+      byPid.put(child.pid, child);
+    }
+    return result;
+  }
+
+  /** A process has ended. Returns the child that it was, if any. */
+  Optional<Child> ended(Pid<?> pid) {
+    Child child = byPid.remove(pid);
+    if (child != null) {
+      child.pid = null;
+    }
+    return Optional.ofNullable(child);
+  }
+
+  void stopInReverse(Context<?> supervisor, List<Child> group) {
+    Set<Child> members = new HashSet<>(group);
+    Predicate<Signal> isMembersExit =
+        signal -> signal instanceof Exit && members.contains(byPid.get(signal.pid()));
+    for (Child child : group.reversed()) {
+      if (child.pid != null) {
+        discard(supervisor, isMembersExit);
+      }
+      byPid.remove(child.pid);
+      child.stop(supervisor);
+    }
+  }
+
+  /**
+   * Each stop searches the mailbox, which after a mass death is full of exits. Those of children
+   * that are about to be stopped are no news, and would make the searches quadratic.
+   */
+  private static void discard(Context<?> supervisor, Predicate<Signal> unwanted) {
+    Optional<Signal> found;
+    do {
+      found = supervisor.receiveSignal(unwanted, Duration.ZERO);
+    } while (found.isPresent());
+  }
+}
