@@ -11,14 +11,15 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>The holder is looked up once and cached until it lets go. Meanwhile messages wait on the
  * sender's node, in order, for up to 10 s. If too many wait, {@link #send} throws {@link
- * NameUnavailableException} and {@link #offer} refuses. If the time runs out, a process hears of
- * each plain send in {@link dev.troupe.process.Behavior#onUndelivered}; a thread or a script, which
- * has no callbacks, uses {@link #sendTracked}. The messages of one process or thread keep their
- * order whether it sends them by name or to the holder's pid.
+ * NameUnavailableException}; {@link #offer} lets only one wait. If a plain send is dropped, a
+ * process hears of it in {@link dev.troupe.process.Behavior#onUndelivered}; a thread or a script,
+ * which has no callbacks, monitors the name or uses {@link #sendTracked}. The messages of one
+ * process or thread keep their order whether it sends them by name or to the holder's pid.
  *
- * <p>A monitor binds to the holder of the moment, and fires if none is found within 4 s. So a
- * process that monitors a name hears of every loss of what it sends there, until the holder
- * {@linkplain Name#unregister unregisters}.
+ * <p>A monitor binds to the holder of the moment, and fires if none is found within 4 s. It also
+ * fires when a later send by this name is dropped, if that came from the monitoring process or from
+ * a plain thread of its node. So whoever monitors a name hears of every loss of what it sends
+ * there, until the holder {@linkplain Name#unregister unregisters} and another takes the name.
  */
 public interface Named<M> extends Recipient<M> {
   /**

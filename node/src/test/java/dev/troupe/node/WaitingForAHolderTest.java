@@ -32,7 +32,7 @@ class WaitingForAHolderTest {
       var told = new CompletableFuture<Undelivered>();
       node.spawn(new Writer(homeless, told)).call(replyTo -> replyTo, Duration.ofMinutes(1));
       long offered = IntStream.range(0, 20_000).filter(homeless::offer).count();
-      assertThat(offered).isBetween(9_000L, 10_000L);
+      assertThat(offered).as("offers to a mailbox whose room is not known").isZero();
       assertThatThrownBy(() -> IntStream.range(0, 50_000).forEach(homeless::send))
           .isInstanceOf(NameUnavailableException.class)
           .hasMessageContaining("Too many messages are waiting for the holder of homeless 'a'");

@@ -29,7 +29,7 @@ sealed interface Control {
 
   record Terminate(long to, Reason reason) implements Control {}
 
-  /** A message that {@code to} sent to {@code from} could not be read. */
+  /** A message between the two could not be read, or not be written. */
   record Lost(long from, long to) implements Control {}
 
   /** A message had a type that is not registered here, and only its id is on the wire. */

@@ -43,12 +43,18 @@ final class Envelope {
   }
 
   /** Encodes even if there is no session, so that a bad message fails whatever the weather. */
-  void send(RemotePid<?> receiver, Object message) {
+  void send(RemotePid<?> receiver, long sender, Object message) {
     put(receiver.peer.peers.codec, message);
     Session session = receiver.session();
     if (session != null) {
-      session.transmitMessage(out.writeVarint(sender()).writeVarint(receiver.number()));
+      session.transmitMessage(out.writeVarint(sender).writeVarint(receiver.number()));
     }
+    out.clear();
+  }
+
+  /** Throws as a send would, but sends nothing. */
+  void check(RemotePid<?> receiver, Object message) {
+    put(receiver.peer.peers.codec, message);
     out.clear();
   }
 

@@ -38,7 +38,30 @@ final class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void deliver(M message, int bytes) {
-    Envelope.ofThread().send(this, message);
+    deliverFrom(Envelope.sender(), message, bytes);
+  }
+
+  @Override
+  public void deliverFrom(long sender, M message, int bytes) {
+    Envelope.ofThread().send(this, sender, message);
+  }
+
+  @Override
+  public void requireSendable(M message) {
+    Envelope.ofThread().check(this, message);
+  }
+
+  @Override
+  public boolean isReachable() {
+    return session() != null;
+  }
+
+  @Override
+  public void signalLoss(long sender) {
+    Session session = session();
+    if (session != null) {
+      session.signalLossAtBothEnds(sender, number);
+    }
   }
 
   @Override

@@ -108,9 +108,7 @@ final class Session implements Receiver {
     } catch (DecodeException | InvalidMessageException unreadable) {
       problems.onUnreadable(unreadable);
       while (addresses.remaining() > 0) {
-        long receiver = addresses.readVarint();
-        send(new Control.Lost(receiver, sender));
-        signalLoss(receiver, sender);
+        signalLossAtBothEnds(addresses.readVarint(), sender);
       }
       return;
     }
@@ -156,6 +154,11 @@ final class Session implements Receiver {
     peer.pacer.run(List.of(signals.iterator()));
   }
 
+  void signalLossAtBothEnds(long local, long remote) {
+    send(new Control.Lost(local, remote));
+    signalLoss(local, remote);
+  }
+
   /**
    * One message between two processes was lost, so what ties those two fires as if the stream had
    * ended. Ending it in earnest would hit all other processes, again and again in a rolling
@@ -164,6 +167,9 @@ final class Session implements Receiver {
   private void signalLoss(long local, long remote) {
     List<Runnable> signals;
     synchronized (peer) {
+      if (peer.session() != this) {
+        return; // The end of the stream signals everything.
+      }
       links.sever(local, remote);
       signals = watched.onLoss(local, remote(remote));
     }

@@ -7,7 +7,7 @@ public interface Occupant {
   /** Tells it from the node's other processes. */
   long number();
 
-  /** False before anyone has seen its death. */
+  /** False once it will handle no more messages, which is before anyone has seen its death. */
   boolean isAlive();
 
   /** Ends it at once. */

@@ -4,16 +4,24 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Outsiders;
-import org.jspecify.annotations.Nullable;
 
-/** Whoever makes a send, and is promised that its sends keep their order. */
+/** Whoever makes a send. */
 sealed interface Author {
-  /** Null for another node's process, and for a callback on one of Troupe's own threads. */
-  static @Nullable Author current(Engine engine) {
+  static Author current(Engine engine) {
     if (Engine.currentProcess() instanceof Pid<?> pid) {
-      return pid.node().equals(engine.id()) ? new AProcess(pid) : null;
+      return pid.node().equals(engine.id()) ? new AProcess(pid) : new Anonymous();
     }
-    return Outsiders.current() instanceof Thread thread ? new AThread(thread) : null;
+    return Outsiders.current() instanceof Thread thread ? new AThread(thread) : new Anonymous();
+  }
+
+  /** The number of the running process, or 0. */
+  static long currentNumber() {
+    return Engine.currentProcess() instanceof Pid<?> pid ? pid.number() : 0;
+  }
+
+  /** The number of its process, or 0 if it is none of this node's. */
+  default long number() {
+    return 0;
   }
 
   /** Returns false if it has died. */
@@ -22,6 +30,11 @@ sealed interface Author {
   void detach(Engine engine, Attachment attachment);
 
   record AProcess(Pid<?> pid) implements Author {
+    @Override
+    public long number() {
+      return pid.number();
+    }
+
     @Override
     public boolean attach(Engine engine, Attachment attachment) {
       return engine.attach(pid, attachment);
@@ -44,5 +57,19 @@ sealed interface Author {
     public void detach(Engine engine, Attachment attachment) {
       engine.outsiders().detach(thread, attachment);
     }
+  }
+
+  /**
+   * A callback on one of Troupe's own threads, or another node's process in the same JVM. Its next
+   * send cannot be told from anybody else's, so each of its sends stands alone.
+   */
+  record Anonymous() implements Author {
+    @Override
+    public boolean attach(Engine engine, Attachment attachment) {
+      return true;
+    }
+
+    @Override
+    public void detach(Engine engine, Attachment attachment) {}
   }
 }

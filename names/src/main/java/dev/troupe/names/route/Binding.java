@@ -72,6 +72,12 @@ final class Binding extends Watch implements Slot {
     close();
   }
 
+  /** One sender's loss says nothing about who holds the name. */
+  @Override
+  public boolean mayBeFor(long number) {
+    return false;
+  }
+
   /** Whoever hears of the death and then uses the name must not be sent to the dead. */
   @Override
   protected boolean firesFirst() {

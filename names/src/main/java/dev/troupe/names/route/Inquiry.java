@@ -5,17 +5,8 @@ import dev.troupe.process.runtime.AnyPid;
 import java.util.function.Consumer;
 
 /** An empty parcel, which is sent only to learn who takes it. */
-record Inquiry(Consumer<AnyPid<Object>> found, Consumer<Reason> failed) implements Parcel {
-  @Override
-  public boolean isMessage() {
-    return false;
-  }
-
-  @Override
-  public int bytes() {
-    return 0;
-  }
-
+record Inquiry(long deadline, Consumer<AnyPid<Object>> found, Consumer<Reason> failed)
+    implements Parcel {
   @Override
   public void hand(AnyPid<Object> holder) {
     found.accept(holder);

@@ -1,46 +1,64 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
-import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.Wait;
+import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Where parcels wait, in order, while a name's holder is looked for, started or moved. */
+/**
+ * Where parcels wait, in order, while a name's holder is looked for, started or moved. Each waits
+ * until its own deadline, however many searches that takes. No parcel is called under the lock.
+ */
 final class Lobby implements Slot {
-  private static final Logger LOG = LoggerFactory.getLogger(Lobby.class);
-
   /** Half of a default mailbox, which is where they all go at once. */
   private static final int MOST_PARCELS = 50_000;
 
-  private static final int HIGH_MARK = 10_000;
+  static final int HIGH_MARK = 10_000;
 
   /** A fast sender waits this long for the holder, and only then runs on into the bound. */
   private static final long HOLD_BACK = Duration.ofSeconds(5).toNanos();
 
+  /** Parcels that are due within this time of each other expire together. */
+  private static final long BETWEEN_EXPIRIES = Duration.ofMillis(100).toNanos();
+
+  final long openedAt;
+
   private final Routes routes;
   private final Router router;
   private final String id;
-  private final long openedAt = System.nanoTime();
-  private final ArrayDeque<Parcel> parcels = new ArrayDeque<>(2);
+
+  /** Those that were here before the present search began, or before its holder was recalled. */
+  private final ArrayDeque<Parcel> earlier = new ArrayDeque<>(1);
+
+  private final ArrayDeque<Parcel> later = new ArrayDeque<>(1);
+  private final List<Wait> heldBack = new ArrayList<>(0);
   private boolean searching;
+  private boolean hasHadMessage;
   private boolean closed;
-  private volatile @Nullable Binding found;
+  private @Nullable Alarm expiry;
+  private long expiresAt;
+
+  /** The holder to which parcels are being handed. */
+  private @Nullable Binding found;
+
+  /** If that holder has been recalled, what to do once the earlier parcels have gone to it. */
+  private final List<Runnable> recalls = new ArrayList<>(0);
 
   Lobby(Routes routes, String id) {
     this.routes = routes;
     this.router = routes.router;
     this.id = id;
+    openedAt = router.engine.nanoTime();
   }
 
   /** Returns false if the lobby has closed, and the caller must look again. */
@@ -48,111 +66,166 @@ final class Lobby implements Slot {
     if (closed) {
       return false;
     }
-    if (parcel.isMessage() && (parcels.size() >= MOST_PARCELS || router.isFull())) {
+    if (parcel.isMessage() && (size() >= MOST_PARCELS || router.isFull())) {
       throw new NameUnavailableException(
           "Too many messages are waiting for the holder of %s. This one was not sent; use offer()"
               .formatted(routes.describe(id)),
           Reason.MAILBOX_OVERFLOW);
     }
-    parcels.add(router.admit(routes.name(id), parcel));
-    if (!searching) {
-      searching = true;
-      search();
+    hasHadMessage |= parcel.isMessage();
+    later.add(parcel);
+    expireAt(parcel.deadline());
+    beginSearching();
+    return true;
+  }
+
+  /**
+   * Whether an offered message may wait here. Only the holder's mailbox knows how much room it has,
+   * so as with a remote pid, one message goes on trust and the others must wait for that answer.
+   */
+  synchronized boolean admitsOffer() {
+    if (closed || hasHadMessage || router.isCongested()) {
+      return false;
     }
+    hasHadMessage = true;
+    beginSearching();
     return true;
   }
 
   synchronized boolean isCongested() {
-    return parcels.size() >= HIGH_MARK || router.isCongested();
+    return size() >= HIGH_MARK || router.isCongested();
   }
 
   void holdBack() {
-    if (isCongested() && OwnThreads.mayHoldCaller()) {
-      Engine.aboutToBlock();
-      awaitRoom();
-    }
-  }
-
-  /** The holder to which parcels are being handed. */
-  @Nullable Binding found() {
-    return found;
-  }
-
-  private synchronized void awaitRoom() {
-    try {
-      for (long left; !closed && (left = openedAt + HOLD_BACK - System.nanoTime()) > 0; ) {
-        TimeUnit.NANOSECONDS.timedWait(this, left);
+    long left = openedAt + HOLD_BACK - router.engine.nanoTime();
+    Wait closing;
+    synchronized (this) {
+      if (closed || left <= 0 || !isCongested() || !OwnThreads.mayHoldCaller()) {
+        return;
       }
-    } catch (InterruptedException killed) {
-      Thread.currentThread().interrupt();
+      closing = new Wait();
+      heldBack.add(closing);
+    }
+    router.engine.await(closing, left);
+  }
+
+  /**
+   * Takes a recall over if parcels are being handed to that node. Those that are here now still go
+   * there, or a holder that is recalled as soon as it is found would never get any.
+   */
+  synchronized boolean takesRecall(NodeId node, Runnable then) {
+    if (found == null || !found.holder.node().equals(node)) {
+      return false;
+    }
+    markEarlier();
+    recalls.add(then);
+    return true;
+  }
+
+  private int size() {
+    return earlier.size() + later.size();
+  }
+
+  private void markEarlier() {
+    earlier.addAll(later);
+    later.clear();
+  }
+
+  private void beginSearching() {
+    if (!searching) {
+      searching = true;
+      search();
     }
   }
 
-  /** "No holder" is an answer only for the parcels that were here before the question. */
-  private synchronized void search() {
-    int covered = parcels.size();
+  private void search() {
+    markEarlier();
     router.resolver.resolve(
-        routes.name(id),
-        this::onFound,
-        reason ->
-            router.engine.execute(
-                () -> fail(reason == Reason.NO_CONNECTION ? Integer.MAX_VALUE : covered, reason)));
+        routes.name(id), this::onFound, reason -> router.engine.execute(() -> onNotFound(reason)));
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
   private void onFound(Pid<?> holder) {
     var binding = new Binding(routes, id, AnyPid.of((Pid<Object>) holder));
-    found = binding;
+    synchronized (this) {
+      found = binding;
+    }
     binding.holder.watch(binding);
     router.engine.execute(() -> flush(binding));
   }
 
   private void flush(Binding binding) {
-    while (binding.enter()) {
+    for (Parcel next; (next = takeFor(binding)) != null; ) {
       try {
-        Parcel next = takeOrGiveWayTo(binding);
-        if (next == null) {
-          return;
-        }
-        hand(next, binding.holder);
+        next.hand(binding.holder);
       } finally {
         binding.leave();
       }
     }
-    searchAgainOrClose();
   }
 
-  private void hand(Parcel parcel, AnyPid<Object> holder) {
-    try {
-      parcel.hand(holder);
-    } catch (InvalidMessageException unfit) {
-      LOG.error("A message for {} was dropped: {}", routes.describe(id), unfit.getMessage());
-      parcel.fail(Reason.Crashed.by(unfit));
+  /** Returns the next parcel, with the binding entered for it, or else ends the flush. */
+  private synchronized @Nullable Parcel takeFor(Binding binding) {
+    ArrayDeque<Parcel> due = earlier.isEmpty() && recalls.isEmpty() ? later : earlier;
+    if (!due.isEmpty() && binding.enter()) {
+      return due.remove();
     }
-  }
-
-  private synchronized @Nullable Parcel takeOrGiveWayTo(Binding binding) {
-    if (parcels.isEmpty()) {
+    found = null;
+    if (size() == 0 && recalls.isEmpty()) {
       close();
       routes.bind(id, binding);
+    } else {
+      recalls.forEach(binding::recall);
+      recalls.clear();
+      searchAgainOrClose();
     }
-    return parcels.poll();
+    return null;
   }
 
-  private void fail(int most, Reason reason) {
+  /** "No holder" is an answer only for the earlier parcels, and "out of reach" is none at all. */
+  private void onNotFound(Reason reason) {
     List<Parcel> failed = new ArrayList<>();
     synchronized (this) {
-      while (failed.size() < most && !parcels.isEmpty()) {
-        failed.add(parcels.remove());
+      if (reason != Reason.NO_CONNECTION) {
+        failed.addAll(earlier);
+        earlier.clear();
       }
     }
-    router.onUndelivered(routes.describe(id), failed, reason);
     failed.forEach(parcel -> parcel.fail(reason));
     searchAgainOrClose();
   }
 
+  private void expireAt(long deadline) {
+    if (expiry != null && deadline + BETWEEN_EXPIRIES >= expiresAt) {
+      return;
+    }
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    expiresAt = deadline;
+    expiry = router.after(deadline - router.engine.nanoTime(), this::expire);
+  }
+
+  private void expire() {
+    long now = router.engine.nanoTime();
+    List<Parcel> overdue = new ArrayList<>();
+    synchronized (this) {
+      earlier.removeIf(parcel -> parcel.deadline() <= now && overdue.add(parcel));
+      later.removeIf(parcel -> parcel.deadline() <= now && overdue.add(parcel));
+      if (expiry != null) {
+        expiry.cancel();
+        expiry = null;
+      }
+      Stream.concat(earlier.stream(), later.stream())
+          .mapToLong(Parcel::deadline)
+          .min()
+          .ifPresent(next -> expireAt(Math.max(next, now + BETWEEN_EXPIRIES)));
+    }
+    overdue.forEach(parcel -> parcel.fail(Reason.NO_CONNECTION));
+  }
+
   private synchronized void searchAgainOrClose() {
-    if (parcels.isEmpty()) {
+    if (size() == 0) {
       close();
       routes.vacate(id, this);
     } else {
@@ -162,6 +235,9 @@ final class Lobby implements Slot {
 
   private void close() {
     closed = true;
-    notifyAll();
+    if (expiry != null) {
+      expiry.cancel();
+    }
+    heldBack.forEach(Wait::open);
   }
 }

@@ -1,28 +1,20 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Something for a name's holder. It is handed over or fails; it also fails if handing it over
- * throws.
- */
+/** Something that waits for a name's holder. It is either handed over or fails, once. */
 interface Parcel {
-  /** False for a monitor, which is never refused and counts against no bound. */
-  boolean isMessage();
+  /** False for a monitor or an inquiry, which is never refused. */
+  default boolean isMessage() {
+    return false;
+  }
 
-  /** The estimated size of its message. */
-  int bytes();
+  /** When it fails if no holder has been found, by the engine's clock. */
+  long deadline();
 
   void hand(AnyPid<Object> holder);
 
   /** It will never reach a holder. */
   void fail(Reason reason);
-
-  /** What its sender must be told of a failure, if {@link #fail} tells it nothing. */
-  default @Nullable Undelivered notice(Reason reason) {
-    return null;
-  }
 }

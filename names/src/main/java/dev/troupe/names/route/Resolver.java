@@ -3,24 +3,35 @@ package dev.troupe.names.route;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 
 /** What routes need to be told. Thread-safe, and nothing blocks. */
 public interface Resolver {
   /**
-   * Finds the holder to cache, in bounded time. {@code found} must run before the holder's recall
-   * is passed to {@link Routes#recall}.
+   * Finds the holder to cache, within {@link #patience}. {@code found} must run before the holder's
+   * recall is passed to {@link Routes#recall}.
    */
   void resolve(String name, Consumer<Pid<?>> found, Consumer<Reason> failed);
 
-  /** Asks one node whether a process of its own holds the name. */
-  CompletableFuture<Boolean> isHeldOn(NodeId node, String name);
+  /** How long it may take to find the holder of this name. */
+  Duration patience(String name);
 
-  /** Whether a process holds the name and takes messages, or that cannot be told. */
+  /**
+   * Asks one node which of its processes holds the name. {@code answer} runs on a worker, and is
+   * given a test of a process's number, which every number passes if the node cannot say.
+   */
+  void askForHolder(NodeId node, String name, Consumer<LongPredicate> answer);
+
+  /** Whether a process holds the name and may still handle messages, or that cannot be told. */
   CompletableFuture<Boolean> mayBeHeld(String name);
 
-  /** Whether a process of this node holds, or is trying to get, a name that meets the condition. */
-  boolean mayHold(Pid<?> local, Predicate<String> name);
+  /** The names that a process of this node holds, or is trying to get. */
+  List<String> namesOf(Pid<?> local);
+
+  /** Whether a process of this node holds the name. */
+  boolean holds(Pid<?> local, String name);
 }

@@ -1,9 +1,7 @@
 package dev.troupe.names.route;
 
-import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A name as a recipient. Any number of these may stand for one name; they share its slot. */
 public abstract class Route<M> extends Destination<M> {
-  private final Routes routes;
+  final Routes routes;
   private final String id;
 
   /** Racy on purpose: a stale binding is closed, and a missing one is looked up. */
@@ -50,19 +48,15 @@ public abstract class Route<M> extends Destination<M> {
         binding.leave();
       }
     } else {
-      dispatch(new Message(message, bytes, null));
+      Sender.begin(routes.router, new Mail.Plain(this), message, bytes);
     }
   }
 
   /** See {@link dev.troupe.names.Named#sendTracked}. */
   public final CompletableFuture<Pid<M>> sendTracked(M message) {
-    var receipt = new CompletableFuture<Pid<M>>();
-    try {
-      new Tracker(receipt).send(message);
-    } catch (NameUnavailableException full) {
-      receipt.completeExceptionally(full);
-    }
-    return receipt;
+    var tracked = new Mail.Tracked<>(this);
+    tracked.send(message);
+    return tracked.receipt;
   }
 
   /** The holder, if it is known without asking. */
@@ -73,7 +67,7 @@ public abstract class Route<M> extends Destination<M> {
 
   /** Looks for the holder as a message would. One callback runs, and must be brief. */
   protected final void seekHolder(Consumer<Pid<M>> found, Consumer<Reason> failed) {
-    dispatch(new Inquiry(holder -> found.accept(typed(holder)), failed));
+    dispatch(new Inquiry(deadline(), holder -> found.accept(typed(holder)), failed));
   }
 
   @Override
@@ -97,21 +91,28 @@ public abstract class Route<M> extends Destination<M> {
   @Override
   public final boolean admit(int bytes) {
     Binding binding = binding();
-    return binding != null ? binding.holder.admit(bytes) : !isCongested();
+    return binding != null ? binding.holder.admit(bytes) : routes.admitsOffer(id);
+  }
+
+  @Override
+  public final long unresolvedFor() {
+    if (binding() != null) {
+      return Long.MAX_VALUE;
+    }
+    return routes.slot(id) instanceof Lobby lobby ? engine().nanoTime() - lobby.openedAt : 0;
   }
 
   @Override
   public final Destination<M> bind() {
-    Binding binding = binding();
-    return binding != null ? typed(binding.holder) : new Appointment<>(this, false);
+    return new NameMonitor<>(this);
   }
 
+  /** The holder's own call is for itself, even while other senders wait for its successor. */
   @Override
   public final Destination<M> bindForCall() {
-    Binding binding = binding();
-    return binding != null && binding.holder == Engine.currentProcess()
-        ? typed(binding.holder)
-        : new Appointment<>(this, true);
+    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
+        ? typed(caller)
+        : new NameCall<>(this);
   }
 
   @Override
@@ -137,21 +138,37 @@ public abstract class Route<M> extends Destination<M> {
     return routes.describe(id);
   }
 
-  /** The name that a message for {@code target} goes by, if any. */
-  static @Nullable Route<?> behind(Destination<?> target) {
-    return switch (target) {
-      case Route<?> route -> route;
-      case Route<?>.Tracker tracker -> tracker.route();
-      case Appointment<?> appointment -> appointment.route;
-      default -> null;
-    };
+  /** Sends for a caller that has no {@link Sender}. */
+  final void post(Mail mail, Object message, int bytes) {
+    if (!deliverIfCached(mail, message, bytes)) {
+      Sender.begin(routes.router, mail, message, bytes);
+    }
+  }
+
+  /** For the sender's own thread. */
+  final boolean deliverIfCached(Mail mail, Object message, int bytes) {
+    Binding binding = binding();
+    if (binding == null || !binding.enter()) {
+      return false;
+    }
+    try {
+      mail.deliver(binding.holder, Author.currentNumber(), message, bytes);
+    } finally {
+      binding.leave();
+    }
+    return true;
+  }
+
+  /** Until when something that is sent now waits for the holder. */
+  final long deadline() {
+    return engine().nanoTime() + routes.router.resolver.patience(name()).toNanos();
   }
 
   final void dispatch(Parcel parcel) {
     routes.dispatch(id, parcel);
   }
 
-  private @Nullable Binding binding() {
+  final @Nullable Binding binding() {
     Binding binding = cached;
     if (binding == null || !binding.isOpen()) {
       binding = routes.slot(id) instanceof Binding bound && bound.isOpen() ? bound : null;
@@ -160,91 +177,15 @@ public abstract class Route<M> extends Destination<M> {
     return binding;
   }
 
+  private boolean isHeldBy(AnyPid<?> process) {
+    Binding binding = binding();
+    return binding != null
+        ? binding.holder == process
+        : process.engine() == engine() && routes.router.resolver.holds(process, name());
+  }
+
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
-  private AnyPid<M> typed(AnyPid<?> holder) {
+  final AnyPid<M> typed(AnyPid<?> holder) {
     return (AnyPid<M>) holder;
-  }
-
-  private final class Message implements Parcel {
-    private final Object content;
-    private final int bytes;
-    private final @Nullable CompletableFuture<Pid<M>> receipt;
-
-    Message(M content, int bytes, @Nullable CompletableFuture<Pid<M>> receipt) {
-      this.content = content;
-      this.bytes = bytes;
-      this.receipt = receipt;
-    }
-
-    @Override
-    public int bytes() {
-      return bytes;
-    }
-
-    @Override
-    public boolean isMessage() {
-      return true;
-    }
-
-    @Override
-    public void hand(AnyPid<Object> holder) {
-      holder.deliver(content, bytes);
-      CompletableFuture<Pid<M>> told = receipt;
-      if (told != null) {
-        engine().execute(() -> told.complete(typed(holder)));
-      }
-    }
-
-    @Override
-    public void fail(Reason reason) {
-      if (receipt != null) {
-        String problem = "A message for " + Route.this + " was not sent: " + reason;
-        CompletableFuture<Pid<M>> told = receipt;
-        engine()
-            .execute(
-                () -> told.completeExceptionally(new NameUnavailableException(problem, reason)));
-      }
-    }
-
-    @Override
-    public @Nullable Undelivered notice(Reason reason) {
-      return receipt == null ? new Undelivered(Route.this, content, reason) : null;
-    }
-  }
-
-  /** Takes one tracked message through the checks that every send gets. */
-  private final class Tracker extends Destination<M> {
-    private final CompletableFuture<Pid<M>> receipt;
-
-    Tracker(CompletableFuture<Pid<M>> receipt) {
-      this.receipt = receipt;
-    }
-
-    Route<M> route() {
-      return Route.this;
-    }
-
-    @Override
-    public Engine engine() {
-      return Route.this.engine();
-    }
-
-    @Override
-    public void deliver(M message, int bytes) {
-      dispatch(new Message(message, bytes, receipt));
-    }
-
-    @Override
-    public void pace() {
-      Route.this.pace();
-    }
-
-    @Override
-    public void watch(Watch watch) {
-      Route.this.watch(watch);
-    }
-
-    @Override
-    public void unwatch(Watch watch) {}
   }
 }

@@ -1,38 +1,36 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.Undelivered;
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.Alarm;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of one node's routes, and the account of what waits in their lobbies. Thread-safe. */
+/** All of one node's routes, and the account of the sends that wait for them. Thread-safe. */
 public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long MOST_WAITING_BYTES = 256 << 20;
-  private static final int BYTES_PER_PARCEL = 200;
+  private static final int BYTES_PER_SEND = 200;
   private static final long BETWEEN_WARNINGS = Duration.ofSeconds(5).toNanos();
 
   final Engine engine;
   final Resolver resolver;
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
-  private final Map<Author, Sender> senders = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong undelivered = new AtomicLong();
-  private volatile long lastWarning = System.nanoTime() - BETWEEN_WARNINGS;
+  private volatile long lastWarning;
 
   public Router(Engine engine, Resolver resolver) {
     this.engine = engine;
     this.resolver = resolver;
+    lastWarning = engine.nanoTime() - BETWEEN_WARNINGS;
   }
 
   /** The routes to a kind of kept process; for the empty kind, to registered names. */
@@ -45,7 +43,7 @@ public final class Router {
     routes(Keys.kind(name)).recall(node, Keys.id(name), then);
   }
 
-  /** Whether no message is waiting for a holder. */
+  /** Whether no message is waiting for a holder, or behind one that is. */
   public boolean isIdle() {
     return waitingBytes.get() == 0;
   }
@@ -63,94 +61,35 @@ public final class Router {
     return waitingBytes.get() > MOST_WAITING_BYTES;
   }
 
-  /** Charges a parcel, which is about to wait, to this node and to its author. */
-  Parcel admit(String name, Parcel parcel) {
-    if (!parcel.isMessage()) {
-      return parcel;
-    }
-    waitingBytes.addAndGet(parcel.bytes() + BYTES_PER_PARCEL);
-    Author author = Author.current(engine);
-    return new Waiting(name, parcel, author == null ? null : senderFor(author, name));
+  void charge(Send send) {
+    waitingBytes.addAndGet(send.bytes() + BYTES_PER_SEND);
   }
 
-  void retire(Author author, Sender sender) {
-    senders.remove(author, sender);
+  void discharge(Send send) {
+    waitingBytes.addAndGet(-send.bytes() - BYTES_PER_SEND);
   }
 
-  void onUndelivered(String what, List<Parcel> parcels, Reason reason) {
-    long messages = parcels.stream().filter(Parcel::isMessage).count();
-    if (reason != Reason.NO_CONNECTION || messages == 0) {
+  /** Runs a task on a worker after a delay. */
+  Alarm after(long nanos, Runnable task) {
+    return engine.clock().after(Math.max(0, nanos), () -> engine.execute(task));
+  }
+
+  void onUnsendable(Route<?> route, InvalidMessageException unfit) {
+    LOG.error("A message for {} was dropped: {}", route, unfit.getMessage());
+  }
+
+  void onDropped(Route<?> route, Reason reason) {
+    if (reason != Reason.NO_CONNECTION) {
       return;
     }
-    long total = undelivered.addAndGet(messages);
-    if (System.nanoTime() - lastWarning >= BETWEEN_WARNINGS) {
-      lastWarning = System.nanoTime();
+    long total = undelivered.incrementAndGet();
+    long now = engine.nanoTime();
+    if (now - lastWarning >= BETWEEN_WARNINGS) {
+      lastWarning = now;
       LOG.warn(
-          "No holder of {} could be reached in time. Dropped {} messages; {} in all",
-          what,
-          messages,
+          "No holder of {} could be reached in time, so a message was dropped; {} in all",
+          route,
           total);
-    }
-  }
-
-  private Sender senderFor(Author author, String name) {
-    Sender sender = senders.get(author);
-    if (sender == null || !sender.onParked(name)) {
-      sender = new Sender(this, author);
-      sender.onParked(name);
-      senders.put(author, sender);
-      if (!author.attach(engine, sender)) {
-        sender.release(engine.nobody(), Reason.KILLED);
-      }
-    }
-    return sender;
-  }
-
-  private final class Waiting implements Parcel {
-    private final String name;
-    private final Parcel parcel;
-    private final @Nullable Sender sender;
-
-    Waiting(String name, Parcel parcel, @Nullable Sender sender) {
-      this.name = name;
-      this.parcel = parcel;
-      this.sender = sender;
-    }
-
-    @Override
-    public boolean isMessage() {
-      return true;
-    }
-
-    @Override
-    public int bytes() {
-      return parcel.bytes();
-    }
-
-    @Override
-    public void hand(AnyPid<Object> holder) {
-      if (sender == null) {
-        parcel.hand(holder);
-      } else if (!sender.unlessDead(() -> parcel.hand(holder))) {
-        parcel.fail(Reason.KILLED);
-      }
-      settle();
-    }
-
-    @Override
-    public void fail(Reason reason) {
-      parcel.fail(reason);
-      if (sender != null && parcel.notice(reason) instanceof Undelivered notice) {
-        sender.onUndelivered(notice);
-      }
-      settle();
-    }
-
-    private void settle() {
-      waitingBytes.addAndGet(-parcel.bytes() - BYTES_PER_PARCEL);
-      if (sender != null) {
-        sender.onLeftLobby(name);
-      }
     }
   }
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The slots of one kind, by id. There is one for each living holder that this node has used. */
 public final class Routes {
   final Router router;
+  final NameMonitors monitors = new NameMonitors();
   private final String kind;
   private final ConcurrentHashMap<String, Slot> slots = new ConcurrentHashMap<>();
 
@@ -48,6 +49,12 @@ public final class Routes {
     }
   }
 
+  /** Whether an offered message may be sent while the holder is not cached. */
+  boolean admitsOffer(String id) {
+    return slots.computeIfAbsent(id, _ -> new Lobby(this, id)) instanceof Lobby lobby
+        && lobby.admitsOffer();
+  }
+
   void bind(String id, Binding binding) {
     slots.put(id, binding);
     if (!binding.isOpen()) {
@@ -60,13 +67,11 @@ public final class Routes {
   }
 
   void recall(NodeId node, String id, Runnable then) {
-    Binding binding =
-        switch (slots.get(id)) {
-          case Binding bound -> bound;
-          case Lobby lobby -> lobby.found();
-          case null -> null;
-        };
-    if (binding != null && binding.holder.node().equals(node)) {
+    if (slots.get(id) instanceof Lobby lobby && lobby.takesRecall(node, then)) {
+      return;
+    }
+    // A second look, since a lobby may just have given way.
+    if (slots.get(id) instanceof Binding binding && binding.holder.node().equals(node)) {
       binding.recall(then);
     } else {
       then.run();

@@ -1,7 +1,9 @@
 package dev.troupe.names.runtime;
 
 import dev.troupe.names.Placement;
+import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Seeker;
 import dev.troupe.names.route.Resolver;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Keys;
@@ -9,11 +11,14 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** Answers the routes' questions from the protocol, and turns its sightings into pids. */
 record Finder(
@@ -57,13 +62,25 @@ record Finder(
   }
 
   @Override
-  public CompletableFuture<Boolean> isHeldOn(NodeId node, String name) {
-    return desk.request(
-        request ->
+  public Duration patience(String name) {
+    return Keys.isKept(name) ? Seeker.PATIENCE : Directory.PATIENCE;
+  }
+
+  @Override
+  public void askForHolder(NodeId node, String name, Consumer<LongPredicate> then) {
+    desk.post(
+        () ->
             desk.protocol.site.ask(
                 node,
                 new Question.Confirm(name, false),
-                answer -> request.succeed(answer instanceof Answer.Here)));
+                answer -> desk.engine.execute(() -> then.accept(mayBeHolder(answer)))));
+  }
+
+  private static LongPredicate mayBeHolder(Answer answer) {
+    return number ->
+        answer instanceof Answer.Here(long holder)
+            ? number == holder
+            : answer == Answer.Plain.UNSURE;
   }
 
   @Override
@@ -80,8 +97,18 @@ record Finder(
   }
 
   @Override
-  public boolean mayHold(Pid<?> local, Predicate<String> name) {
+  public List<String> namesOf(Pid<?> local) {
+    return tenuresOf(local).map(tenure -> tenure.name).toList();
+  }
+
+  @Override
+  public boolean holds(Pid<?> local, String name) {
+    return tenuresOf(local).anyMatch(tenure -> tenure.name.equals(name) && tenure.hasWon());
+  }
+
+  private Stream<Tenure> tenuresOf(Pid<?> local) {
     return desk.engine.attachmentsOf(local).stream()
-        .anyMatch(attachment -> attachment instanceof Tenure tenure && name.test(tenure.name));
+        .filter(Tenure.class::isInstance)
+        .map(Tenure.class::cast);
   }
 }

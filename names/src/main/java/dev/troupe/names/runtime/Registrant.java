@@ -32,6 +32,11 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   }
 
   @Override
+  boolean hasWon() {
+    return hold != null;
+  }
+
+  @Override
   public @Nullable Reason veto() {
     Hold held = hold;
     // The second look tells a name that was lost from one that has just been unregistered.

@@ -22,6 +22,11 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
 
   abstract void onDeath(Reason reason);
 
+  /** False while the process is only asking for the name. */
+  boolean hasWon() {
+    return true;
+  }
+
   @Override
   public final void release(Pid<?> pid, Reason reason) {
     if (reason == Reason.NAME_LOST) {
@@ -48,7 +53,7 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
 
   @Override
   public final boolean isAlive() {
-    return desk.engine.isAlive(pid());
+    return desk.engine.takesMessages(pid());
   }
 
   @Override

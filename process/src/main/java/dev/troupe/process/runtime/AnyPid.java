@@ -36,6 +36,25 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** Ends the process at once with {@code reason}, whether or not it traps exits. */
   public abstract void terminate(Reason reason);
 
+  /** Like {@link #deliver}, on behalf of the local process of this number, or of a thread if 0. */
+  public void deliverFrom(long sender, M message, int bytes) {
+    deliver(message, bytes);
+  }
+
+  /** Throws now what a delivery of this message would throw. */
+  public void requireSendable(M message) {}
+
+  /** False while its node is out of reach, so that a message to it would be dropped. */
+  public boolean isReachable() {
+    return true;
+  }
+
+  /**
+   * A message to this process could not leave for its node. The links and monitors between it and
+   * {@code sender}, a number as for {@link #deliverFrom}, fire at both ends.
+   */
+  public void signalLoss(long sender) {}
+
   /** Delivers to all the remote pids of one fan-out, of which this is the first. */
   public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
     receivers.forEach(receiver -> receiver.deliver(message, bytes));

@@ -2,7 +2,6 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a process holds for as long as it lives, such as a name. */
@@ -16,14 +15,10 @@ public interface Attachment {
     return null;
   }
 
-  /** Runs on the process's thread before it sends. Like the next two, it may block. */
-  default void beforeSend(Destination<?> target) {}
-
-  /** Runs on the process's thread before it sends to several. */
-  default void beforeSendAll(Collection<? extends Pid<?>> targets) {}
-
-  /** Runs on the process's thread when it has stopped itself or thrown, after its stop hook. */
-  default void beforeEnd() {}
+  /** What the process's sends must pass through just now, if anything. */
+  default @Nullable Sequencer sequencer() {
+    return null;
+  }
 
   /** Runs once: after the process's last send, and before anyone is told of its death. */
   void release(Pid<?> pid, Reason reason);

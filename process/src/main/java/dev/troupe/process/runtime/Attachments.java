@@ -3,7 +3,6 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,18 +49,13 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
-  public void beforeSend(Destination<?> target) {
-    all.forEach(attachment -> attachment.beforeSend(target));
-  }
-
-  @Override
-  public void beforeSendAll(Collection<? extends Pid<?>> targets) {
-    all.forEach(attachment -> attachment.beforeSendAll(targets));
-  }
-
-  @Override
-  public void beforeEnd() {
-    all.forEach(Attachment::beforeEnd);
+  public @Nullable Sequencer sequencer() {
+    for (Attachment attachment : all) {
+      if (attachment.sequencer() instanceof Sequencer sequencer) {
+        return sequencer;
+      }
+    }
+    return null;
   }
 
   @Override

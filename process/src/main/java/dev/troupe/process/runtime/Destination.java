@@ -18,6 +18,9 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   private static final long FIRST_RETRY_NANOS = 100_000;
   private static final long LONGEST_RETRY_NANOS = 20_000_000;
 
+  /** How long an offer waits to learn who its receiver is, even if it has no patience. */
+  private static final long RESOLUTION_NANOS = 100_000_000;
+
   /** The runtime's view of a recipient. */
   public static <M> Destination<M> of(Recipient<M> recipient) {
     if (recipient instanceof Destination<M> destination) {
@@ -48,6 +51,14 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return bind();
   }
 
+  /**
+   * For a name, how many nanoseconds ago the search for its holder began. If there is no need for
+   * one, {@link Long#MAX_VALUE}.
+   */
+  public long unresolvedFor() {
+    return Long.MAX_VALUE;
+  }
+
   /** Whether senders who care should hold back. */
   public boolean isCongested() {
     return false;
@@ -71,19 +82,26 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
 
   @Override
   public final boolean offer(M message, Duration patience) {
-    int bytes = Turn.ofCaller().weigh(message);
-    long left = Clock.nanos(patience);
+    Turn turn = Turn.ofCaller();
+    int bytes = turn.weigh(message);
     // Polling needs no list of waiters in each mailbox, and works across nodes as well.
-    for (long pause = FIRST_RETRY_NANOS; !admit(bytes); pause *= 2) {
-      if (left <= 0) {
+    for (long waited = 0, pause = FIRST_RETRY_NANOS; ; waited += pause, pause *= 2) {
+      // What is queued on this side takes up room that the receiver does not know to be gone.
+      Sequencer ahead =
+          turn.sequencer(this) instanceof Sequencer own && own.hasQueuedFor(this) ? own : null;
+      long unresolved = ahead == null ? unresolvedFor() : engine().nanoTime() - ahead.queuedSince();
+      if (ahead == null && admit(bytes)) {
+        send(message);
+        return true;
+      }
+      long limit =
+          Math.max(Clock.nanos(patience), unresolved < RESOLUTION_NANOS ? RESOLUTION_NANOS : 0);
+      if (waited >= limit) {
         return false;
       }
-      pause = Math.min(Math.min(pause, LONGEST_RETRY_NANOS), left);
-      Turn.ofCaller().sleep(engine(), pause);
-      left -= pause;
+      pause = Math.min(Math.min(pause, LONGEST_RETRY_NANOS), limit - waited);
+      turn.sleep(engine(), pause);
     }
-    send(message);
-    return true;
   }
 
   @Override

@@ -192,6 +192,14 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isAlive();
   }
 
+  /** Whether a local process lives, and is not merely waiting for its last sends to leave. */
+  public boolean takesMessages(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null
+        && process.isAlive()
+        && !(process.sequencer() instanceof Sequencer last && last.isEnding());
+  }
+
   @Override
   public <T> LocalName<T> localName(String name, Class<T> type) {
     return names.name(name, type);

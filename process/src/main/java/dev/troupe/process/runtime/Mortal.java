@@ -10,7 +10,6 @@ import dev.troupe.process.schedule.TaskThread;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,25 +104,9 @@ abstract class Mortal<M> extends Mailbox<M> {
     return Attachments.listOf(attached);
   }
 
-  final void beforeEnd() {
+  final @Nullable Sequencer sequencer() {
     Attachment held = attached;
-    if (held != null) {
-      held.beforeEnd();
-    }
-  }
-
-  final void beforeSendAll(Collection<? extends Pid<?>> targets) {
-    Attachment held = attached;
-    if (held != null) {
-      held.beforeSendAll(targets);
-    }
-  }
-
-  final void beforeSend(Destination<?> target) {
-    Attachment held = attached;
-    if (held != null) {
-      held.beforeSend(target);
-    }
+    return held == null ? null : held.sequencer();
   }
 
   final synchronized boolean attach(Attachment attachment) {

@@ -16,7 +16,7 @@ public final class Outsiders {
     return OwnThreads.includeCaller() ? null : Thread.currentThread();
   }
 
-  /** It is asked before each of the thread's sends, and about nothing else. */
+  /** It is asked for its {@link Attachment#sequencer}, and about nothing else. */
   public void attach(Thread thread, Attachment attachment) {
     attached.put(thread, attachment);
   }
@@ -26,9 +26,9 @@ public final class Outsiders {
     attached.remove(thread, attachment);
   }
 
-  void beforeSend(Destination<?> target) {
-    if (!attached.isEmpty() && attached.get(Thread.currentThread()) instanceof Attachment own) {
-      own.beforeSend(target);
-    }
+  @Nullable Sequencer sequencer() {
+    return !attached.isEmpty() && attached.get(Thread.currentThread()) instanceof Attachment own
+        ? own.sequencer()
+        : null;
   }
 }

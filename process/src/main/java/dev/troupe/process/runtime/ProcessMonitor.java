@@ -17,7 +17,7 @@ final class ProcessMonitor extends Watch implements Monitor, Opaque {
   private static final VarHandle STATE = Fields.handle(MethodHandles.lookup(), "state", int.class);
 
   private final Mortal<?> watcher;
-  private volatile Destination<?> target;
+  private final Destination<?> target;
   private volatile int state;
 
   private ProcessMonitor(Mortal<?> watcher, Destination<?> target) {
@@ -49,11 +49,6 @@ final class ProcessMonitor extends Watch implements Monitor, Opaque {
   @Override
   public boolean mayBeFor(long number) {
     return number == watcher.number;
-  }
-
-  @Override
-  public void onBound(Destination<?> holder) {
-    target = holder;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.troupe.process.schedule.Wait;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -146,12 +147,17 @@ final class Turn {
 
   <M> void send(Destination<M> target, M message) {
     int bytes = weigh(message);
-    beforeSend(target);
+    Sequencer sequencer = sequencer(target);
     enter();
     try {
-      target.deliver(message, bytes);
+      if (sequencer == null || !sequencer.takes(target, message, bytes)) {
+        target.deliver(message, bytes);
+      }
     } finally {
       leave();
+    }
+    if (sequencer != null) {
+      sequencer.pace();
     }
     target.pace();
   }
@@ -171,21 +177,36 @@ final class Turn {
     }
     if (process != null) {
       effort += all.length;
-      process.beforeSendAll(receivers);
     }
+    Sequencer sequencer = all.length == 0 ? null : sequencer((AnyPid<?>) all[0]);
     enter();
     try {
       // Remote first: if the message cannot be encoded, nobody gets it.
-      if (remote != null) {
+      if (remote != null && sequencer != null) {
+        remote.removeIf(receiver -> sequencer.takes(receiver, message, bytes));
+      }
+      if (remote != null && !remote.isEmpty()) {
         remote.getFirst().deliverAll(remote, message, bytes);
       }
-      deliverLocally(all, message, bytes);
+      deliverLocally(
+          sequencer == null ? all : localsNotTaken(sequencer, all, message, bytes), message, bytes);
     } finally {
       leave();
     }
-    if (remote != null) {
+    if (sequencer != null) {
+      sequencer.pace();
+    }
+    if (remote != null && !remote.isEmpty()) {
       remote.getFirst().paceAll(remote);
     }
+  }
+
+  @SuppressWarnings("unchecked") // As above.
+  private static <M> Object[] localsNotTaken(
+      Sequencer sequencer, Object[] receivers, M message, int bytes) {
+    return Arrays.stream(receivers)
+        .filter(it -> it instanceof LocalPid && !sequencer.takes((LocalPid<M>) it, message, bytes))
+        .toArray();
   }
 
   @SuppressWarnings("unchecked") // As above.
@@ -204,8 +225,17 @@ final class Turn {
 
   /** Sends an exit signal, which may end the sender too. */
   void signal(AnyPid<?> target, Consumer<AnyPid<?>> signal) {
-    beforeSend(target);
-    act(() -> signal.accept(target));
+    Sequencer sequencer = sequencer(target);
+    Runnable delivery = () -> signal.accept(target);
+    act(
+        () -> {
+          if (sequencer == null || !sequencer.takesSignal(target, delivery)) {
+            delivery.run();
+          }
+        });
+    if (sequencer != null) {
+      sequencer.pace();
+    }
     if (process != null && process == target) {
       process.requireAlive();
     }
@@ -241,11 +271,8 @@ final class Turn {
     }
   }
 
-  private void beforeSend(Destination<?> target) {
-    if (process != null) {
-      process.beforeSend(target);
-    } else {
-      target.engine().outsiders().beforeSend(target);
-    }
+  /** What the caller's sends must pass through just now, if anything. */
+  @Nullable Sequencer sequencer(Destination<?> target) {
+    return process != null ? process.sequencer() : target.engine().outsiders().sequencer();
   }
 }

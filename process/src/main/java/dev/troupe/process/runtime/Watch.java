@@ -38,9 +38,6 @@ public abstract class Watch extends Tie {
     return all;
   }
 
-  /** It was given to a name, and now watches {@code holder}, so it need not keep the name. */
-  public void onBound(Destination<?> holder) {}
-
   /** Whether this fires before ordinary watches, as a cache must that their owners will consult. */
   protected boolean firesFirst() {
     return false;

@@ -1,0 +1,70 @@
+package dev.troupe.names.route;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the news of a process's end behind the messages that it has in lobbies. It waits only for a
+ * holder that is running: one that is yet to start has heard nothing of this process, and may be
+ * waiting for it to end. The sender's lock guards this.
+ */
+final class LastSends {
+  private final Router router;
+  private final Sender sender;
+  private final Parked parked;
+  private final Runnable finish;
+
+  /** The names that may have a running holder. Null until the sender's queue is empty. */
+  private @Nullable Set<String> awaited;
+
+  private boolean over;
+
+  LastSends(Router router, Sender sender, Parked parked, Runnable finish) {
+    this.router = router;
+    this.sender = sender;
+    this.parked = parked;
+    this.finish = finish;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** Call this after every change, once the sender's queue is empty. */
+  void advance() {
+    if (awaited == null) {
+      Set<String> names = new LinkedHashSet<>(parked.names());
+      awaited = names;
+      parked.names().forEach(name -> ask(name, names));
+    }
+    for (var names = awaited.iterator(); names.hasNext(); names.remove()) {
+      if (parked.contains(names.next())) {
+        return;
+      }
+    }
+    if (!over) {
+      over = true;
+      router.engine.execute(finish);
+    }
+  }
+
+  private void ask(String name, Set<String> names) {
+    if (parked.contains(name)) {
+      var _ =
+          router
+              .resolver
+              .mayBeHeld(name)
+              .whenComplete((held, _) -> sender.step(() -> onAnswer(name, names, held)));
+    }
+  }
+
+  /** {@code held} is null if the question could not be asked. */
+  private void onAnswer(String name, Set<String> names, @Nullable Boolean held) {
+    if (Boolean.FALSE.equals(held)) {
+      names.remove(name);
+    } else {
+      router.after(HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(name, names)));
+    }
+  }
+}

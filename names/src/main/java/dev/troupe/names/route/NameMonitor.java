@@ -1,0 +1,93 @@
+package dev.troupe.names.route;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Watch;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One monitor of a name. It fires once: when the holder that it has found dies, when it finds none,
+ * or when a send by the name is dropped (see {@link NameMonitors}).
+ */
+final class NameMonitor<M> extends SingleUse<M> implements Parcel {
+  /** This keeps a monitor within its promise of 5 s. */
+  private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
+
+  private final NameMonitors.Key key;
+  private final long deadline;
+  private volatile @Nullable AnyPid<Object> holder;
+
+  /** Null before the monitor is made, and once it has fired or been cancelled. */
+  private volatile @Nullable Watch watcher;
+
+  private final Watch onHolder =
+      new Watch() {
+        @Override
+        public void fire(Pid<?> pid, Reason reason) {
+          if (takeWatcher() instanceof Watch told) {
+            told.fire(pid, reason);
+          }
+        }
+
+        @Override
+        public boolean mayBeFor(long number) {
+          return watcher instanceof Watch watch && watch.mayBeFor(number);
+        }
+      };
+
+  NameMonitor(Route<M> route) {
+    super(route);
+    key = route.routes.monitors.newKey(route.id(), Author.currentNumber());
+    deadline = engine().nanoTime() + PATIENCE;
+  }
+
+  @Override
+  public void watch(Watch watch) {
+    watcher = watch;
+    route().routes.monitors.add(key, this);
+    route().dispatch(this);
+  }
+
+  @Override
+  public void unwatch(Watch watch) {
+    takeWatcher();
+    leaveHolder();
+  }
+
+  @Override
+  public long deadline() {
+    return deadline;
+  }
+
+  @Override
+  public void hand(AnyPid<Object> holder) {
+    this.holder = holder;
+    holder.watch(onHolder);
+    if (watcher == null) {
+      leaveHolder();
+    }
+  }
+
+  @Override
+  public void fail(Reason reason) {
+    // A holder that has only given up the name must not be reported as dead.
+    Pid<?> lost = reason == Reason.NO_CONNECTION ? holder : null;
+    onHolder.fire(lost != null ? lost : engine().nobody(), reason);
+    leaveHolder();
+  }
+
+  private void leaveHolder() {
+    if (holder instanceof AnyPid<Object> watched) {
+      watched.unwatch(onHolder);
+    }
+  }
+
+  private synchronized @Nullable Watch takeWatcher() {
+    Watch taken = watcher;
+    watcher = null;
+    route().routes.monitors.remove(key);
+    return taken;
+  }
+}

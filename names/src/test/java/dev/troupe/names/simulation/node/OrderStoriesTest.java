@@ -1,0 +1,225 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network;
+import dev.troupe.names.Name;
+import dev.troupe.names.Named;
+import dev.troupe.names.Placement;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.Undelivered;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A sender on n0 reaches one receiver by its pid and by its names, and the order must hold. */
+class OrderStoriesTest {
+  enum First {
+    REGISTERED,
+    KEPT
+  }
+
+  enum Then {
+    PID,
+    SEND_ALL,
+    SECOND_NAME
+  }
+
+  private final List<Object> heard = new ArrayList<>();
+  private final List<Undelivered> returned = new ArrayList<>();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(1, 7, node -> node.names().keepAlive("room", _ -> listener()));
+
+  @ParameterizedTest
+  @CsvSource({
+    "REGISTERED,PID",
+    "REGISTERED,SEND_ALL",
+    "REGISTERED,SECOND_NAME",
+    "KEPT,PID",
+    "KEPT,SEND_ALL",
+    "KEPT,SECOND_NAME"
+  })
+  void whatWasSentByNameDuringACutIsNotOvertakenAfterIt(First first, Then then) {
+    Pid<Object> holder = cluster.await(cluster.node(1).kept("room", "a").start(Placement.on("n1")));
+    cluster.await(name(1, "first").register(holder));
+    cluster.await(name(1, "second").register(holder));
+    Named<Object> name = first == First.KEPT ? cluster.node(0).kept("room", "a") : name(0, "first");
+    Pid<Object> pid = cluster.await(name.whereIs()).orElseThrow();
+    Pid<Integer> sender =
+        cluster
+            .node(0)
+            .processes()
+            .spawn(
+                (self, number) -> {
+                  switch (number == 1 ? null : then) {
+                    case null -> name.send(number);
+                    case PID -> pid.send(number);
+                    case SEND_ALL -> self.sendAll(List.of(pid), number);
+                    case SECOND_NAME -> name(0, "second").send(number);
+                  }
+                });
+
+    Network.Damage cut = cutOffTheSender();
+    sender.send(1);
+    sender.send(2);
+    cluster.simulation().runFor(ofMillis(300));
+    cut.heal();
+    for (int number = 3; number <= 400; number++) {
+      sender.send(number);
+      cluster.simulation().runFor(ofMillis(10));
+    }
+
+    assertThat(heard).startsWith(1).endsWith(400);
+    assertThat(heard.stream().map(Integer.class::cast)).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aPlainThreadsFanOutDoesNotOvertakeItsSendByName() {
+    Pid<Object> holder = cluster.node(0).processes().spawn(listener());
+    cluster.await(name(0, "desk").register(holder));
+
+    name(0, "desk").send(1);
+    cluster.node(0).processes().sendAll(List.of(holder), 2);
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(heard).containsExactly(1, 2);
+  }
+
+  @Test
+  void aSendByALocalNameDoesNotOvertakeOneByAClusterWideName() {
+    Pid<Object> holder = cluster.node(0).processes().spawn(listener());
+    cluster.await(name(0, "desk").register(holder));
+    var local = cluster.node(0).processes().localName("desk", Object.class);
+    local.register(holder);
+
+    cluster.run(
+        0,
+        _ -> {
+          name(0, "desk").send(1);
+          local.send(2);
+        });
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(heard).containsExactly(1, 2);
+  }
+
+  @Test
+  void aBystanderIsNotKeptWaitingAndGetsNoOlderMessageIfItTakesTheNameLater() {
+    String text = nameWithoutASeatOnN0();
+    List<String> seats = name(0, text).replicaGroup();
+    int home = IntStream.range(1, 7).filter(n -> !seats.contains("n" + n)).findAny().orElseThrow();
+    Pid<Object> bystander = cluster.node(home).processes().spawn(listener());
+    cluster.await(name(home, "bystander").register(bystander));
+    Pid<Object> pid = cluster.await(name(0, "bystander").whereIs()).orElseThrow();
+    List<Machine> others = seats.stream().map(cluster.simulation()::machine).toList();
+    var cut = cluster.simulation().network().cut(List.of(List.of(cluster.machine(0)), others));
+    cluster.simulation().runFor(ofSeconds(4));
+    assertThat(cluster.node(0).cluster().reachable()).hasSize(1);
+
+    onSender(
+        _ -> {
+          name(0, text).send(1);
+          pid.send(2);
+        });
+    cluster.simulation().runFor(ofMillis(100));
+    assertThat(heard).containsExactly(2);
+    cluster.await(name(home, text).register(bystander));
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(6));
+
+    assertThat(heard).containsExactly(2);
+    assertThat(returned).containsExactly(new Undelivered(name(0, text), 1, Reason.NO_PROCESS));
+  }
+
+  @Test
+  void aSenderThatEndsDuringACutIsSeenToEndOnlyAfterItsMessageByName() {
+    Pid<Object> holder = cluster.node(1).processes().spawn(listener());
+    cluster.await(name(1, "desk").register(holder));
+    Network.Damage cut = cutOffTheSender();
+
+    Pid<Object> sender =
+        onSender(
+            self -> {
+              name(0, "desk").send("farewell");
+              self.stop(Reason.NORMAL);
+            });
+    cluster.simulation().runFor(ofMillis(300));
+    assertThat(cluster.node(0).processes().isAlive(sender)).isTrue();
+    cut.heal();
+
+    assertThat(cluster.await(cluster.node(0).processes().whenDown(sender))).isSameAs(Reason.NORMAL);
+    cluster.simulation().runFor(ofMillis(100));
+    assertThat(heard).containsExactly("farewell");
+  }
+
+  @Test
+  void aMessageThatIsSentAfterAHealDoesNotShareTheFateOfOneThatHasWaitedTooLong() {
+    cluster.await(cluster.node(1).kept("room", "a").start(Placement.on("n1")));
+    Recipient<Object> room = cluster.node(0).kept("room", "a");
+    Network.Damage cut = cutOffTheSender();
+
+    onSender(_ -> room.send("old"));
+    cluster.simulation().runFor(ofMillis(9_990));
+    cut.heal();
+    onSender(_ -> room.send("new"));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(heard).containsExactly("new");
+    assertThat(returned).containsExactly(new Undelivered(room, "old", Reason.NO_CONNECTION));
+  }
+
+  private Network.Damage cutOffTheSender() {
+    Network.Damage cut = cluster.simulation().network().isolate(cluster.machine(0));
+    cluster.simulation().runFor(ofSeconds(4));
+    assertThat(cluster.node(0).cluster().reachable()).as("streams that have not ended").isEmpty();
+    return cut;
+  }
+
+  private String nameWithoutASeatOnN0() {
+    return IntStream.range(0, 1_000)
+        .mapToObj(number -> "desk" + number)
+        .filter(text -> !name(0, text).replicaGroup().contains("n0"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Name<Object> name(int node, String text) {
+    return cluster.node(node).names().name(text, Object.class);
+  }
+
+  private Pid<Object> onSender(Consumer<Context<Object>> action) {
+    return cluster
+        .node(0)
+        .processes()
+        .spawn(
+            new Behavior<>() {
+              @Override
+              public void onStart(Context<Object> self) {
+                action.accept(self);
+              }
+
+              @Override
+              public void onMessage(Context<Object> self, Object message) {}
+
+              @Override
+              public void onUndelivered(Context<Object> self, Undelivered undelivered) {
+                returned.add(undelivered);
+              }
+            });
+  }
+
+  private Behavior<Object> listener() {
+    return (_, message) -> heard.add(message);
+  }
+}
