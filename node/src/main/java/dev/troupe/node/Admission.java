@@ -1,16 +1,22 @@
 package dev.troupe.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.membership.Location;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
+import dev.troupe.cluster.membership.Platform;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.metrics.ClusterEvents;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.process.runtime.Engine;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +55,7 @@ final class Admission {
     name = settings.name();
     ready = CompletableFuture.allOf(admitted, serving);
     var disk = new FileDisk(folder.resolve("membership"));
+    Platform platform = platform(settings, folder);
     membership =
         hosts.install(
             Membership.NAME,
@@ -57,6 +64,7 @@ final class Admission {
                 new Membership(
                     host,
                     disk,
+                    platform,
                     membershipSettings(settings),
                     this::onView,
                     settledView,
@@ -111,6 +119,7 @@ final class Admission {
     ClusterEvents.record(newer);
     if (view == null) {
       forgetFounders();
+      folder.noteStopOf(requireNonNull(newer.members().get(name)).id());
     }
     view = newer;
     admitted.complete(null);
@@ -122,6 +131,14 @@ final class Admission {
     } catch (IOException failure) {
       LOG.warn("Node {} could not remove its founding mark", name, failure);
     }
+  }
+
+  private static Platform platform(Settings settings, DataFolder folder) throws IOException {
+    Location location =
+        settings.network().isPresent()
+            ? new Fingerprints(Path.of("/")).take(settings.network().get(), folder)
+            : Fingerprints.ALONE;
+    return new Platform(location, folder.stopped(), InstantSource.system());
   }
 
   private static MembershipSettings membershipSettings(Settings settings) {

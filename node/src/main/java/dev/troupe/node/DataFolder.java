@@ -3,27 +3,35 @@ package dev.troupe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.host.FileDisk;
 import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.process.NodeId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's folder, which is locked while the node runs and serves no node of another name. */
 final class DataFolder implements AutoCloseable {
   private static final String OWNER = "owner";
   private static final String FOUNDERS = "founders";
+  private static final String ID = "id";
+  private static final String STOPPED = "stopped";
+  private static final String LOCK = "lock";
   private static final String FORMAT = "format";
 
   /** Raise this with any change after which what was stored before would be misread. */
-  private static final String CURRENT_FORMAT = "2";
+  private static final String CURRENT_FORMAT = "3";
 
   private static final String UNMARKED_FORMAT = "1";
 
@@ -34,6 +42,8 @@ final class DataFolder implements AutoCloseable {
   private final boolean temporary;
   private final Disk disk;
   private final FileChannel lock;
+  private String identity = "";
+  private volatile @Nullable NodeId member;
 
   private DataFolder(Path folder, boolean temporary) throws IOException {
     this.temporary = temporary;
@@ -85,6 +95,30 @@ final class DataFolder implements AutoCloseable {
           "the data folder %s is in format %s, and this Troupe reads only %s; run the version that wrote it"
               .formatted(path, format, CURRENT_FORMAT));
     }
+    identity = readIdentity();
+  }
+
+  /**
+   * What tells a claimed folder from all others, and from a copy of its files. Only a copy of the
+   * whole disk has the same.
+   */
+  String identity() {
+    return identity;
+  }
+
+  /** What tells it from a copy of the whole disk on this machine, until the next reboot. */
+  String device() throws IOException {
+    return String.valueOf(requireNonNullElse(lockAttributes().fileKey(), path));
+  }
+
+  /** The incarnation that last stopped here in an orderly way. */
+  Optional<Long> stopped() throws IOException {
+    return read(STOPPED).map(Long::parseLong);
+  }
+
+  /** On closing, notes that this member has stopped, so that the folder may move to any machine. */
+  void noteStopOf(NodeId admitted) {
+    member = admitted;
   }
 
   /**
@@ -109,8 +143,14 @@ final class DataFolder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
-    HELD_HERE.remove(path);
+    try (lock) {
+      NodeId stopping = member;
+      if (stopping != null && !temporary) {
+        write(STOPPED, Long.toString(stopping.incarnation()));
+      }
+    } finally {
+      HELD_HERE.remove(path);
+    }
     if (temporary) {
       try (var files = Files.walk(path)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -118,6 +158,19 @@ final class DataFolder implements AutoCloseable {
         }
       }
     }
+  }
+
+  private String readIdentity() throws IOException {
+    if (read(ID).isEmpty()) {
+      write(ID, UUID.randomUUID().toString());
+    }
+    boolean hasInodes = path.getFileSystem().supportedFileAttributeViews().contains("unix");
+    Object inode = hasInodes ? Files.getAttribute(path.resolve(LOCK), "unix:ino") : path;
+    return read(ID).orElseThrow() + " " + inode + " " + lockAttributes().creationTime();
+  }
+
+  private BasicFileAttributes lockAttributes() throws IOException {
+    return Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class);
   }
 
   private Optional<String> read(String name) throws IOException {
@@ -129,7 +182,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private FileChannel lock() throws IOException {
-    var channel = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
+    var channel = FileChannel.open(path.resolve(LOCK), CREATE, WRITE);
     try {
       if (channel.tryLock() == null) {
         throw inUse();

@@ -104,6 +104,13 @@ public interface Node extends Processes, Names, AutoCloseable {
    */
   CompletableFuture<Void> declareDown(String name);
 
+  /**
+   * Passes on an operator's word that no other node of this name is running. A node that has
+   * replaced another needs it if too few of the others are left to fence the old one off, and its
+   * log then asks for it. If the old one is in fact running beyond a cut, promises break.
+   */
+  void confirmReplacement();
+
   /** The node's meters, for a registry of your own: {@code node.metrics().bindTo(registry)}. */
   MeterBinder metrics();
 

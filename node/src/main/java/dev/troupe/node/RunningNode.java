@@ -111,6 +111,11 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public void confirmReplacement() {
+    parts.admission.membership.confirm();
+  }
+
+  @Override
   public synchronized MeterBinder metrics() {
     if (meters == null) {
       meters = new Meters(parts.subject);

@@ -2,6 +2,7 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,24 @@ import java.util.Set;
  * @param cluster drawn at the founding, so that two clusters never take each other for one
  * @param epoch the number of the view with which these voters began
  * @param outgoing the voters before them, if this very agreement sealed their epoch
+ * @param locations where the members and the voters run
  */
-record Agreement(long cluster, long epoch, List<NodeId> voters, List<NodeId> outgoing, View view) {
+record Agreement(
+    long cluster,
+    long epoch,
+    List<NodeId> voters,
+    List<NodeId> outgoing,
+    View view,
+    Map<NodeId, Location> locations) {
   static final Agreement NONE =
-      new Agreement(0, 0, List.of(), List.of(), new View(0, Map.of(), Set.of(), List.of()));
+      new Agreement(
+          0, 0, List.of(), List.of(), new View(0, Map.of(), Set.of(), List.of()), Map.of());
+
+  /** Drops the locations of all other nodes. */
+  Agreement {
+    locations = new HashMap<>(locations);
+    locations.keySet().removeIf(node -> !view.holds(node) && !voters.contains(node));
+  }
 
   long number() {
     return view.number();
@@ -41,11 +56,18 @@ record Agreement(long cluster, long epoch, List<NodeId> voters, List<NodeId> out
 
   /** The next agreement of this epoch. */
   Agreement followedBy(View next) {
-    return new Agreement(cluster, epoch, voters, List.of(), next);
+    return new Agreement(cluster, epoch, voters, List.of(), next, locations);
   }
 
   /** The last agreement of this epoch, which is also the first of the next. */
   Agreement sealedBy(View next, List<NodeId> successors) {
-    return new Agreement(cluster, next.number(), successors, voters, next);
+    return new Agreement(cluster, next.number(), successors, voters, next, locations);
+  }
+
+  /** A copy that also knows where those of its nodes run that have shown this evidence. */
+  Agreement locating(Map<NodeId, Evidence> shown) {
+    Map<NodeId, Location> more = new HashMap<>(locations);
+    shown.forEach((node, evidence) -> more.put(node, evidence.location()));
+    return new Agreement(cluster, epoch, voters, outgoing, view, more);
   }
 }

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,7 +27,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT = 2;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -53,6 +54,8 @@ public record Change(Bytes bytes) {
       writeMembers(out, base.view().members(), next.view().members());
       writeAll(out, next.view().leaving(), out::writeUTF);
       writeAll(out, next.view().declared(), out::writeUTF);
+      writeUnconfirmed(out, next.view().unconfirmed());
+      writeLocations(out, base.locations(), next.locations());
       writeGroups(out, base.view().groups(), next.view());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -87,9 +90,13 @@ public record Change(Bytes bytes) {
       Map<String, Member> members = readMembers(in, base.view().members());
       Set<String> leaving = Set.copyOf(readAll(in, in::readUTF));
       Set<String> declared = Set.copyOf(readAll(in, in::readUTF));
+      Map<String, Long> unconfirmed = new TreeMap<>();
+      readAll(in, () -> Map.entry(in.readUTF(), in.readLong()))
+          .forEach(entry -> unconfirmed.put(entry.getKey(), entry.getValue()));
+      Map<NodeId, Location> locations = readLocations(in, base.locations());
       List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
-      return new Agreement(
-          cluster, epoch, voters, outgoing, new View(number, members, leaving, declared, groups));
+      var view = new View(number, members, leaving, declared, unconfirmed, groups);
+      return new Agreement(cluster, epoch, voters, outgoing, view, locations);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -129,6 +136,43 @@ public record Change(Bytes bytes) {
             new Member(readId(in), new Address(in.readUTF(), in.readUnsignedShort()), in.readUTF());
     readAll(in, reader).forEach(member -> members.put(member.name(), member));
     return members;
+  }
+
+  private static void writeUnconfirmed(DataOutputStream out, Map<String, Long> unconfirmed)
+      throws IOException {
+    writeAll(
+        out,
+        unconfirmed.entrySet(),
+        entry -> {
+          out.writeUTF(entry.getKey());
+          out.writeLong(entry.getValue());
+        });
+  }
+
+  /** A start of a node never moves, so only the new ones are written. */
+  private static void writeLocations(
+      DataOutputStream out, Map<NodeId, Location> before, Map<NodeId, Location> after)
+      throws IOException {
+    writeAll(
+        out,
+        after.entrySet().stream().filter(entry -> !before.containsKey(entry.getKey())).toList(),
+        entry -> {
+          writeId(out, entry.getKey());
+          out.writeLong(entry.getValue().boot());
+          out.writeLong(entry.getValue().port());
+          out.writeLong(entry.getValue().folder());
+          out.writeLong(entry.getValue().hardware());
+        });
+  }
+
+  private static Map<NodeId, Location> readLocations(
+      DataInputStream in, Map<NodeId, Location> before) throws IOException {
+    Map<NodeId, Location> locations = new HashMap<>(before);
+    for (int left = in.readUnsignedShort(); left > 0; left--) {
+      locations.put(
+          readId(in), new Location(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+    }
+    return locations;
   }
 
   private static void writeGroups(DataOutputStream out, List<Group> before, View after)

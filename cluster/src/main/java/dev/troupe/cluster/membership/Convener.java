@@ -5,6 +5,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,6 +21,7 @@ final class Convener {
 
   private final Host<MembershipMessage> host;
   private final MembershipSettings settings;
+  private final InstantSource clock;
   private final Peers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
@@ -32,6 +34,7 @@ final class Convener {
   Convener(
       Host<MembershipMessage> host,
       MembershipSettings settings,
+      InstantSource clock,
       Peers peers,
       Agreements agreements,
       Heartbeats heartbeats,
@@ -39,6 +42,7 @@ final class Convener {
       Declarations declarations) {
     this.host = host;
     this.settings = settings;
+    this.clock = clock;
     this.peers = peers;
     this.agreements = agreements;
     this.heartbeats = heartbeats;
@@ -57,7 +61,7 @@ final class Convener {
 
   /** In words, who is missing for a founding or a restart. */
   Optional<String> missing() {
-    return quorum().missing(peers.all());
+    return quorum().missing(peers.all(), heartbeats.evidence());
   }
 
   void tick() {
@@ -80,9 +84,9 @@ final class Convener {
     notBefore = host.nanoTime() + settings.gathering().toNanos();
   }
 
-  void onPromised(NodeId from, long id) {
+  void onPromised(NodeId from, long id, Evidence evidence) {
     if (call != null) {
-      call.onPromised(from, id);
+      call.onPromised(from, id, evidence);
       if (!call.hasFailed(agreements.known())) {
         call.proposeIfPromised();
       }
@@ -128,7 +132,7 @@ final class Convener {
 
   private void callIfGathered() {
     if (host.nanoTime() - notBefore >= Math.max(0, turn()) * BETWEEN_TURNS) {
-      call = new EpochCall(host, peers, quorum(), settings.shards());
+      call = new EpochCall(host, peers, quorum(), settings.shards(), clock);
     }
   }
 

@@ -8,6 +8,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  * proposal or makes it fail.
  */
 final class EpochCall {
-  /**
-   * How far the view's number jumps at a restart. If more disks were lost than we can bear, the
-   * last few views may be lost with them, and their numbers must not be used again.
-   */
-  private static final long LEAP = 1_000;
-
   private static final long REMIND_AFTER = Duration.ofMillis(700).toNanos();
   private static final long WAIT_FOR_BYSTANDERS = Duration.ofSeconds(2).toNanos();
   private static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
@@ -40,19 +35,22 @@ final class EpochCall {
   private final Peers peers;
   private final Quorum quorum;
   private final int shards;
+  private final InstantSource clock;
   private final long id;
   private final long startedAt;
   private final Map<NodeId, Member> invited = new LinkedHashMap<>();
   private final Map<String, Member> promised = new LinkedHashMap<>();
+  private final Map<NodeId, Evidence> shown = new HashMap<>();
   private final Set<NodeId> yetToAccept = new HashSet<>();
   private long convenedAt;
   private @Nullable Agreement proposal;
 
-  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards) {
+  EpochCall(Host<?> host, Peers peers, Quorum quorum, int shards, InstantSource clock) {
     this.host = host;
     this.peers = peers;
     this.quorum = quorum;
     this.shards = shards;
+    this.clock = clock;
     id = host.random().nextLong();
     startedAt = host.nanoTime();
     peers.all().forEach(member -> invited.put(member.id(), member));
@@ -72,10 +70,11 @@ final class EpochCall {
         || (known.number() != quorum.base().number() && !known.equals(proposal));
   }
 
-  void onPromised(NodeId from, long call) {
+  void onPromised(NodeId from, long call, Evidence evidence) {
     Member member = invited.get(from);
     if (call == id && member != null) {
       promised.put(member.name(), member);
+      shown.put(from, evidence);
     }
   }
 
@@ -87,10 +86,10 @@ final class EpochCall {
     if (proposal != null
         || !mayGoOn
         || !promised.containsKey(host.self().name())
-        || quorum.missing(promised.values()).isPresent()) {
+        || quorum.missing(promised.values(), shown).isPresent()) {
       return;
     }
-    proposal = quorum.base().exists() ? restart(quorum.base()) : found();
+    proposal = (quorum.base().exists() ? restart(quorum.base()) : found()).locating(shown);
     Set<String> keepers = proposal.keepers();
     keepers.addAll(quorum.keepers());
     Propose propose = new Propose(id, Change.whole(proposal));
@@ -122,7 +121,8 @@ final class EpochCall {
   private Agreement found() {
     View view = Placement.first(promised.values(), shards);
     List<NodeId> voters = Electorate.first(view, host.self().id());
-    return new Agreement(host.random().nextLong() | 1, view.number(), voters, voters, view);
+    return new Agreement(
+        host.random().nextLong() | 1, view.number(), voters, voters, view, Map.of());
   }
 
   private Agreement restart(Agreement base) {
@@ -132,8 +132,13 @@ final class EpochCall {
     members.put(host.self().name(), host.self());
     Set<String> leaving = new HashSet<>(old.leaving());
     leaving.removeIf(name -> promised.containsKey(name) && !old.holds(promised.get(name).id()));
-    View view = new View(old.number() + LEAP, members, leaving, old.groups());
-    return new Agreement(base.cluster(), view.number(), survivors(base), List.of(), view);
+    long number = ViewNumbers.afterRestart(old.number(), clock.instant());
+    var replacements = new Replacements(base, number);
+    shown.forEach(replacements::admit);
+    Map<String, Long> unconfirmed = replacements.among(members.keySet());
+    View view = new View(number, members, leaving, Set.of(), unconfirmed, old.groups());
+    return new Agreement(
+        base.cluster(), number, survivors(base), List.of(), view, base.locations());
   }
 
   private List<NodeId> survivors(Agreement base) {

@@ -75,6 +75,12 @@ final class Heartbeats {
     return heard.values().stream().map(Heard::report).toList();
   }
 
+  Map<NodeId, Evidence> evidence() {
+    Map<NodeId, Evidence> evidence = new HashMap<>();
+    heard.forEach((node, entry) -> evidence.put(node, entry.report().evidence()));
+    return evidence;
+  }
+
   boolean hears(NodeId node) {
     return heard.containsKey(node);
   }

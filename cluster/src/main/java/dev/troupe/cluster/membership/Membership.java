@@ -39,7 +39,8 @@ import java.util.function.Supplier;
  * committed view is used only once it is on a majority of their disks. To change voters, the leader
  * commits a view that seals the epoch and names the next ones. A vote belongs to one start of a
  * node, so when most voters have stopped their epoch is over, and the next begins with a {@link
- * EpochCall} to all of them. So does the first.
+ * EpochCall} to all of them. So does the first. A node that takes the name of one that may still be
+ * running counts towards majorities only by the rules of {@link Replacements} and {@link Quorum}.
  *
  * <p>The methods that it adds to {@link Protocol} are thread-safe.
  */
@@ -48,6 +49,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   public static final String NAME = "membership";
 
   private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration CONFIRMED_FOR = Duration.ofMinutes(5);
   private static final int TICKS_BETWEEN_CALLS_ON_SEEDS = 40;
 
   private final Host<MembershipMessage> host;
@@ -63,6 +65,8 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Witness witness;
   private final Convener convener;
   private final Notices notices;
+  private final Platform platform;
+  private long confirmedAt;
   private boolean loaded;
   private long ticks;
 
@@ -77,6 +81,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   public Membership(
       Host<MembershipMessage> host,
       Disk disk,
+      Platform platform,
       MembershipSettings settings,
       Consumer<View> views,
       LongSupplier settledView,
@@ -85,6 +90,8 @@ public final class Membership implements Protocol<MembershipMessage> {
     this.settings = settings;
     this.settledView = settledView;
     NodeId self = host.self().id();
+    this.platform = platform;
+    confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
     peers = new Peers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
@@ -94,7 +101,9 @@ public final class Membership implements Protocol<MembershipMessage> {
     Steward steward = new Steward(self, heartbeats, settings.repairAfter());
     voting = new Voting(host, peers, agreements, heartbeats, gossip, steward);
     witness = new Witness(self, peers, agreements, voting);
-    convener = new Convener(host, settings, peers, agreements, heartbeats, gossip, declarations);
+    convener =
+        new Convener(
+            host, settings, platform.clock(), peers, agreements, heartbeats, gossip, declarations);
     notices = new Notices(host, agreements, heartbeats, convener);
   }
 
@@ -134,6 +143,16 @@ public final class Membership implements Protocol<MembershipMessage> {
    */
   public CompletableFuture<Void> declareDown(String name) {
     return asStep(() -> declarations.declare(name));
+  }
+
+  /**
+   * Takes an operator's word that no other node of this name is running, so that this one counts
+   * towards majorities. If another is in fact running, promises may break. It takes effect after a
+   * few seconds, by when the leases of one that has only just stopped have run out, and is good for
+   * five minutes.
+   */
+  public void confirm() {
+    host.execute(() -> host.schedule(Heartbeats.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
   }
 
   /** How things stood at most a quarter of a second ago. */
@@ -182,7 +201,7 @@ public final class Membership implements Protocol<MembershipMessage> {
           peers.send(from, new Neighbours(peers.others().stream().map(Member::address).toList()));
       case Neighbours(List<Address> addresses) -> peers.dial(addresses);
       case Convene convene -> onConvene(from, convene);
-      case Promised(long call) -> convener.onPromised(from, call);
+      case Promised(long call, Evidence shown) -> convener.onPromised(from, call, shown);
       case Propose propose -> witness.onPropose(from, propose);
       case Accepted(long call) -> convener.onAccepted(from, call);
     }
@@ -195,7 +214,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     agreements.learn(convene.base().applyTo(Agreement.NONE));
     followAgreements();
     if (isActive()) {
-      witness.onConvene(from, convene);
+      witness.onConvene(from, convene, evidence());
       convener.gather();
     }
   }
@@ -285,7 +304,13 @@ public final class Membership implements Protocol<MembershipMessage> {
         voting.epoch(),
         voting.isLeader(),
         agreements.isDiskFailing(),
-        declarations.names());
+        declarations.names(),
+        evidence());
+  }
+
+  private Evidence evidence() {
+    boolean confirmed = host.nanoTime() - confirmedAt < CONFIRMED_FOR.toNanos();
+    return new Evidence(platform.location(), platform.stopped(), confirmed);
   }
 
   private CompletableFuture<Void> asStep(Supplier<CompletableFuture<Void>> request) {

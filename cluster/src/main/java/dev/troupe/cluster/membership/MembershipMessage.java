@@ -37,7 +37,7 @@ public sealed interface MembershipMessage {
   record Convene(long call, Change base) implements MembershipMessage {}
 
   /** The answer to {@link Convene}. */
-  record Promised(long call) implements MembershipMessage {}
+  record Promised(long call, Evidence evidence) implements MembershipMessage {}
 
   /** If your promise stands, save this first agreement of a new epoch. */
   record Propose(long call, Change whole) implements MembershipMessage {}

@@ -69,7 +69,7 @@ final class Notices {
     return switch (stage) {
       case FOUNDING -> Optional.of(convener.missing().orElse("the founding of the cluster"));
       case JOINING -> Optional.of(whyNotJoined(hasLeader));
-      case MEMBER, LEAVING -> hasLeader ? Optional.empty() : Optional.of(whyNoLeader());
+      case MEMBER, LEAVING -> hasLeader ? whyUnconfirmed() : Optional.of(whyNoLeader());
       case OUT -> Optional.empty();
     };
   }
@@ -85,6 +85,18 @@ final class Notices {
     return namesake == null || namesake.address().equals(host.self().address())
         ? "the leader to admit it"
         : "the node of the same name at " + namesake.address() + " to stop; or rename this one";
+  }
+
+  private Optional<String> whyUnconfirmed() {
+    String name = host.self().name();
+    if (!agreements.released().view().unconfirmed().containsKey(name)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("most seats of each of its groups to stop counting the %s that it has replaced; bring"
+                + " back the nodes that are away, or make sure that no other %s is running, and"
+                + " then run 'bin/troupe confirm %s'")
+            .formatted(name, name, name));
   }
 
   private String whyNoLeader() {

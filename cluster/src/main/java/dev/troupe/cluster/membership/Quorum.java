@@ -2,10 +2,12 @@ package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -17,6 +19,9 @@ import java.util.Set;
  * nodes as make most of the seeds, so that a few disks from the cluster's youth cannot start a
  * second history among themselves. Nodes that an operator has declared gone are not waited for.
  *
+ * <p>A voter that was replaced may still be running, and voting, beyond a cut. So most voters must
+ * answer either themselves, or through a later start that has {@link Evidence} of their end.
+ *
  * @param base the newest agreement found, which does not exist at a founding
  * @param expected how many nodes a founding waits for
  */
@@ -25,13 +30,20 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
     return base.keepers().stream().filter(name -> !declared.contains(name)).toList();
   }
 
-  /** In words, who is still needed beside those present. */
-  Optional<String> missing(Collection<Member> present) {
+  /** In words, who is still needed beside those present, going by the evidence shown so far. */
+  Optional<String> missing(Collection<Member> present, Map<NodeId, Evidence> shown) {
     Set<String> names = new HashSet<>();
     present.forEach(member -> names.add(member.name()));
     List<String> keepers = keepers().stream().filter(name -> !names.contains(name)).toList();
     if (!keepers.isEmpty()) {
       return Optional.of("the voters " + keepers + "; start them, or declare them down");
+    }
+    List<String> doubted = doubtedVoters(present, shown);
+    if (doubted.size() >= base.majority()) {
+      return Optional.of(
+          ("word that the voters %s are not also running where they ran before; make sure of"
+                  + " that, then run 'bin/troupe confirm' for them")
+              .formatted(doubted));
     }
     Set<String> members = new HashSet<>(base.view().members().keySet());
     members.removeAll(declared);
@@ -48,6 +60,20 @@ record Quorum(Agreement base, Set<String> declared, List<Address> seeds, int exp
               .formatted(needed, names.size(), seeds.size()));
     }
     return base.exists() ? Optional.empty() : missingSeeds(present);
+  }
+
+  private List<String> doubtedVoters(Collection<Member> present, Map<NodeId, Evidence> shown) {
+    List<String> doubted = new ArrayList<>();
+    for (NodeId voter : base.voters()) {
+      for (Member member : present) {
+        Evidence evidence = shown.get(member.id());
+        boolean replacesIt = member.name().equals(voter.name()) && !member.id().equals(voter);
+        if (replacesIt && evidence != null && !evidence.rulesOut(voter, base)) {
+          doubted.add(voter.name());
+        }
+      }
+    }
+    return doubted;
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.List;
  * @param settled the newest view that its protocols have finished acting on
  * @param voting the epoch in which it votes, or 0
  * @param declared the nodes that an operator has told it are gone
+ * @param evidence what it can show that earlier starts under its name have ended
  */
 public record Report(
     Member member,
@@ -24,4 +25,5 @@ public record Report(
     long voting,
     boolean leading,
     boolean diskFailing,
-    List<String> declared) {}
+    List<String> declared,
+    Evidence evidence) {}

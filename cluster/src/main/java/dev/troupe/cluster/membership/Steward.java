@@ -36,12 +36,12 @@ final class Steward {
     List<NodeId> voters = new Electorate(heartbeats, current, next, conditions(next)).choose(self);
     boolean sameVoters = Set.copyOf(voters).equals(Set.copyOf(current.voters()));
     if (!voters.isEmpty() && (!sameVoters || needsNewLog || hasQuitter(current))) {
-      return Optional.of(current.sealedBy(next, voters));
+      return Optional.of(current.sealedBy(next, voters).locating(heartbeats.evidence()));
     }
     // Until something follows a seal, a restart would have to wait for the outgoing voters too.
     return current.outgoing().isEmpty() && isAlike(current.view(), next)
         ? Optional.empty()
-        : Optional.of(current.followedBy(next));
+        : Optional.of(current.followedBy(next).locating(heartbeats.evidence()));
   }
 
   private View nextView(Agreement current) {
@@ -50,9 +50,17 @@ final class Steward {
     Map<String, Member> members = new HashMap<>(view.members());
     Set<String> leaving = new HashSet<>(view.leaving());
     Set<String> declared = new HashSet<>(conditions.declared());
+    var replacements = new Replacements(current, view.number() + 1);
+    replacements.review(conditions, heartbeats);
     if (!leaving.isEmpty() && staying(members, leaving, declared) < Group.HOMES) {
       // The third copy has nowhere else to go. They go on asking, and leave when there is room.
-      return new View(view.number() + 1, members, Set.of(), declared, view.groups());
+      return new View(
+          view.number() + 1,
+          members,
+          Set.of(),
+          declared,
+          replacements.among(members.keySet()),
+          view.groups());
     }
     List<Group> groups = place(view, conditions);
     members.keySet().removeAll(departed(current, conditions));
@@ -62,6 +70,7 @@ final class Steward {
       if (mayJoin(report, view)) {
         members.put(member.name(), member);
         leaving.remove(member.name());
+        replacements.admit(member.id(), report.evidence());
       } else if (report.stage() == Stage.LEAVING && member.equals(members.get(member.name()))) {
         // Several may ask at once, each believing that the others stay.
         if (staying(members, leaving, declared) > Group.HOMES) {
@@ -70,7 +79,13 @@ final class Steward {
       }
     }
     declared.retainAll(members.keySet());
-    return new View(view.number() + 1, members, leaving, declared, groups);
+    return new View(
+        view.number() + 1,
+        members,
+        leaving,
+        declared,
+        replacements.among(members.keySet()),
+        groups);
   }
 
   private static long staying(
@@ -90,7 +105,7 @@ final class Steward {
     }
     Member joiner = report.member();
     Member namesake = view.members().get(joiner.name());
-    // Two nodes cannot listen at one address, so there the earlier start must be over.
+    // This only keeps a running node from being displaced by mistake. Safety is up to Replacements.
     return namesake == null
         || namesake.address().equals(joiner.address())
         || heartbeats.isAbsent(namesake.id());
@@ -145,6 +160,7 @@ final class Steward {
     return one.members().equals(other.members())
         && one.leaving().equals(other.leaving())
         && one.declared().equals(other.declared())
+        && one.unconfirmed().equals(other.unconfirmed())
         && one.groups().equals(other.groups());
   }
 }

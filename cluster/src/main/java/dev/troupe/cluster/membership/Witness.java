@@ -34,7 +34,7 @@ final class Witness {
     this.voting = voting;
   }
 
-  void onConvene(NodeId from, Convene convene) {
+  void onConvene(NodeId from, Convene convene, Evidence evidence) {
     if (agreements.isForeign(convene.base().cluster())) {
       return;
     }
@@ -47,9 +47,9 @@ final class Witness {
     agreements.learn(base);
     promise = new Promise(from, convene.call(), base.number());
     if (base.keepers().contains(self.name())) {
-      replyOnceSaved(from, new Promised(convene.call()));
+      replyOnceSaved(from, new Promised(convene.call(), evidence));
     } else {
-      peers.send(from, new Promised(convene.call()));
+      peers.send(from, new Promised(convene.call(), evidence));
     }
   }
 

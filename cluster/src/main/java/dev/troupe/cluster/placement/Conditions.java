@@ -1,5 +1,6 @@
 package dev.troupe.cluster.placement;
 
+import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,6 +38,21 @@ public record Conditions(Map<String, Long> settled, Set<String> lost, Set<String
   /** Whether the member has finished acting on that view. */
   public boolean hasSettled(String name, long view) {
     return settled.getOrDefault(name, -1L) >= view;
+  }
+
+  /**
+   * Whether most seats of a group of {@code view} have finished acting on the view of that number,
+   * or are declared. An unconfirmed member cannot speak for the node that it has replaced.
+   */
+  public boolean majorityHasSettled(View view, Group group, long number) {
+    int count = 0;
+    for (String seat : group.seats()) {
+      if (declared.contains(seat)
+          || (hasSettled(seat, number) && !view.unconfirmed().containsKey(seat))) {
+        count++;
+      }
+    }
+    return count >= group.majority();
   }
 
   /** Whether the member is no longer expected back. */

@@ -40,7 +40,7 @@ final class Round {
       Seatholder node = new Seatholder(name, zone, view, conditions);
       nodes.put(name, node);
       // A seat raises the majority at once, so it must not go to a node that cannot serve yet.
-      if (node.staying && conditions.hasSettled(name, 1)) {
+      if (node.staying && conditions.hasSettled(name, 1) && !view.unconfirmed().containsKey(name)) {
         candidates.add(node);
       }
     }
@@ -76,11 +76,8 @@ final class Round {
   }
 
   private boolean isSettled(Group group) {
-    int settled = 0;
-    for (String seat : group.seats()) {
-      if (conditions.hasSettled(seat, group.since()) || conditions.declared().contains(seat)) {
-        settled++;
-      } else if (group.homes().contains(seat) && !conditions.isGone(seat)) {
+    for (String home : group.homes()) {
+      if (!conditions.hasSettled(home, group.since()) && !conditions.isGone(home)) {
         return false;
       }
     }
@@ -88,7 +85,8 @@ final class Round {
     boolean stateIsAccountedFor =
         group.homes().stream().anyMatch(home -> conditions.hasSettled(home, group.since()))
             || conditions.declared().containsAll(group.homes());
-    return group.seats().isEmpty() || (settled >= group.majority() && stateIsAccountedFor);
+    return group.seats().isEmpty()
+        || (conditions.majorityHasSettled(view, group, group.since()) && stateIsAccountedFor);
   }
 
   private void repair(Seats group) {

@@ -17,6 +17,8 @@ import java.util.TreeSet;
  *     its seats have moved
  * @param leaving members that are giving up their seats
  * @param declared members that an operator says are gone for good, so that nothing waits for them
+ * @param unconfirmed members that have replaced a node of the same name which may still be running,
+ *     each with the number of the view in which it did. They count towards no majority of a group
  * @param groups one for each shard; their number never changes
  */
 public record View(
@@ -24,18 +26,23 @@ public record View(
     Map<String, Member> members,
     Set<String> leaving,
     Set<String> declared,
+    Map<String, Long> unconfirmed,
     List<Group> groups) {
+  /** Every view's number fits in so many bits. */
+  public static final int NUMBER_BITS = 33;
+
   /** Makes the collections immutable, in an order that is the same on every node. */
   public View {
     members = Collections.unmodifiableMap(new LinkedHashMap<>(new TreeMap<>(members)));
     leaving = Collections.unmodifiableSet(new TreeSet<>(leaving));
     declared = Collections.unmodifiableSet(new TreeSet<>(declared));
+    unconfirmed = Collections.unmodifiableMap(new TreeMap<>(unconfirmed));
     groups = List.copyOf(groups);
   }
 
-  /** A view in which nobody is declared gone. */
+  /** A view in which nobody is declared gone or unconfirmed. */
   public View(long number, Map<String, Member> members, Set<String> leaving, List<Group> groups) {
-    this(number, members, leaving, Set.of(), groups);
+    this(number, members, leaving, Set.of(), Map.of(), groups);
   }
 
   /** The shard of a key: the same on every node, in every view and in every release. */

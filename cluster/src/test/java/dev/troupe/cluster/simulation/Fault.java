@@ -39,5 +39,7 @@ public enum Fault {
   /** A new machine starts. */
   JOIN,
   /** A node is asked to leave. */
-  DRAIN
+  DRAIN,
+  /** Machines are cut off, and replaced under the same names while they go on running. */
+  NAMESAKE
 }

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation;
 
+import dev.troupe.cluster.membership.Location;
 import dev.troupe.cluster.view.Address;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -20,6 +21,10 @@ public final class Machine {
   private long slowDiskUntil;
   private long hungDiskUntil;
   private int starts;
+  private int generation;
+  private int boots;
+  private int disks;
+  private boolean replaced;
   private boolean retired;
   private boolean powered;
 
@@ -64,6 +69,21 @@ public final class Machine {
     return retired;
   }
 
+  /** Whether another machine has taken its name. */
+  public boolean isReplaced() {
+    return replaced;
+  }
+
+  /** Whether it has replaced another machine. */
+  public boolean isReplacement() {
+    return generation > 0;
+  }
+
+  /** Whether it, or its disk, is not the first that its node has had. */
+  public boolean hasNewHardware() {
+    return isReplacement() || disks > 0;
+  }
+
   /** The node that runs here. */
   public SimulatedNode node() {
     if (node == null) {
@@ -77,8 +97,11 @@ public final class Machine {
     return type.cast(stores.computeIfAbsent(type, _ -> empty.get()));
   }
 
-  /** Boots a new incarnation. */
+  /** Boots a new incarnation. A machine that has been replaced stays down. */
   public void start() {
+    if (replaced) {
+      return;
+    }
     if (node != null || retired) {
       throw new IllegalStateException(this + " is running or has retired");
     }
@@ -93,6 +116,7 @@ public final class Machine {
 
   /** Stops the node without a word to its peers, and drops what was not synced. */
   public void crash() {
+    boots++;
     stop("crash", false);
   }
 
@@ -123,6 +147,13 @@ public final class Machine {
   /** Gives a stopped machine an empty disk. */
   public void emptyDisk() {
     replaceDisk("empty disk", new LinkedHashMap<>());
+    disks++;
+  }
+
+  /** Gives a stopped machine a copy of another's disk, as a crash would leave it now. */
+  public void restoreSnapshotOf(Machine other) {
+    replaceDisk("snapshot", copyOf(other.stores));
+    stores.values().forEach(store -> store.crash(simulation.random()));
   }
 
   /** Gives a stopped machine a new address, as a container gets at each start. */
@@ -144,6 +175,22 @@ public final class Machine {
   public void hangDisk(Duration duration) {
     simulation.fault("hung disk", this + " for " + duration.toMillis() + " ms");
     hungDiskUntil = simulation.now() + duration.toNanos();
+  }
+
+  Machine makeSuccessor() {
+    replaced = true;
+    retired = true;
+    var successor = new Machine(simulation, index);
+    successor.address = address;
+    successor.starts = starts;
+    successor.generation = generation + 1;
+    return successor;
+  }
+
+  /** Only starts of one name are ever compared, so counters will do for fingerprints. */
+  Location location() {
+    long machine = (long) generation << 32;
+    return new Location(machine + boots, address.port(), disks, machine + disks);
   }
 
   /** Whether its kernel answers, as it does after a kill. */

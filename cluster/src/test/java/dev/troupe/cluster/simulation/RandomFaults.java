@@ -77,6 +77,7 @@ final class RandomFaults {
       case CRASH_TWO -> machines.subList(0, 2).forEach(machine -> crash(machine, duration()));
       case CRASH_ALL -> machines.forEach(machine -> crash(machine, between(100, 5_000)));
       case QUICK_RESTART -> crash(one, between(1, 1_000));
+      case NAMESAKE -> new Namesakes(simulation, this::beforeTheEnd).strike(machines);
       case JOIN -> join();
       case DRAIN -> ifRunning(one, simulation.scenario()::drain);
     }

@@ -32,9 +32,9 @@ public interface Scenario {
     return Duration.ofSeconds(30);
   }
 
-  /** The faults that a trial may draw. */
+  /** The faults that a trial may draw. Namesakes need real membership. */
   default Set<Fault> faults() {
-    return EnumSet.allOf(Fault.class);
+    return EnumSet.complementOf(EnumSet.of(Fault.NAMESAKE));
   }
 
   /**
@@ -43,6 +43,14 @@ public interface Scenario {
    */
   default boolean mayLoseDisk(Machine machine) {
     return true;
+  }
+
+  /**
+   * Whether a running machine may be {@linkplain Simulation#replace replaced}. If so, it is at
+   * once. Its disk is lost with it, but only later.
+   */
+  default boolean mayReplace(Machine machine) {
+    return false;
   }
 
   /**

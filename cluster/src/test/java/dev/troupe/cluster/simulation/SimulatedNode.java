@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation;
 
+import dev.troupe.cluster.membership.Platform;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
@@ -9,6 +10,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -99,6 +101,13 @@ public final class SimulatedNode implements Hosts {
   /** Its machine's small files. */
   public Disk disk() {
     return disk;
+  }
+
+  /** Where it runs, as membership sees that. The machines' times of day differ by up to 2 s. */
+  public Platform platform() {
+    Instant start = Instant.parse("2030-01-01T00:00:00Z").plusSeconds(machine.index() % 3);
+    return new Platform(
+        machine.location(), Optional.empty(), () -> start.plusNanos(simulation.now()));
   }
 
   /** The newest view that was published here. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class Simulation {
   private final SplittableRandom random;
   private final Network network;
   private final List<Machine> machines = new ArrayList<>();
+  private final List<Machine> replaced = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
   private @Nullable Scenario scenario;
   private @Nullable Throwable reported;
@@ -71,6 +73,19 @@ public final class Simulation {
     return machine;
   }
 
+  /**
+   * Makes a new machine, with an empty disk, that has the name and the address of {@code original}
+   * and is yet to be started. The original counts as retired, but its node runs until it is
+   * stopped.
+   */
+  public Machine replace(Machine original) {
+    fault("replace", original);
+    Machine successor = original.makeSuccessor();
+    machines.set(original.index(), successor);
+    replaced.add(original);
+    return successor;
+  }
+
   /** The machines that have not retired, whether running or not. */
   public List<Machine> machines() {
     return machines.stream().filter(machine -> !machine.isRetired()).toList();
@@ -86,9 +101,9 @@ public final class Simulation {
     return machine(Integer.parseInt(name.substring(1)));
   }
 
-  /** The nodes that are running, paused ones included. */
+  /** The nodes that are running, paused and replaced ones included. */
   public List<SimulatedNode> nodes() {
-    return machines.stream().filter(Machine::isRunning).map(Machine::node).toList();
+    return allMachines().filter(Machine::isRunning).map(Machine::node).toList();
   }
 
   /** What connects the machines. */
@@ -262,7 +277,11 @@ public final class Simulation {
   }
 
   @Nullable Machine machineAt(Address address) {
-    return machines.stream().filter(m -> m.address().equals(address)).findFirst().orElse(null);
+    return allMachines().filter(m -> m.address().equals(address)).findFirst().orElse(null);
+  }
+
+  private Stream<Machine> allMachines() {
+    return Stream.concat(machines.stream(), replaced.reversed().stream());
   }
 
   /** A time in nanoseconds, as likely to fall in any order of magnitude of the range. */

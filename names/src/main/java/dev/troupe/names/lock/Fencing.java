@@ -1,6 +1,7 @@
 package dev.troupe.names.lock;
 
 import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Question;
@@ -11,8 +12,14 @@ import java.util.function.Consumer;
 /**
  * Draws one fencing token: reads the highest from a majority, and writes the next to a majority.
  * The token may be used only if the hold is still valid after that, so any later holder reads it.
+ *
+ * <p>A replica that has restarted has forgotten the tokens, and a group that has changed twice may
+ * share no majority with the one that stored them. Both take a newer view. So a token begins with
+ * the number of the newest view that the holder or any of its majority has seen.
  */
 public final class Fencing {
+  private static final int COUNT_BITS = Long.SIZE - 1 - View.NUMBER_BITS;
+
   private final Site site;
   private final Shard shard;
   private final Group group;
@@ -29,11 +36,21 @@ public final class Fencing {
   /** Gives {@code then} a token for the hold's whole shard, or nothing if this try has failed. */
   public static void draw(Site site, Hold hold, Consumer<OptionalLong> then) {
     var fencing = new Fencing(site, hold, then);
-    fencing.raise(0, fencing::write);
+    fencing.raise(floorOf(site.view()), fencing::write);
+  }
+
+  /** A number above every token that begins with an older view. */
+  static long floorOf(View view) {
+    return view.number() << COUNT_BITS;
   }
 
   private void write() {
     long token = highest + 1;
+    if (token >> COUNT_BITS != highest >> COUNT_BITS) {
+      // The shard has used up this view's billion tokens, and must not take those of the next.
+      then.accept(OptionalLong.empty());
+      return;
+    }
     raise(token, () -> then.accept(OptionalLong.of(token)));
   }
 
@@ -54,7 +71,10 @@ public final class Fencing {
       if (replica == null) {
         poll.count(false);
       } else {
-        site.ask(replica, new Question.Fence(atLeast), answer -> poll.count(note(answer)));
+        site.ask(
+            replica,
+            new Question.Fence(shard.number(), atLeast),
+            answer -> poll.count(note(answer)));
       }
     }
   }

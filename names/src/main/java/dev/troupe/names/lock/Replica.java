@@ -33,7 +33,7 @@ public final class Replica {
   }
 
   private static final long FOUNDING_VIEW = 1;
-  private static final int TOKENS_PER_VIEW_BITS = 32;
+  private static final long TO_BE_CONFIRMED = 3 * Terms.AT_REPLICA;
 
   private final Site site;
   private final Listener listener;
@@ -46,7 +46,8 @@ public final class Replica {
   private final List<Tenant> running = new ArrayList<>();
   private long servesFrom = Long.MAX_VALUE;
 
-  private long fencingToken;
+  /** The highest fencing token of each shard. */
+  private final Map<Integer, Long> tokens = new HashMap<>();
 
   public Replica(Site site, Listener listener) {
     this.site = site;
@@ -60,12 +61,17 @@ public final class Replica {
     return settlement.settled();
   }
 
-  /** Whether the leases that an earlier start of this node gave have surely run out. */
+  /** Whether no holder can count on the leases of an earlier start of this node any more. */
   public boolean isServing() {
-    return site.now() >= servesFrom;
+    return site.now() >= servesFrom && !site.view().unconfirmed().containsKey(site.self().name());
   }
 
-  /** When {@link #isServing} comes true, by the site's clock. */
+  /** Whether it serves, or has stayed unconfirmed for so long that other nodes must be away. */
+  public boolean isReady() {
+    return isServing() || site.now() - servesFrom > TO_BE_CONFIRMED;
+  }
+
+  /** When {@link #isServing} comes true at the earliest, by the site's clock. */
   public long servesFrom() {
     return servesFrom;
   }
@@ -111,14 +117,14 @@ public final class Replica {
 
   public Answer answer(NodeId from, Question.ToReplica question) {
     long now = site.now();
-    if (now < servesFrom) {
+    if (!isServing()) {
       return Plain.UNSURE;
     }
     return switch (question) {
       case Question.Petition petition -> rule(from, petition, now);
       case Question.Find(String name) ->
           grantsOf(name).find(Spelling.of(name), now, site.view().number());
-      case Question.Fence(long atLeast) -> fence(atLeast);
+      case Question.Fence(int shard, long atLeast) -> fence(shard, atLeast);
     };
   }
 
@@ -180,10 +186,9 @@ public final class Replica {
   }
 
   /** A restart forgets the token, but it also brings a newer view, and so a higher floor. */
-  private Answer fence(long atLeast) {
-    long floor = site.view().number() << TOKENS_PER_VIEW_BITS;
-    fencingToken = Math.max(fencingToken, Math.max(floor, atLeast));
-    return new Answer.Token(fencingToken);
+  private Answer fence(int shard, long atLeast) {
+    long floor = Fencing.floorOf(site.view());
+    return new Answer.Token(tokens.merge(shard, Math.max(floor, atLeast), Math::max));
   }
 
   private @Nullable Tenant liveTenant(NodeId node, long lease, long now) {

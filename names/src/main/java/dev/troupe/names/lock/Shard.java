@@ -37,6 +37,10 @@ final class Shard {
     bench = new Bench(site.view(), site.view().group(number));
   }
 
+  int number() {
+    return number;
+  }
+
   Bench bench() {
     return bench;
   }

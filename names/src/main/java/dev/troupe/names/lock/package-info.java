@@ -6,7 +6,7 @@
  *
  * <p>A replica grants a name to one node at a time, under that node's lease. A hold is valid while
  * a majority of its grants are under leases that, by the holder's more cautious clock, still run.
- * The rest is five rules, without any one of which the model in {@code verify} finds two holders:
+ * The rest is six rules, without any one of which the model in {@code verify} finds two holders:
  *
  * <ol>
  *   <li>A lease that has expired never revives ({@code Tenant}).
@@ -16,6 +16,9 @@
  *   <li>A renewal counts only once the holder has the view that the replica had ({@code Lease}).
  *   <li>A group gains or loses one seat, and changes again only when a majority has not renewed a
  *       lease under an older view for a whole term ({@code Settlement}).
+ *   <li>A replica whose last start may still be running grants nothing, and does not count as
+ *       settled, until a majority of the other seats have settled a view without that start ({@code
+ *       Replica}, and {@code Replacements} in membership).
  * </ol>
  */
 package dev.troupe.names.lock;

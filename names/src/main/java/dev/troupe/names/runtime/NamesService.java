@@ -149,10 +149,11 @@ public final class NamesService implements Names, AutoCloseable {
 
   /**
    * Completes once this node grants names. It does not for 3 s after it joins, so a rolling restart
-   * must wait for this before it takes down the next node.
+   * must wait for this before it takes down the next node. Nodes that are away may keep a
+   * replacement from granting names, but delay this by only 9 s.
    */
   public CompletableFuture<Boolean> whenServing() {
-    return desk.request(request -> when(protocol.replica::isServing, () -> request.succeed(true)));
+    return desk.request(request -> when(protocol.replica::isReady, () -> request.succeed(true)));
   }
 
   /**

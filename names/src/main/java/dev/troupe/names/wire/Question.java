@@ -23,7 +23,7 @@ public sealed interface Question {
   record Find(String name) implements ToReplica {}
 
   /** Raise your fencing token to at least this, and tell what it is then. */
-  record Fence(long atLeast) implements ToReplica {}
+  record Fence(int shard, long atLeast) implements ToReplica {}
 
   /**
    * Which process of yours holds the name? If {@code caching}, recall it before it lets go alive.

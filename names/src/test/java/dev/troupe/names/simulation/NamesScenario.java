@@ -3,12 +3,15 @@ package dev.troupe.names.simulation;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
+import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.membership.Operator;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.View;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,24 +44,44 @@ public final class NamesScenario extends NamesLoad {
     super.boot(node);
     List<Address> seeds = simulation.machines().stream().limit(3).map(Machine::address).toList();
     var settings = MembershipSettings.of(seeds).withShards(SHARDS).withRepairAfter(repairAfter);
-    node.install(
+    Membership membership =
+        node.install(
             Membership.NAME,
             MembershipMessage.class,
             host ->
                 new Membership(
                     host,
                     node.disk(),
+                    node.platform(),
                     settings,
                     view -> publish(node, view),
                     protocolOf(node).replica::settledView,
-                    _ -> restart(node)))
-        .init(founders);
+                    _ -> restart(node)));
+    if (!node.machine().isReplacement()) {
+      membership.init(founders);
+    }
   }
 
   /** Names keep nothing on a disk, and membership is tried with lost disks by itself. */
   @Override
   public boolean mayLoseDisk(Machine machine) {
     return false;
+  }
+
+  @Override
+  public boolean mayReplace(Machine machine) {
+    return true;
+  }
+
+  @Override
+  public Set<Fault> faults() {
+    return EnumSet.allOf(Fault.class);
+  }
+
+  @Override
+  public void onHealed() {
+    super.onHealed();
+    Operator.begin(simulation, () -> {});
   }
 
   @Override

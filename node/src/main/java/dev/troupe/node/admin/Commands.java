@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 /** Carries out operators' requests, from this node's endpoint or through another node. */
 public final class Commands implements AutoCloseable {
   /** Those that change something. */
-  static final Set<String> ORDERS = Set.of("drain", "down");
+  static final Set<String> ORDERS = Set.of("drain", "down", "confirm");
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
@@ -110,6 +110,7 @@ public final class Commands implements AutoCloseable {
       case "get" -> Value.of(subject, request.required("key"), request.limit());
       case "risk" -> risk(request);
       case "down" -> down(request);
+      case "confirm" -> confirm();
       case "drain" -> drain(request.required("node"));
       default -> throw Refusal.unknown("There is no command '" + request.command() + "'");
     };
@@ -131,6 +132,12 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has told node {} to leave the cluster", self);
     Refusal.await(retirement.get(), FOR_AN_ORDER, self + " is still leaving. See 'status'");
     return Map.of("left", self);
+  }
+
+  private Object confirm() {
+    LOG.warn("An operator has confirmed that no other node {} is running", subject.name());
+    subject.membership().confirm();
+    return Map.of("confirmed", subject.name());
   }
 
   private Risk risk(Request request) {

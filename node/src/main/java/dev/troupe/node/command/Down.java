@@ -6,7 +6,6 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Scanner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -31,18 +30,12 @@ final class Down extends Operation {
     PrintWriter err = command.commandLine().getErr();
     err.println("Declaring " + list + " down cannot be undone.");
     risk.warnings().forEach(err::println);
-    if (!yes && !isConfirmed(list, err)) {
-      throw new IllegalArgumentException("Not confirmed, so nothing was done");
+    if (!yes) {
+      demandTyping(list, "they cannot be running");
     }
     show(
         target.order("down", Map.of("nodes", list, "confirm", list)),
         () -> say("Removed from the cluster: %s", list));
     return 0;
-  }
-
-  private static boolean isConfirmed(String list, PrintWriter err) {
-    err.println("If you have made sure that they cannot be running, type: " + list);
-    var input = new Scanner(System.in);
-    return input.hasNextLine() && input.nextLine().strip().equals(list);
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.node.command;
 import dev.troupe.node.admin.Json;
 import java.io.PrintWriter;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
@@ -43,6 +44,18 @@ abstract class Operation implements Callable<Integer> {
 
   final void say(Table table) {
     table.lines().forEach(line -> say("%s", line));
+  }
+
+  /** Goes on only if the operator types {@code text}, to say that the claim is true. */
+  final void demandTyping(String text, String claim) {
+    command
+        .commandLine()
+        .getErr()
+        .println("If you have made sure that " + claim + ", type: " + text);
+    var input = new Scanner(System.in);
+    if (!input.hasNextLine() || !input.nextLine().strip().equals(text)) {
+      throw new IllegalArgumentException("Not confirmed, so nothing was done");
+    }
   }
 
   private PrintWriter out() {

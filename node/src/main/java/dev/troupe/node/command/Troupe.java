@@ -22,7 +22,8 @@ import picocli.CommandLine.ScopeType;
       Get.class,
       Page.class,
       Drain.class,
-      Down.class
+      Down.class,
+      Confirm.class
     })
 public final class Troupe {
   @Option(

@@ -17,6 +17,7 @@ public enum Setting {
   ADMIN_ADDRESS("admin.address"),
   ADMIN_TOKEN("admin.token"),
   METRICS_TOKEN("metrics.token"),
+  MACHINE("machine"),
   FOUNDERS("founders"),
   SHARDS("shards"),
   REPAIR_AFTER_S("repair-after-s"),

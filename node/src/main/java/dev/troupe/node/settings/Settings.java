@@ -40,6 +40,7 @@ public record Settings(
       Address bind,
       List<Address> seeds,
       Optional<Tls> tls,
+      Optional<String> machine,
       Optional<Integer> founders) {}
 
   /** Where the admin endpoint listens, and the files of its tokens. */
@@ -87,6 +88,7 @@ public record Settings(
             sheet.get(Setting.BIND, Address::parse).orElse(given.get()),
             seeds,
             tls(sheet),
+            sheet.get(Setting.MACHINE, String::strip),
             founders));
   }
 

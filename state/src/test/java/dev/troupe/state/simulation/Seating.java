@@ -155,7 +155,7 @@ final class Seating implements Seats {
   }
 
   private void announce(List<Group> groups) {
-    View next = new View(view.number() + 1, members, leaving, declared, groups);
+    View next = new View(view.number() + 1, members, leaving, declared, Map.of(), groups);
     view = next;
     simulation.note("view " + next.number(), groups.stream().map(Group::seats).toList());
     for (SimulatedNode node : simulation.nodes()) {

@@ -8,6 +8,7 @@ import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -16,6 +17,7 @@ import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +51,8 @@ public final class MembershipScenario implements Scenario {
   private final Set<String> draining = new HashSet<>();
   private final Set<String> destroyed = new TreeSet<>();
   private final Map<String, Integer> votersAtCrash = new HashMap<>();
+  private final Set<String> replacements = new HashSet<>();
+  private boolean mayHaveLostViews;
   private int founders;
 
   /** With a setup drawn from the seed. */
@@ -98,11 +102,12 @@ public final class MembershipScenario implements Scenario {
                 new Membership(
                     host,
                     ambush.diskOf(node),
+                    node.platform(),
                     settings,
                     view -> use(node, view, settled),
                     () -> Math.min(settled.get(), tenants.settledView(node)),
                     _ -> restart(node)));
-    if (setup.allFound() || node.machine().index() == 0) {
+    if ((setup.allFound() || node.machine().index() == 0) && !node.machine().isReplacement()) {
       membership.init(founders);
     }
   }
@@ -114,8 +119,14 @@ public final class MembershipScenario implements Scenario {
   }
 
   @Override
+  public Set<Fault> faults() {
+    return EnumSet.allOf(Fault.class);
+  }
+
+  @Override
   public void onHealed() {
     ambush.end();
+    Operator.begin(simulation, this::onConfirming);
   }
 
   @Override
@@ -130,9 +141,35 @@ public final class MembershipScenario implements Scenario {
     lost.add(machine.name());
     boolean bearable = lost.size() <= fewestVoters() / 2 && tenants.mayLoseDisk(machine);
     if (bearable) {
+      replacements.remove(machine.name());
       behind.add(machine.name());
     }
     return bearable;
+  }
+
+  /**
+   * Any number may be replaced, since the cluster can tell that they were. It cannot tell that of
+   * other lost disks, so beside one of those the usual limit holds.
+   */
+  @Override
+  public boolean mayReplace(Machine machine) {
+    if (!mayLoseDisk(machine)) {
+      if (!destroyed.isEmpty() || !replacements.containsAll(behind)) {
+        return false;
+      }
+      behind.add(machine.name());
+      mayHaveLostViews = true;
+    }
+    replacements.add(machine.name());
+    return true;
+  }
+
+  /** With most voters' disks gone, the operator's word gives up the views that only they had. */
+  private void onConfirming() {
+    if (mayHaveLostViews) {
+      history.forgetViews();
+      mayHaveLostViews = false;
+    }
   }
 
   @Override
@@ -185,6 +222,7 @@ public final class MembershipScenario implements Scenario {
           "the wrong nodes vote: %s",
           status);
     }
+    check(view.unconfirmed().isEmpty(), "some members do not count yet in %s", view);
     check(view.members().size() == machines.size(), "the dead are still in %s", view);
     check(
         Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups()),
@@ -202,7 +240,9 @@ public final class MembershipScenario implements Scenario {
     }
     history.used(node.id(), view);
     node.publish(view);
-    behind.remove(name);
+    if (!node.machine().isReplaced()) {
+      behind.remove(name);
+    }
     if (!isStaying(node.machine())) {
       leave(node);
     }

@@ -46,7 +46,9 @@ class RivalFoundingsTest {
       node.install(
           Membership.NAME,
           MembershipMessage.class,
-          host -> new Membership(host, node.disk(), settings, node::publish, () -> 0, _ -> {}));
+          host ->
+              new Membership(
+                  host, node.disk(), node.platform(), settings, node::publish, () -> 0, _ -> {}));
     }
 
     @Override

@@ -51,6 +51,13 @@ public final class ViewHistory {
     declared.add(name);
   }
 
+  /** The history may go on from an earlier view, as after the loss of most voters' disks. */
+  public void forgetViews() {
+    views.clear();
+    groups.clear();
+    ended.clear();
+  }
+
   /** The view with the highest number. */
   public Optional<View> newest() {
     return Optional.ofNullable(views.lastEntry()).map(Map.Entry::getValue);

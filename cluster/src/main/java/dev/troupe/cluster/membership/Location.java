@@ -1,0 +1,20 @@
+package dev.troupe.cluster.membership;
+
+/**
+ * Where one start of a node runs, as fingerprints of things that two running nodes cannot share. A
+ * name, an address and the content of a disk are not among them, since all three can be copied to
+ * another machine. A fingerprint that cannot be taken must be a random number.
+ *
+ * @param boot the running operating system; it changes when the machine reboots
+ * @param port the port that the node listens on, within that boot
+ * @param folder the data folder that the node has locked, within that boot
+ * @param hardware the machine together with that folder; it outlives a reboot
+ */
+public record Location(long boot, long port, long folder, long hardware) {
+  /** Whether a node that runs here proves, by running, that the node which ran there has ended. */
+  boolean excludes(Location there) {
+    return boot == there.boot
+        ? port == there.port || folder == there.folder
+        : hardware == there.hardware;
+  }
+}

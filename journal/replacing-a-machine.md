@@ -1,0 +1,58 @@
+# Replacing a machine that may still be running
+
+## The problem
+
+A seat belonged to a node's name, and a new start of that name counted 3 s after it was admitted. That is right only if the old start has ended.
+With seven real nodes, three cut off and one of those started elsewhere as the operations guide said, both sides had three of a group's five seats,
+and two holders answered for as long as we watched. The same went for the voters: a restart of the cluster counted them by name.
+
+No check had found it, because in the simulator and in `bin/verify faults` a node could start only after its last start had ended. The documents
+listed that as an assumption, and so it was never tested. But an orchestrator replaces a silent machine without asking.
+
+## What cannot be done
+
+Three of five seats lose power and come back with their disks. Or: three of five are cut off, and snapshots of their disks are started on other
+machines. The remaining two nodes get the same messages in both cases, and must go on in the first and wait in the second. So no protocol
+among the nodes can be enough. Some evidence has to come from the machine itself.
+
+## Options
+
+These were weighed by reasoning, except where there are numbers.
+
+| Option | Why not, or why |
+| --- | --- |
+| A random id in the data folder | A snapshot has the same id |
+| The same address | A DNS name follows the replacement. The code believed that "two nodes cannot listen at one address" |
+| A counter on the disk that peers have seen | It exposes a snapshot from before the cut, but not one from after |
+| Seats serve only under a lease from the voters | Names would stop on the smaller side of every cut and whenever there is no leader, and the voters would have the same problem among themselves |
+| The other seats fence the old start off | It needs no evidence, but it needs a majority of the *other* seats. Alone, it would make every power cut wait for an operator |
+| Evidence from the operating system | It covers any number of restarts, but no replacement |
+| **Both** | Evidence where there is some, fencing where there is none, and an operator where neither works |
+
+**Evidence** is something that two running nodes cannot share: a port or a locked folder within one boot, or the same hardware in another boot.
+Each start's fingerprints (`Location`) are kept with the view, so the evidence does not depend on what the new start finds on its disk. That is why
+a node that is wiped and started in place needs nobody. A note of an orderly stop in the folder covers volumes that move between hosts.
+
+After a reboot the hardware alone would do in theory. We ask for the same folder too, down to its inode and its time of birth, because virtual
+machines from one image can share `/etc/machine-id` and even the address of a network card. A fingerprint that cannot be read is random. So in a
+container that can see no hardware a power cut waits for an operator, unless `machine` is set, and the node warns of that at its start.
+
+**Fencing** needed no new message. Seats already report a view as *settled* once no holder can count a lease of theirs under an older one. The leader marks
+the new start as unconfirmed, and clears the mark when a majority of other seats has settled in each of its groups. An unconfirmed seat does not count
+for a group's next step either; otherwise the group could walk away from the old majority in two steps.
+
+The mark is for the whole node, not for each group. One stuck group therefore keeps the node from granting names in all its groups. That is as if it
+were still dead, and lasts only while three seats of some group are away. It saves a second mechanism.
+
+## Fencing tokens
+
+A token begins with a view's number. It fell in two ways.
+
+- The number came from the replicas' views. Majorities two steps apart need not overlap, so three replicas that were 9 ms late gave a new holder a lower
+  token. Now the holder's view counts too.
+- A restore of all disks brings back an old view, and only the time of day knows better. So a restart of the cluster now jumps to a count of quarters
+  of a second, which is ahead of every view since a leader makes at most one in that time. The first idea, the larger of that count and the old leap of
+  1,000, fails: restarts in quick succession leap ahead of the clock. The leap is now only for a clock that is behind.
+
+Views thus take 33 bits, which leaves 30 for tokens within a view. Each shard now counts by itself, and refuses once it has used them up; before,
+the count would have run silently into the next view's range.
