@@ -79,8 +79,17 @@ public final class Network {
   public Damage delay(Machine machine, Duration most) {
     return damage(
         "delay of up to " + most.toMillis() + " ms at " + machine,
-        (from, to) ->
-            from == machine || to == machine ? simulation.random().nextLong(most.toNanos()) : 0);
+        new Effect() {
+          @Override
+          public long on(Machine from, Machine to) {
+            return touches(from, to) ? simulation.random().nextLong(most.toNanos()) : 0;
+          }
+
+          @Override
+          public boolean touches(Machine from, Machine to) {
+            return from == machine || to == machine;
+          }
+        });
   }
 
   /** Resets every connection of a machine. */

@@ -135,6 +135,11 @@ public final class SimulatedNode implements Hosts {
     return isPaused() || !running ? stillSince : simulation.now();
   }
 
+  /** The true time at which its last pause ended or will end, or 0. */
+  public long awakeSince() {
+    return pausedUntil;
+  }
+
   /** Runs none of its steps for a while. Its clock goes on. */
   public void pause(Duration duration) {
     simulation.fault("pause", this + " for " + duration.toMillis() + " ms");

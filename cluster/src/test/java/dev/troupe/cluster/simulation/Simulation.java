@@ -285,7 +285,7 @@ public final class Simulation {
   }
 
   /** A time in nanoseconds, as likely to fall in any order of magnitude of the range. */
-  long between(Duration least, Duration most) {
+  public long between(Duration least, Duration most) {
     double ratio = (double) most.toNanos() / least.toNanos();
     return (long) (least.toNanos() * StrictMath.pow(ratio, random.nextDouble()));
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,7 @@ class WatchesThroughAHealTest {
   private final List<Monitor> monitors = new ArrayList<>();
 
   private Monitor monitor = new Monitor();
+  private BiConsumer<Pid<Integer>, Integer> send = Pid::send;
   private long sentAt;
 
   @AfterEach
@@ -72,6 +74,21 @@ class WatchesThroughAHealTest {
         "z,RECEIVER_PAUSED"
   })
   void aMessageArrivesOrTheMonitorThatWasThereBeforeItFires(String receiverName, Fault fault) {
+    talkThrough(fault, receiverName);
+  }
+
+  /** The caller's end may still refuse watches, and so fail the call, when the other takes them. */
+  @ParameterizedTest
+  @CsvSource({"a", "z"})
+  void soDoesTheRequestOfACall(String receiverName) {
+    send =
+        (receiver, number) -> {
+          var _ = receiver.ask(_ -> number, Duration.ofMinutes(1));
+        };
+    talkThrough(Fault.CUT, receiverName);
+  }
+
+  private void talkThrough(Fault fault, String receiverName) {
     Side from = start("m");
     Side to = start(receiverName);
     from.node.keep(to.node);
@@ -119,7 +136,7 @@ class WatchesThroughAHealTest {
           }
           if ((renewed && !monitor.fired) || sentAt != world.millis()) {
             sentAt = world.millis();
-            receiver.send(monitors.size());
+            send.accept(receiver, monitors.size());
             monitors.add(monitor);
           }
           return false;

@@ -167,7 +167,9 @@ final class Call<R> extends Phantom<R> {
     }
     try {
       M message = request.apply(this);
-      if (outcome.get() == null) {
+      // A call can fail at once while the other node already holds watches on the caller. Unless
+      // the request goes out all the same, a watcher there would miss a message without a signal.
+      if (outcome.get() == null || to instanceof Pid) {
         turn.send(to, message);
       }
     } catch (RuntimeException | Error refused) {

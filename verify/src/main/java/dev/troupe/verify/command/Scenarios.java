@@ -3,6 +3,7 @@ package dev.troupe.verify.command;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
+import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.NamesScenario;
@@ -22,6 +23,7 @@ final class Scenarios {
   static Map<String, Function<Simulation, Scenario>> all() {
     var all = new LinkedHashMap<String, Function<Simulation, Scenario>>();
     all.put("streams", StreamScenario::new);
+    all.put("processes", ProcessScenario::new);
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
     all.put("siege", SiegeScenario::new);

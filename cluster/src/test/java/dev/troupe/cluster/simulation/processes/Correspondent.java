@@ -1,0 +1,166 @@
+package dev.troupe.cluster.simulation.processes;
+
+import static dev.troupe.cluster.simulation.Violation.check;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Undelivered;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process that answers calls and reports all that it sees to the {@link History}. If it has a
+ * pace, it also takes the {@link Initiative}.
+ */
+public class Correspondent implements Behavior<Message> {
+  /** Where it runs. */
+  protected final SimulatedNode node;
+
+  /** Its source of chance. */
+  protected final Simulation simulation;
+
+  private final History history;
+  private final @Nullable Duration pace;
+  private @Nullable Participant participant;
+  private @Nullable Initiative initiative;
+
+  /** {@code pace} is the mean time between its own actions, or null if it only answers. */
+  public Correspondent(History history, SimulatedNode node, @Nullable Duration pace) {
+    this.history = history;
+    this.simulation = history.simulation;
+    this.node = node;
+    this.pace = pace;
+  }
+
+  /** Runs at the end of its start. */
+  protected void onStarted(Context<Message> self) {}
+
+  /** Whether it has postponed the note that it is handling. */
+  protected boolean postpones(Context<Message> self) {
+    return false;
+  }
+
+  /** Runs after it has handled a note. */
+  protected void afterNote(Context<Message> self) {}
+
+  /** Runs in its stop hook. */
+  protected void onStopping(Context<Message> self, Reason reason) {}
+
+  /** From now on it acts under a name. */
+  protected final void holds(String name, boolean isKept) {
+    participant().isKept = isKept;
+    history.onNamed(participant(), name);
+  }
+
+  /** What the history knows of it. */
+  protected final Participant participant() {
+    return Objects.requireNonNull(participant);
+  }
+
+  /** Its calls that have not ended. */
+  protected final int openCalls() {
+    return (int) participant().watches.stream().filter(it -> it.kind == Watch.Kind.CALL).count();
+  }
+
+  /** Runs the body of any handler or callback. */
+  protected final void handle(Runnable body) {
+    simulation.guard(() -> history.onAct(participant()));
+    runMayBlock(body);
+  }
+
+  @Override
+  public final void onStart(Context<Message> self) {
+    participant = history.add(node, self.pid());
+    self.trapExits(true);
+    handle(
+        () -> {
+          onStarted(self);
+          if (pace != null) {
+            initiative = new Initiative(history, participant(), pace, this::handle);
+            initiative.begin(self);
+          }
+        });
+  }
+
+  @Override
+  public final void onMessage(Context<Message> self, Message message) {
+    handle(
+        () -> {
+          if (message instanceof Message.Note note) {
+            onNote(self, note);
+          } else if (initiative != null) {
+            initiative.onMessage(self, message);
+          }
+        });
+  }
+
+  @Override
+  public final void onDown(Context<Message> self, Down down) {
+    handle(() -> Objects.requireNonNull(initiative).onDown(self, down));
+  }
+
+  @Override
+  public final void onExit(Context<Message> self, Exit exit) {
+    handle(
+        () -> {
+          history.links.onExit(participant(), exit);
+          if (initiative != null) {
+            initiative.afterSignal(self, exit.reason());
+          }
+        });
+  }
+
+  @Override
+  public final void onUndelivered(Context<Message> self, Undelivered undelivered) {
+    handle(
+        () -> {
+          Send send = history.deliveries.get(((Message.Note) undelivered.message()).id());
+          check(send.sender == participant, "P1: %s came back to %s", send, participant);
+          history.deliveries.onUndelivered(send);
+        });
+  }
+
+  @Override
+  public final void onStop(Context<Message> self, Reason reason) {
+    simulation.note("stops", participant() + " with " + reason);
+    runMayBlock(() -> onStopping(self, reason));
+    participant().stoppedWith = reason;
+    // It will take nothing more from its mailbox, however long its end is put off.
+    participant().blockedUntil = Long.MAX_VALUE;
+  }
+
+  private void onNote(Context<Message> self, Message.Note note) {
+    Participant me = participant();
+    Send send = history.deliveries.get(note.id()).copyFor(me);
+    if (send.arrivedAt != me || send.handled) {
+      history.deliveries.onArrival(me, send);
+      history.links.onMessage(me, send.sender);
+    }
+    if (postpones(self)) {
+      return;
+    }
+    history.deliveries.onHandled(me, send);
+    if (note.reply() != null) {
+      note.reply().send(new Message.Reply(history.deliveries.onReply(me, send.sender).id, send.id));
+    }
+    if (initiative != null) {
+      initiative.onHeardFrom(self, send.sender);
+    }
+    afterNote(self);
+  }
+
+  private void runMayBlock(Runnable body) {
+    Participant me = participant();
+    long began = simulation.now();
+    long before = me.blockedUntil;
+    me.blockedUntil = Long.MAX_VALUE;
+    simulation.guard(body);
+    me.blockedUntil = simulation.now() > began ? simulation.now() : before;
+  }
+}

@@ -1,0 +1,249 @@
+package dev.troupe.cluster.simulation.processes;
+
+import static dev.troupe.cluster.simulation.Violation.check;
+
+import dev.troupe.cluster.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * P1: between two processes, messages arrive in order and once, whether they go by pid or by name.
+ * If one is lost, every watch between the two that was there before the send fires, and the
+ * receiver's does so before any later message. The news of a death follows the last words.
+ *
+ * <p>Also progress: where no fault can excuse it, nothing is lost at all.
+ */
+final class DeliveryCheck {
+  /** A message may wait 10 s for a holder, and its loss may then take 5 s to be signalled. */
+  static final long FATE_WITHIN = Duration.ofSeconds(15).toNanos();
+
+  private record Ends(Participant sender, Target target) {}
+
+  /** What one process has sent to one process, or by one name. */
+  private static final class Channel {
+    /** By pid only, in order. */
+    final Deque<Send> notYetArrived = new ArrayDeque<>();
+
+    int lastArrived = -1;
+    int lastHandled = -1;
+    boolean deathSeen;
+  }
+
+  private final Simulation simulation;
+  private final History history;
+  private final List<Send> sends = new ArrayList<>();
+  private final Map<Ends, Channel> channels = new HashMap<>();
+  private final Deque<Send> young = new ArrayDeque<>();
+  private final List<Send> overdue = new ArrayList<>();
+
+  DeliveryCheck(Simulation simulation, History history) {
+    this.simulation = simulation;
+    this.history = history;
+  }
+
+  Send get(int id) {
+    return sends.get(id);
+  }
+
+  /** Call this just before the send. */
+  Send onSend(Participant sender, Target target) {
+    Send send = add(sender, target, watchesBetween(sender, target));
+    if (target instanceof Target.ByPid) {
+      channel(sender, target).notYetArrived.add(send);
+    }
+    young.add(send);
+    return send;
+  }
+
+  /** A reply keeps its place in the order, and its loss shows as a call that has no end. */
+  Send onReply(Participant sender, Participant caller) {
+    return add(sender, new Target.ByPid(caller), List.of());
+  }
+
+  /** A process sees a message for the first time. */
+  void onArrival(Participant receiver, Send send) {
+    simulation.note("arrives", List.of(send, receiver));
+    check(isFor(send, receiver), "P1: %s got %s", receiver, send);
+    check(
+        !send.handled && !send.undelivered,
+        "P1: %s got %s, which has had its fate",
+        receiver,
+        send);
+    Channel channel = channel(send.sender, new Target.ByPid(receiver));
+    check(
+        send.id > channel.lastArrived,
+        "P1: %s got %s after %s",
+        receiver,
+        send,
+        channel.lastArrived < 0 ? null : get(channel.lastArrived));
+    // A holder that gets its name only after the send is promised no order with the sender's end.
+    check(
+        !channel.deathSeen
+            || (send.target instanceof Target.ByName && receiver.namedAt >= send.sentAt),
+        "P1: %s got %s after the news of its sender's death",
+        receiver,
+        send);
+    channel.lastArrived = send.id;
+    send.arrivedAt = receiver;
+    while (!channel.notYetArrived.isEmpty() && channel.notYetArrived.element().id <= send.id) {
+      Send earlier = channel.notYetArrived.remove();
+      if (earlier != send) {
+        checkGapWasSignalled(receiver, earlier, send);
+      }
+    }
+  }
+
+  /** It is handled, at once or after it was postponed. */
+  void onHandled(Participant receiver, Send send) {
+    check(!send.handled, "P1: %s handled %s again", receiver, send);
+    send.handled = true;
+    checkHandledInOrder(channel(send.sender, new Target.ByPid(receiver)), receiver, send);
+    if (send.target instanceof Target.ByName) {
+      checkHandledInOrder(channel(send.sender, send.target), receiver, send);
+    }
+    simulation.count(send.target instanceof Target.ByName ? "handled by name" : "handled by pid");
+  }
+
+  void onUndelivered(Send send) {
+    simulation.note("undelivered", send);
+    check(!send.handled && !send.undelivered, "P1: %s came back after it had its fate", send);
+    send.undelivered = true;
+    simulation.count("messages undelivered");
+  }
+
+  void onDeathSeen(Participant watcher, Participant dead) {
+    channel(dead, new Target.ByPid(watcher)).deathSeen = true;
+  }
+
+  /** Whether all that was sent before {@code time} has been judged. */
+  boolean hasJudgedUpTo(long time) {
+    return overdue.isEmpty() && (young.isEmpty() || young.element().sentAt >= time);
+  }
+
+  void look() {
+    while (!young.isEmpty() && simulation.now() - young.element().sentAt > FATE_WITHIN) {
+      Send send = young.remove();
+      checkProgress(send);
+      if (!send.handled && !send.undelivered) {
+        simulation.count(send.watches.isEmpty() ? "lost unwatched" : "lost under a watch");
+        overdue.add(send);
+      }
+    }
+    overdue.removeIf(this::isAccountedFor);
+  }
+
+  private void checkProgress(Send send) {
+    boolean wasKilled = !send.sender.isAlive() && send.sender.stoppedWith == null;
+    if (!wasKilled && isInexcusable(send)) {
+      simulation.count(
+          (send.target instanceof Target.ByName ? "due by name" : "due by pid")
+              + (history.isAnyFaultOn() ? ", during a fault" : ""));
+      check(send.handled, "progress: no fault excuses that %s was not handled", send);
+      check(
+          !send.unanswered || !send.sender.isAlive(),
+          "progress: no fault excuses that the call %s failed",
+          send);
+    }
+  }
+
+  private boolean isInexcusable(Send send) {
+    return switch (send.target) {
+      case Target.ByPid(Participant receiver) ->
+          receiver.isAlive()
+              && history
+                  .reachability()
+                  .hasBeenSoundSince(send.sender.node, receiver.node, send.sentAt)
+              && history.wasAwakeSince(send.sender, send.sentAt);
+      case Target.ByName(String name) ->
+          history.world.mustHaveWorked(send.sender.node, name, send.sentAt);
+    };
+  }
+
+  /** The time of a paused node starts when it wakes. */
+  private boolean isAccountedFor(Send send) {
+    if (send.handled || send.undelivered) {
+      return true;
+    }
+    boolean waiting = false;
+    for (Watch watch : send.watches) {
+      if (watch.isOpen()) {
+        long from = simulation.now() - FATE_WITHIN;
+        check(
+            !history.wasAwakeSince(send.sender, from)
+                || !history.wasAwakeSince(watch.watcher, from)
+                || !history.isAttentive(watch.watcher),
+            "P1: %s is lost, and nothing was signalled to %s",
+            send,
+            watch);
+        waiting = true;
+      }
+    }
+    return !waiting;
+  }
+
+  private void checkGapWasSignalled(Participant receiver, Send lost, Send later) {
+    for (Watch watch : lost.watches) {
+      if (watch.watcher == receiver) {
+        simulation.count("gaps under the receiver's watch");
+        check(
+            !watch.isOpen(), "P1: %s is lost, and %s arrived before %s fired", lost, later, watch);
+      }
+    }
+  }
+
+  private void checkHandledInOrder(Channel channel, Participant receiver, Send send) {
+    if (send.id < channel.lastHandled) {
+      check(false, "P1: %s handled %s after %s", receiver, send, get(channel.lastHandled));
+    }
+    channel.lastHandled = send.id;
+  }
+
+  /** A call watches only for its own sake, so it is not among them. */
+  private List<Watch> watchesBetween(Participant sender, Target target) {
+    List<Watch> found = new ArrayList<>(2);
+    addWatches(sender, target, found);
+    Participant receiver =
+        switch (target) {
+          case Target.ByPid(Participant process) -> process;
+          case Target.ByName(String name) -> history.holder(name);
+        };
+    if (receiver != null && receiver != sender) {
+      addWatches(receiver, new Target.ByPid(sender), found);
+      if (target instanceof Target.ByName) {
+        addWatches(sender, new Target.ByPid(receiver), found);
+      }
+    }
+    return found;
+  }
+
+  private static void addWatches(Participant watcher, Target target, List<Watch> found) {
+    for (Watch watch : watcher.watches) {
+      if (watch.kind != Watch.Kind.CALL && watch.target.equals(target)) {
+        found.add(watch);
+      }
+    }
+  }
+
+  private static boolean isFor(Send send, Participant receiver) {
+    return switch (send.target) {
+      case Target.ByPid(Participant process) -> process == receiver;
+      case Target.ByName(String name) -> name.equals(receiver.name);
+    };
+  }
+
+  private Send add(Participant sender, Target target, List<Watch> watches) {
+    var send = new Send(sends.size(), sender, target, simulation.now(), watches);
+    sends.add(send);
+    simulation.note("sends", send);
+    return send;
+  }
+
+  private Channel channel(Participant sender, Target target) {
+    return channels.computeIfAbsent(new Ends(sender, target), _ -> new Channel());
+  }
+}

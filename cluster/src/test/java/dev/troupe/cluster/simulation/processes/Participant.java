@@ -1,0 +1,73 @@
+package dev.troupe.cluster.simulation.processes;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the {@link History} knows of one process. Times are true times. */
+public final class Participant {
+  final int index;
+  final SimulatedNode node;
+  final Pid<Message> pid;
+
+  /** Its links, monitors and calls that it has neither seen fire nor cancelled. */
+  final List<Watch> watches = new ArrayList<>();
+
+  @Nullable String name;
+  long namedAt = Long.MAX_VALUE;
+
+  /** Whether the cluster starts it. Then its scenario alone decides when it ends. */
+  boolean isKept;
+
+  /** When it was last seen alive on a node that was not paused. */
+  long aliveAt;
+
+  /** Why it stopped, if it ran its stop hook. */
+  @Nullable Reason stoppedWith;
+
+  /** While a handler blocks, the process cannot look at its mailbox. */
+  long blockedUntil;
+
+  Participant(int index, SimulatedNode node, Pid<Message> pid, long now) {
+    this.index = index;
+    this.node = node;
+    this.pid = pid;
+    aliveAt = now;
+  }
+
+  /** Where it runs, or ran. */
+  public SimulatedNode node() {
+    return node;
+  }
+
+  /** Whether it lives, on a node that is running or paused. */
+  public boolean isAlive() {
+    return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
+  }
+
+  /** Its pid as the processes of some node hold it. */
+  public Pid<Message> pidOn(SimulatedNode user) {
+    return user == node
+        ? pid
+        : user.part(SimulatedProcesses.class).remote().pidOf(node.id(), pid.number());
+  }
+
+  @Override
+  public int hashCode() {
+    return index;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  @Override
+  public String toString() {
+    return "p" + index + " on " + node + (name == null ? "" : " as " + name);
+  }
+}

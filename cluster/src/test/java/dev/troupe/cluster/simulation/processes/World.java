@@ -1,0 +1,23 @@
+package dev.troupe.cluster.simulation.processes;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.process.Recipient;
+import org.jspecify.annotations.Nullable;
+
+/** The names that the processes of a scenario can use. By default there are none. */
+public interface World {
+  /** A name for a process to write to next, or null for a pid. */
+  default @Nullable String anyName() {
+    return null;
+  }
+
+  /** A name as the processes of a node use it. */
+  default Recipient<Message> named(SimulatedNode user, String name) {
+    throw new IllegalArgumentException("There is no name " + name);
+  }
+
+  /** Whether nothing excuses the loss of a message that was sent by this name at that time. */
+  default boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
+    return false;
+  }
+}
