@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Which nodes are within reach, and who wants to know. Its lock keeps the events in one order. */
 final class NodeEvents {
@@ -46,6 +47,17 @@ final class NodeEvents {
     public boolean cancel() {
       subscriber.unwatch(this);
       return subscriptions.remove(this);
+    }
+
+    /** Not the identity's, so that subscribers are told in the same order in a replay. */
+    @Override
+    public int hashCode() {
+      return subscriber.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other;
     }
   }
 
