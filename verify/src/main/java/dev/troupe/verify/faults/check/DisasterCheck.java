@@ -16,6 +16,7 @@ import java.util.Set;
  */
 final class DisasterCheck {
   private static final long LONG_CUT = 30 * SECOND;
+  private static final long RESTART_PATIENCE = 15 * SECOND;
   private static final long FLOOD_PATIENCE = 60 * SECOND;
 
   private final History history;
@@ -46,7 +47,28 @@ final class DisasterCheck {
       verdict.demand(
           downs.stream().allMatch(it -> it.fact().repeats() == 0), "a monitor fired twice", downs);
     }
+    history.all(Fact.LinkedToCrowd.class).forEach(crowd -> checkLinked(crowd, verdict));
     return verdict;
+  }
+
+  private void checkLinked(Entry<Fact.LinkedToCrowd> crowd, Verdict verdict) {
+    var end =
+        history.all(Fact.LinkedCrowdEnded.class).stream()
+            .filter(it -> it.fact().crowd() == crowd.fact().crowd())
+            .findFirst();
+    long death = history.life(crowd.fact().target()).map(Life::ended).orElse(0L);
+    long deadline = crowd.life().after(Math.max(crowd.time(), death), RESTART_PATIENCE);
+    verdict.demand(
+        end.map(Entry::time).orElse(crowd.life().ended()) <= deadline + circumstances.clockError(),
+        "not every child that was linked to a dead node was back within 15 s",
+        crowd,
+        end);
+    end.ifPresent(
+        it -> {
+          verdict.count("linked children restarted", it.fact().restarted());
+          verdict.demand(
+              it.fact().failure().isEmpty(), "one node's death ended a supervisor", crowd, it);
+        });
   }
 
   Verdict judgeFloods() {

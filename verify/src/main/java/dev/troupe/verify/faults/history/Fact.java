@@ -77,6 +77,12 @@ public sealed interface Fact {
   /** So many of the crowd's monitors have fired, and so many signals were repeats. */
   record CrowdDown(long crowd, int fired, int repeats) implements Fact {}
 
+  /** So many supervised processes on this node are linked to others in the start {@code target}. */
+  record LinkedToCrowd(long crowd, int size, String target) implements Fact {}
+
+  /** So many of them have been restarted. The failure is why a supervisor ended, if one did. */
+  record LinkedCrowdEnded(long crowd, int restarted, String failure) implements Fact {}
+
   /** A slow process in the start {@code target} is about to be flooded. */
   record Flooding(long flood, String target) implements Fact {}
 

@@ -44,9 +44,14 @@ final class Masses {
     node.cluster().define(SLOW, _ -> (_, _) -> Thread.sleep(10));
   }
 
-  /** Returns once a process here monitors each of a crowd on the other node. */
+  /**
+   * Returns once a process here monitors each of a crowd on the other node, and supervised
+   * processes here are linked to some.
+   */
   void watchCrowd(String other) {
     Crowd crowd = node.cluster().start(other, GATHERER, "", PATIENCE).call(Gather::new, PATIENCE);
+    node.start(
+        new LinkedCrowd(recorder, crowd.members()), SpawnOptions.DEFAULT, Duration.ofHours(1));
     node.start(new Mourner(crowd.members()), SpawnOptions.DEFAULT, Duration.ofHours(1));
   }
 

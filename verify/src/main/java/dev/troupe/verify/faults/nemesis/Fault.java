@@ -21,7 +21,7 @@ public enum Fault {
   DRAIN,
   JOIN,
   LEAVE,
-  /** F1: a node dies whose 250,000 processes are all monitored. */
+  /** F1: a node dies whose 250,000 processes are all monitored, and some of them linked to. */
   BIG_DEATH,
   /** F2: a slow receiver is sent two million messages. */
   FLOOD,
