@@ -17,7 +17,9 @@ public sealed interface Reason {
   /** The process's node cannot be reached. The process may live on; messages may be lost. */
   Reason NO_CONNECTION = Standard.NO_CONNECTION;
 
-  /** The mailbox passed its bound, or was among the largest when the node passed its budget. */
+  /**
+   * The mailbox passed its bound, or was among the furthest behind when the node passed its budget.
+   */
   Reason MAILBOX_OVERFLOW = Standard.MAILBOX_OVERFLOW;
 
   /** The process could no longer prove that it holds its cluster-wide name. */

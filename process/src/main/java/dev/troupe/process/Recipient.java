@@ -14,7 +14,8 @@ import java.util.function.Function;
 public interface Recipient<M> {
   /**
    * Sends without waiting. Sending to a dead process succeeds and does nothing. A receiver whose
-   * mailbox is full dies with {@link Reason#MAILBOX_OVERFLOW}.
+   * mailbox is full dies with {@link Reason#MAILBOX_OVERFLOW}. Only a sender that outruns the whole
+   * node, or the way to another, is held back for a moment.
    */
   void send(M message);
 

@@ -1,8 +1,6 @@
 package dev.troupe.process.message;
 
 import dev.troupe.process.InvalidMessageException;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The check that every send makes. */
@@ -25,7 +23,7 @@ public final class Messages {
     try {
       long weight = Scale.add(0, message, 0, null);
       if (weight > Scale.QUICK_LIMIT) {
-        weight = Scale.add(0, message, 0, Collections.newSetFromMap(new IdentityHashMap<>()));
+        weight = Scale.add(0, message, 0, SeenParts.ofOneMessage());
       }
       return (int) Math.min(weight, Integer.MAX_VALUE);
     } catch (Flaw flaw) {

@@ -6,7 +6,6 @@ import dev.troupe.process.Bytes;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class RecordScale {
   private static final int HEADER_BYTES = 12;
   private static final MethodType STEP =
-      methodType(long.class, long.class, Object.class, int.class, Set.class);
+      methodType(long.class, long.class, Object.class, int.class, SeenParts.class);
   private static final MethodHandle ADD_NAMED =
       find(Scale.class, "addNamed", STEP.insertParameterTypes(0, String.class));
   private static final MethodHandle ADD_HANDLE =
       find(Scale.class, "addHandle", STEP.insertParameterTypes(0, String.class));
-  private static final MethodHandle SUM =
-      find(Long.class, "sum", methodType(long.class, long.class, long.class));
 
   private final long constant;
   private final @Nullable MethodHandle variableFields;
@@ -45,7 +42,7 @@ final class RecordScale {
     this.variableFields = steps;
   }
 
-  long add(long total, Object record, int depth, @Nullable Set<Object> seen) {
+  long add(long total, Object record, int depth, @Nullable SeenParts seen) {
     if (variableFields == null) {
       return total + constant;
     }
@@ -73,11 +70,9 @@ final class RecordScale {
   private static MethodHandle step(Component component) {
     Class<?> type = component.type();
     if (type == String.class || type == Bytes.class) {
-      MethodHandle weight =
-          MethodHandles.filterReturnValue(
-              component.getter(), find(Scale.class, "weigh", methodType(long.class, type)));
-      return MethodHandles.dropArguments(
-          MethodHandles.filterArguments(SUM, 1, weight), 2, int.class, Set.class);
+      String name = type == String.class ? "addText" : "addBytes";
+      MethodHandle add = find(Scale.class, name, STEP.changeParameterType(1, type));
+      return MethodHandles.filterArguments(add, 1, component.getter());
     }
     MethodHandle add = Shape.of(type) instanceof Shape.Handle ? ADD_HANDLE : ADD_NAMED;
     return MethodHandles.filterArguments(

@@ -6,7 +6,6 @@ import java.math.BigInteger;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,6 @@ final class Scale {
   /** What a handle or an opaque message counts for. */
   private static final int HANDLE_WEIGHT = 24;
 
-  private static final int WORTH_REMEMBERING = 1 << 10;
   private static final int SHORT_STRING = 512;
 
   private static final ClassValue<Scale> SCALES =
@@ -65,12 +63,12 @@ final class Scale {
    *
    * @param seen null on the quick walk
    */
-  static long add(long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+  static long add(long total, @Nullable Object value, int depth, @Nullable SeenParts seen) {
     if (value == null) {
       return total;
     }
     if (value instanceof String text) {
-      return total + weigh(text);
+      return addText(total, text, depth, seen);
     }
     Scale scale = SCALES.get(value.getClass());
     if (scale.fixed) {
@@ -85,38 +83,43 @@ final class Scale {
     return total > QUICK_LIMIT ? total : scale.addParts(total, value, depth + 1, null);
   }
 
+  static long addText(long total, @Nullable String text, int depth, @Nullable SeenParts seen) {
+    return text == null ? total : addLeaf(total, text, weigh(text), seen);
+  }
+
+  static long addBytes(long total, @Nullable Bytes bytes, int depth, @Nullable SeenParts seen) {
+    return bytes == null
+        ? total
+        : addLeaf(total, bytes, Scalar.BYTES.weight + (long) bytes.length(), seen);
+  }
+
+  private static long addLeaf(long total, Object leaf, long weight, @Nullable SeenParts seen) {
+    return seen != null && seen.isRepeatedLeaf(leaf, weight) ? total : total + weight;
+  }
+
   /** A string takes one or two bytes a character. Finding out which is worth it for long ones. */
-  static long weigh(@Nullable String text) {
-    if (text == null) {
-      return 0;
-    }
+  private static long weigh(String text) {
     long length = text.length();
     boolean narrow = length > SHORT_STRING && Strings.isNarrow(text);
     return Scalar.STRING.weight + (narrow ? length : 2 * length);
   }
 
-  static long weigh(@Nullable Bytes bytes) {
-    return bytes == null ? 0 : Scalar.BYTES.weight + (long) bytes.length();
-  }
-
-  private long addOnce(long total, Object value, int depth, Set<Object> seen) {
-    if (!seen.isEmpty() && seen.contains(value)) {
+  private long addOnce(long total, Object value, int depth, SeenParts seen) {
+    if (seen.contains(value)) {
       return total;
     }
     long after = addParts(total, value, depth, seen);
-    if (after - total >= WORTH_REMEMBERING) {
-      seen.add(value);
-    }
+    seen.remember(value, after - total);
     return after;
   }
 
-  private long addParts(long total, Object value, int depth, @Nullable Set<Object> seen) {
+  private long addParts(long total, Object value, int depth, @Nullable SeenParts seen) {
     return record != null
         ? record.add(total, value, depth, seen)
         : addContent(total + base, value, depth, seen);
   }
 
-  private long addContent(long total, Object value, int depth, @Nullable Set<Object> seen) {
+  private long addContent(long total, Object value, int depth, @Nullable SeenParts seen) {
     if (shape instanceof Shape.Refused(String problem)) {
       throw new Flaw(problem);
     }
@@ -132,7 +135,7 @@ final class Scale {
   }
 
   private long addElements(
-      long total, Collection<?> elements, int depth, @Nullable Set<Object> seen) {
+      long total, Collection<?> elements, int depth, @Nullable SeenParts seen) {
     long sum = total + (shape == Shape.Container.SET ? 8L : 4L) * elements.size();
     int index = 0;
     for (Object element : elements) {
@@ -147,7 +150,7 @@ final class Scale {
   }
 
   private static long addEntries(
-      long total, Map<?, ?> entries, int depth, @Nullable Set<Object> seen) {
+      long total, Map<?, ?> entries, int depth, @Nullable SeenParts seen) {
     long sum = total + 16L * entries.size();
     for (Map.Entry<?, ?> entry : entries.entrySet()) {
       sum = addNamed("[key]", sum, entry.getKey(), depth, seen);
@@ -158,14 +161,14 @@ final class Scale {
 
   /** A shortcut for a field that is declared as a handle, and so nearly always holds a real one. */
   static long addHandle(
-      String step, long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+      String step, long total, @Nullable Object value, int depth, @Nullable SeenParts seen) {
     return value instanceof Opaque
         ? total + HANDLE_WEIGHT
         : addNamed(step, total, value, depth, seen);
   }
 
   static long addNamed(
-      String step, long total, @Nullable Object value, int depth, @Nullable Set<Object> seen) {
+      String step, long total, @Nullable Object value, int depth, @Nullable SeenParts seen) {
     try {
       return add(total, value, depth, seen);
     } catch (Flaw flaw) {

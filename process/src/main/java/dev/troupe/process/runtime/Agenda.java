@@ -29,6 +29,23 @@ final class Agenda {
     postponed = keep(postponed, letter);
   }
 
+  /** From any thread. The list only ever grows, so reading it without a lock can only miss some. */
+  List<Letter> peekPostponed(int most) {
+    List<Letter> found = new ArrayList<>();
+    if (postponed instanceof List<Letter> letters) {
+      try {
+        for (int index = 0; index < Math.min(most, letters.size()); index++) {
+          if (letters.get(index) instanceof Letter letter) {
+            found.add(letter);
+          }
+        }
+      } catch (IndexOutOfBoundsException _) {
+        // The new size was seen before the new array.
+      }
+    }
+    return found;
+  }
+
   void continueWith(Letter letter) {
     continuations = keep(continuations, letter);
   }

@@ -56,7 +56,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     this.scheduler = scheduler;
     this.table = new ProcessTable(scheduler);
     this.reports = new Reports(clock);
-    this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), table, reports);
+    this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), this);
   }
 
   /** Starts an engine in real time. */

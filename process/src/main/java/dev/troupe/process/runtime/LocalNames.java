@@ -104,6 +104,13 @@ final class LocalNames {
     public void unwatch(Watch watch) {}
 
     @Override
+    public void pace() {
+      if (engine.budget.isFull()) {
+        bind().pace();
+      }
+    }
+
+    @Override
     public boolean isCongested() {
       return bind().isCongested();
     }

@@ -8,6 +8,8 @@ import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +131,13 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return now > 0 && (isPastHighMark(now) || engine.budget.isTightFor(bytesOf(now)));
   }
 
+  @Override
+  public final void pace() {
+    if (engine.budget.isFull() && !MailboxBudget.ignores(backlogBytes())) {
+      engine.budget.holdBack();
+    }
+  }
+
   /** The bytes leave out what the letters themselves will weigh, so a sender need not know it. */
   final MailboxRoom room() {
     if (isCongested()) {
@@ -146,6 +155,27 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   final long backlogBytes() {
     return bytesOf(Math.max(0, load));
+  }
+
+  /**
+   * From any thread. Some of the waiting messages, the oldest and the newest. While the process
+   * runs, any may be missed.
+   */
+  List<Letter> peek(int most) {
+    List<Letter> found = new ArrayList<>();
+    peekFrom(oldest, most, found);
+    peekFrom(inbox instanceof Letter newest ? newest : null, most, found);
+    return found;
+  }
+
+  private static void peekFrom(@Nullable Letter first, int most, List<Letter> found) {
+    Letter letter = first;
+    for (int steps = 0; letter != null && steps < most; steps++) {
+      if (letter.isMessage()) {
+        found.add(letter);
+      }
+      letter = letter.next;
+    }
   }
 
   /** Queues a notice. */
@@ -189,7 +219,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
       return false;
     }
     long after = before + ONE_MESSAGE + letter.bytes;
-    engine.budget.record(bytesOf(before), bytesOf(after));
+    engine.budget.add(letter, bytesOf(before));
     if (isPastHighMark(after)) {
       if (after >>> BYTES_BITS > Math.min(limit.messages(), MAX_MESSAGES)
           || bytesOf(after) > limit.bytes()) {
@@ -204,7 +234,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return true;
   }
 
-  /** The process only. Whether letters are left of those that it last collected. */
+  /** Whether letters are left of those that the process last collected. Others may see it late. */
   final boolean isBehind() {
     return oldest != null;
   }
@@ -272,7 +302,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     }
     // This races with a running handler, but that may be stuck for good, and the memory is needed.
     oldest = null;
-    engine.budget.record(bytesOf((long) LOAD.getAndSet(this, NO_LONGER_COUNTED)), 0);
+    engine.budget.remove(bytesOf((long) LOAD.getAndSet(this, NO_LONGER_COUNTED)), 0);
   }
 
   private void awaitLetter(Patience patience) {
@@ -315,7 +345,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     if (letter.isMessage()) {
       long before = (long) LOAD.getAndAdd(this, -(ONE_MESSAGE + letter.bytes));
       if (before > 0) {
-        engine.budget.record(bytesOf(before), bytesOf(before) - letter.bytes);
+        engine.budget.remove(bytesOf(before), bytesOf(before) - letter.bytes);
       }
     }
   }

@@ -1,77 +1,161 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.Wait;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The bound on all mailboxes of a node together. Past it the largest die first.
+ * The bound on all mailboxes of a node together.
  *
- * <p>Each mailbox counts in whole kibibytes, rounded down, so the many that hold a message or two
- * never touch the shared counter.
+ * <p>It keeps a cheap estimate, in which a message counts in every mailbox that holds it. Each
+ * mailbox counts in whole kibibytes, rounded down, so the many that hold a message or two never
+ * touch the shared counter. Sharing can only make the estimate too high, so while it is within the
+ * limit nothing more is done.
+ *
+ * <p>Past the limit, a {@link Census} finds out what the mailboxes really hold. If that is too much
+ * as well, the processes that are furthest behind die. If the mail only waits for its receivers to
+ * get a turn, its senders are held back instead.
  */
 final class MailboxBudget {
   private static final int GRAIN_BITS = 10;
+  private static final long REVIEW_NANOS = 1_000_000_000;
+  private static final long PAUSE_NANOS = 1_000_000;
+  private static final int MOST_PAUSES = 100;
 
-  private record Candidate(Mailbox<?> mailbox, long bytes) {}
+  /** Each takes a thread, and holding back a crowd that sends one message each gains nothing. */
+  private static final int MOST_HELD_BACK = 64;
 
   private final AtomicLong usedGrains = new AtomicLong();
+  private final Semaphore heldBack = new Semaphore(MOST_HELD_BACK);
   private final long limitGrains;
-  private final ProcessTable table;
-  private final Reports reports;
+  private final Engine engine;
 
-  MailboxBudget(long limitBytes, ProcessTable table, Reports reports) {
+  /** Null in calm. It and the next three change under this object's lock. */
+  private volatile @Nullable Census census;
+
+  /** Senders are held back while the estimate is above this. Zero if they never are. */
+  private volatile long fullAboveGrains;
+
+  private long nextCensusAtBytes;
+  private boolean reviewIsDue;
+
+  MailboxBudget(long limitBytes, Engine engine) {
     this.limitGrains = limitBytes >> GRAIN_BITS;
-    this.table = table;
-    this.reports = reports;
+    this.engine = engine;
   }
 
   /** Whether a mailbox that holds no more than this counts for nothing. */
-  static boolean ignores(int bytes) {
+  static boolean ignores(long bytes) {
     return bytes >> GRAIN_BITS == 0;
   }
 
+  /** The estimate, or less if a census has shown that it is too high. */
   long usedBytes() {
-    return usedGrains.get() << GRAIN_BITS;
+    long estimate = usedGrains.get() << GRAIN_BITS;
+    return census instanceof Census known ? Math.min(estimate, known.bytes()) : estimate;
   }
 
   /** Whether the node is past half its budget, and a mailbox of this size is part of the cause. */
   boolean isTightFor(long mailboxBytes) {
-    return mailboxBytes >> GRAIN_BITS > 0 && usedGrains.get() > limitGrains / 2;
+    return !ignores(mailboxBytes) && usedBytes() >> GRAIN_BITS > limitGrains / 2;
   }
 
-  /** One mailbox has changed in size. */
-  void record(long bytesBefore, long bytesAfter) {
+  /** A mailbox that held {@code bytesBefore} has got one more letter. */
+  void add(Letter letter, long bytesBefore) {
+    long bytesAfter = bytesBefore + letter.bytes;
+    if (!ignores(bytesAfter) && (record(bytesBefore, bytesAfter) > limitGrains || census != null)) {
+      measure(letter);
+    }
+  }
+
+  /** A mailbox has shrunk. */
+  void remove(long bytesBefore, long bytesAfter) {
+    record(bytesBefore, bytesAfter);
+  }
+
+  /** Whether the limit is passed by mail whose receivers are not to blame. */
+  boolean isFull() {
+    long mark = fullAboveGrains;
+    return mark != 0 && usedGrains.get() > mark;
+  }
+
+  /** Blocks a sender, for a tenth of a second at most, while the workers catch up. */
+  void holdBack() {
+    if (OwnThreads.mayHoldCaller() && heldBack.tryAcquire()) {
+      try {
+        for (int pauses = 0; pauses < MOST_PAUSES && isFull(); pauses++) {
+          new Wait().await(PAUSE_NANOS);
+        }
+      } finally {
+        heldBack.release();
+      }
+    }
+  }
+
+  /** Returns the new estimate, or zero if it has not changed. */
+  private long record(long bytesBefore, long bytesAfter) {
     long change = (bytesAfter >> GRAIN_BITS) - (bytesBefore >> GRAIN_BITS);
-    if (change != 0 && usedGrains.addAndGet(change) > limitGrains && change > 0) {
-      shed();
+    return change == 0 ? 0 : usedGrains.addAndGet(change);
+  }
+
+  /** Runs in the sender, so that no flood can outrun it. */
+  private synchronized void measure(Letter letter) {
+    if (census instanceof Census known) {
+      known.add(letter);
+      if (known.bytes() <= nextCensusAtBytes) {
+        return;
+      }
+    }
+    if (usedGrains.get() > limitGrains) {
+      takeCensus();
+    } else {
+      dropCensus();
+    }
+  }
+
+  private void takeCensus() {
+    long limit = limitGrains << GRAIN_BITS;
+    var fresh = new Census(limit);
+    census = fresh; // First, so that other senders wait here and cannot outrun it either.
+    for (Census.Entry victim : fresh.take(engine.table)) {
+      boolean isCatchingUp = victim.process().backlogBytes() < victim.bytes() / 2;
+      if (!isCatchingUp) {
+        engine.reports.overBudget(victim.process(), limit);
+        victim.process().terminate(Reason.MAILBOX_OVERFLOW);
+      }
+    }
+    // A census walks all processes, so the next must wait for a good deal of new mail.
+    nextCensusAtBytes = Math.max(limit, fresh.bytes() + limit / 8);
+    double shareToKeep = limit * 0.75 / fresh.bytes();
+    fullAboveGrains = fresh.bytes() > limit ? 1 + (long) (usedGrains.get() * shareToKeep) : 0;
+    reviewLater();
+  }
+
+  private void dropCensus() {
+    census = null;
+    fullAboveGrains = 0;
+  }
+
+  private void reviewLater() {
+    if (!reviewIsDue) {
+      reviewIsDue = true;
+      engine.clock.after(REVIEW_NANOS, () -> engine.execute(this::review));
     }
   }
 
   /**
-   * Runs in the sender, so that no flood can outrun it. It frees a quarter of the budget, so that
-   * the walk over all processes stays rare.
+   * A census keeps messages alive and slows their senders, so it ends with the need for it. It does
+   * not end the moment that the estimate falls, because one large fan-out swings that many times.
    */
-  private synchronized void shed() {
-    if (usedGrains.get() <= limitGrains) {
-      return;
-    }
-    List<Candidate> candidates = new ArrayList<>();
-    table.forEach(
-        pid -> {
-          if (pid instanceof Mailbox<?> mailbox && mailbox.backlogBytes() >> GRAIN_BITS > 0) {
-            candidates.add(new Candidate(mailbox, mailbox.backlogBytes()));
-          }
-        });
-    candidates.sort(Comparator.comparingLong(Candidate::bytes).reversed());
-    for (Candidate largest : candidates) {
-      if (usedGrains.get() <= limitGrains * 3 / 4) {
-        return;
-      }
-      reports.overBudget(largest.mailbox(), limitGrains << GRAIN_BITS);
-      largest.mailbox().terminate(Reason.MAILBOX_OVERFLOW);
+  private synchronized void review() {
+    reviewIsDue = false;
+    if (fullAboveGrains != 0 || usedGrains.get() <= limitGrains / 2) {
+      dropCensus();
+    } else if (census != null) {
+      reviewLater();
     }
   }
 }

@@ -138,6 +138,25 @@ final class Process<M> extends Mortal<M> {
     }
   }
 
+  /**
+   * From any thread. Whether it has had a turn in which it could have taken its mail: it is inside
+   * a handler, or has left messages for later. Otherwise it only waits for a worker.
+   */
+  boolean lags() {
+    return isBehind()
+        || (turn() instanceof Turn running && !running.receiving)
+        || (agenda instanceof Agenda held && !held.peekPostponed(1).isEmpty());
+  }
+
+  @Override
+  List<Letter> peek(int most) {
+    List<Letter> found = super.peek(most);
+    if (agenda instanceof Agenda held) {
+      found.addAll(held.peekPostponed(most));
+    }
+    return found;
+  }
+
   ProcessInfo describe() {
     return new ProcessInfo(this, kind(), parent, backlog(), backlogBytes(), handled, isRunning());
   }

@@ -251,10 +251,16 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   }
 
   private @Nullable Letter select(Predicate<Letter> matches, Duration timeout) {
-    turn();
+    Turn turn = turn();
     Headroom.require();
     process.reorder();
-    Letter letter = process.select(matches, Patience.of(process.engine, Clock.nanos(timeout)));
+    Letter letter;
+    turn.receiving = true;
+    try {
+      letter = process.select(matches, Patience.of(process.engine, Clock.nanos(timeout)));
+    } finally {
+      turn.receiving = false;
+    }
     process.mayAct();
     process.requireAlive();
     if (letter != null) {

@@ -81,7 +81,7 @@ final class Reports {
         new Kind(
             Level.ERROR, nameOf(mailbox) + " ended with MAILBOX_OVERFLOW for the node's budget"),
         () ->
-            "%s ends with MAILBOX_OVERFLOW: the node's mailboxes are past their budget of %d bytes, and its %s are the most. Send with offer(), or raise the budget"
+            "%s ends with MAILBOX_OVERFLOW: the node's mailboxes are past their budget of %d bytes, and with %s it is among the furthest behind. Send with offer(), or raise the budget"
                 .formatted(introduce(mailbox), budgetBytes, backlog(mailbox)),
         null);
   }

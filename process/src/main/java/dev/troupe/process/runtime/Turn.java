@@ -38,6 +38,9 @@ final class Turn {
   /** The letter whose handler is running. */
   @Nullable Letter handling;
 
+  /** Whether the process is in a receive, and so waits for mail as an idle one does. */
+  boolean receiving;
+
   /** Letters handled and fanned out since the turn began. */
   private int effort;
 
@@ -198,6 +201,9 @@ final class Turn {
     }
     if (remote != null && !remote.isEmpty()) {
       remote.getFirst().paceAll(remote);
+    }
+    if (all.length > 0 && all[all.length - 1] instanceof Mailbox<?> last) {
+      last.pace();
     }
   }
 
