@@ -149,6 +149,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return new MailboxRoom(Math.max(1, messages), half);
   }
 
+  /** Whether a message of this weight would leave it below its high mark, and the node in calm. */
+  final boolean hasRoomFor(int bytes) {
+    return !isCongested() && !isPastHighMark(load + ONE_MESSAGE + Letter.OVERHEAD_BYTES + bytes);
+  }
+
   final int backlog() {
     return (int) (Math.max(0, load) >>> BYTES_BITS);
   }

@@ -8,6 +8,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.TaskThread;
 import java.util.List;
 import java.util.stream.Stream;
@@ -130,11 +131,17 @@ final class Process<M> extends Mortal<M> {
     behavior.onIdle(new ProcessContext<>(this));
   }
 
-  /** From any thread. A script has no callbacks, and would never take the notice. */
+  /**
+   * From any thread. A script has no callbacks, and would never take the notice. A behaviour that
+   * ignores such notices may yet become one that does not, so it gets them until they are a burden.
+   */
+  @SuppressWarnings("unchecked") // It is unwrapped before the behaviour sees it.
   void tell(Undelivered undelivered) {
-    if (!(behavior instanceof Script)) {
-      Errand errand = () -> behavior.onUndelivered(new ProcessContext<>(this), undelivered);
-      post(Letter.notice(errand));
+    Behavior<M> current = behavior;
+    var returned = new Returned(undelivered);
+    int bytes = Messages.weigh(returned);
+    if (!(current instanceof Script) && (Returned.isWantedBy(current) || hasRoomFor(bytes))) {
+      deliver((M) returned, bytes);
     }
   }
 
@@ -238,7 +245,11 @@ final class Process<M> extends Mortal<M> {
   private void handle(Letter letter, ProcessContext<M> self) throws Exception {
     if (letter.isMessage()) {
       onActivity();
-      behavior.onMessage(self, (M) letter.content);
+      if (letter.content instanceof Returned(Undelivered undelivered)) {
+        behavior.onUndelivered(self, undelivered);
+      } else {
+        behavior.onMessage(self, (M) letter.content);
+      }
       return;
     }
     switch (letter.content) {
