@@ -51,6 +51,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   private volatile boolean closed;
 
   private Engine(EngineSettings settings, Clock clock, TaskScheduler scheduler) {
+    FullHeap.prepare();
     this.settings = settings;
     this.clock = clock;
     this.scheduler = scheduler;

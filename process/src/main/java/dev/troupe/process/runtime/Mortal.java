@@ -257,9 +257,16 @@ abstract class Mortal<M> extends Mailbox<M> {
       held = attached;
       attached = null;
     }
-    if (held != null) {
-      held.release(this, reason);
+    try {
+      if (held != null) {
+        held.release(this, reason);
+      }
+    } finally {
+      announce(reason);
     }
+  }
+
+  private void announce(Reason reason) {
     Watch watchers = markBuried();
     engine.table.remove(this);
     onBuried(reason);

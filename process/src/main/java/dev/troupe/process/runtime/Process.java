@@ -222,7 +222,14 @@ final class Process<M> extends Mortal<M> {
     } catch (Throwable thrown) {
       end = crashed(mine, thrown);
     }
-    return end != null && isAlive() ? stop(mine, self, end) : null;
+    if (end == null || !isAlive()) {
+      return null;
+    }
+    end = stop(mine, self, end);
+    if (FullHeap.isCauseOf(end)) {
+      makeRoomForBurial(end);
+    }
+    return end;
   }
 
   private void start(ProcessContext<M> self) throws Exception {
@@ -310,25 +317,48 @@ final class Process<M> extends Mortal<M> {
     }
   }
 
+  /** Never throws, since a process whose crash cannot be reported must die all the same. */
   private Reason crashed(Turn mine, Throwable thrown) {
-    if (thrown instanceof CallFailedException call && call.reason() == Reason.NO_CONNECTION) {
-      blameAnotherNode();
-    }
     try {
+      if (thrown instanceof CallFailedException call && call.reason() == Reason.NO_CONNECTION) {
+        blameAnotherNode();
+      }
       return report(mine, thrown);
-    } catch (RuntimeException | StackOverflowError _) {
-      // An exception's description is application code too.
-      return report(
-          mine,
-          new IllegalStateException(thrown.getClass().getName() + " failed to describe itself"));
+    } catch (OutOfMemoryError _) {
+      return FullHeap.REASON;
+    } catch (Throwable _) {
+      return undescribed(mine, thrown);
+    }
+  }
+
+  /** An exception's description is application code too, and so is the logger. */
+  private Reason undescribed(Turn mine, Throwable thrown) {
+    try {
+      String type = thrown.getClass().getName();
+      try {
+        return report(mine, new IllegalStateException(type + " failed to describe itself"));
+      } catch (Throwable _) {
+        return new Reason.Crashed(type, "it could not be logged");
+      }
+    } catch (OutOfMemoryError _) {
+      return FullHeap.REASON;
     }
   }
 
   private Reason report(Turn mine, Throwable thrown) {
     // What a handler throws after it was killed is only the echo of the kill.
-    if (isAlive()) {
-      engine.reports.crashed(this, mine.handling, thrown);
+    return isAlive() ? engine.reports.crashed(this, mine.handling, thrown) : Reason.KILLED;
+  }
+
+  /** A burial needs a little memory. The process's own state is the likeliest to have taken it. */
+  @SuppressWarnings("unchecked") // It accepts anything.
+  private void makeRoomForBurial(Reason end) {
+    Class<?> kind = kind();
+    behavior = (Behavior<M>) DEAD;
+    agenda = null;
+    FullHeap.awaitRoom();
+    if (end == FullHeap.REASON) {
+      engine.reports.ranOutOfMemory(this, kind);
     }
-    return Reason.Crashed.by(thrown);
   }
 }

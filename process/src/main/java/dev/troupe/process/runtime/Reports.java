@@ -28,21 +28,49 @@ final class Reports {
   final LongAdder overflows = new LongAdder();
 
   private final Clock clock;
+  private final OmittedTraces omitted = new OmittedTraces();
   private final Map<Kind, Long> repeats = new LinkedHashMap<>();
 
   Reports(Clock clock) {
     this.clock = clock;
   }
 
-  void crashed(Process<?> process, @Nullable Letter handling, Throwable thrown) {
-    crashes.increment();
-    FlightEvents.crashed(process, thrown);
+  /** Returns the reason that the process dies with. */
+  Reason crashed(Process<?> process, @Nullable Letter handling, Throwable thrown) {
     String occasion = handling == null ? "" : " handling " + typeOf(handling);
+    String place = nameOf(process) + " crashed" + occasion;
+    Throwable shown = thrown;
+    String remark = "";
+    if (!OmittedTraces.isStripped(thrown)) {
+      omitted.note(place, thrown);
+    } else if (omitted.likeOne(place, thrown) instanceof Throwable earlier) {
+      shown = earlier;
+      remark = " (from a like crash before, since the JVM omitted this one's details)";
+    } else {
+      remark = " (%s; start the JVM with -XX:-OmitStackTraceInFastThrow for more)".formatted(place);
+    }
+    Reason.Crashed brief = Reason.Crashed.by(shown);
+    String description = shown + remark;
+    crashes.increment();
+    FlightEvents.crashed(process, description);
     // Not the exception's text, which often holds an id and would make each crash a kind.
     report(
-        new Kind(Level.ERROR, nameOf(process) + " crashed" + occasion + ": " + origin(thrown)),
-        () -> "%s crashed%s: %s".formatted(introduce(process), occasion, thrown),
-        thrown);
+        new Kind(Level.ERROR, place + ": " + origin(shown)),
+        () -> "%s crashed%s: %s".formatted(introduce(process), occasion, description),
+        shown);
+    return new Reason.Crashed(brief.exception(), brief.message() + remark);
+  }
+
+  /** Never throws. For a crash that could not be reported when it happened. */
+  void ranOutOfMemory(Process<?> process, Class<?> kind) {
+    try {
+      LOG.error(
+          "Process {} ({}) crashed, and the heap was too full to say more",
+          process,
+          kind.getName());
+    } catch (Throwable _) {
+      // It is full again. The process's watchers are told all the same.
+    }
   }
 
   void stopped(Process<?> process, Reason reason) {

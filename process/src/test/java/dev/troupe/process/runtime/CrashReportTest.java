@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Logger;
@@ -8,12 +9,16 @@ import ch.qos.logback.core.read.ListAppender;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.time.ManualClock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +82,80 @@ class CrashReportTest {
     }
     clock.advance(Duration.ofMinutes(1), this::settle);
     assertThat(lines()).hasSize(2).last().asString().startsWith("99999 more times");
+  }
+
+  @Test
+  @SuppressWarnings("unchecked") // The wrong type is the point.
+  void aCrashThatRepeatsUntilTheJvmStripsItKeepsItsMessageAndStack() {
+    Set<String> messages = ConcurrentHashMap.newKeySet();
+    for (int round = 0; round < 10; round++) {
+      for (int i = 0; i < 10_000; i++) {
+        Pid<Object> victim = (Pid<Object>) (Pid<?>) engine.spawn(new Fragile());
+        engine.whenDown(victim).thenAccept(end -> messages.add(((Reason.Crashed) end).message()));
+        victim.send("not a Poison");
+      }
+      // A kind that has not recurred is logged in full again.
+      clock.advance(Duration.ofMinutes(1), this::settle);
+    }
+    assertThat(messages).isNotEmpty().allMatch(message -> message.contains("cannot be cast to"));
+    assertThat(log.list.stream().map(ILoggingEvent::getThrowableProxy).filter(Objects::nonNull))
+        .hasSize(10)
+        .allMatch(thrown -> thrown.getStackTraceElementProxyArray().length > 0);
+  }
+
+  @Test
+  void aStrippedCrashWithNoneLikeItBeforeStillSaysWhereItHappened() throws Exception {
+    var stripped = new ClassCastException();
+    stripped.setStackTrace(new StackTraceElement[0]);
+    Pid<Poison> victim =
+        engine.spawn(
+            (_, _) -> {
+              throw stripped;
+            });
+    CompletableFuture<Reason> end = engine.whenDown(victim);
+    victim.send(new Poison(1));
+    assertThat(end.get(30, SECONDS).toString())
+        .contains("ClassCastException", Poison.class.getName());
+  }
+
+  @Test
+  void aProcessDiesEvenIfItsExceptionThrowsAnErrorWhenAskedForItsMessage() throws Exception {
+    class Mute extends RuntimeException {
+      @Override
+      public String getMessage() {
+        throw new AssertionError();
+      }
+    }
+    assertThat(endOf(new Mute()).toString()).contains("Mute failed to describe itself");
+  }
+
+  @Test
+  void aProcessDiesEvenIfTheLoggerAlwaysThrowsAnError() throws Exception {
+    var broken =
+        new ListAppender<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            throw new NoClassDefFoundError("Layout");
+          }
+        };
+    broken.start();
+    logger.addAppender(broken);
+    try {
+      assertThat(endOf(new ArithmeticException()).toString()).contains("ArithmeticException");
+    } finally {
+      logger.detachAppender(broken);
+    }
+  }
+
+  private Reason endOf(RuntimeException thrown) throws Exception {
+    Pid<String> victim =
+        engine.spawn(
+            (_, _) -> {
+              throw thrown;
+            });
+    CompletableFuture<Reason> end = engine.whenDown(victim);
+    victim.send("go");
+    return end.get(10, SECONDS);
   }
 
   private void settle() {
