@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.NamesScenario;
+import dev.troupe.names.simulation.node.NodeScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
@@ -32,6 +33,7 @@ final class Scenarios {
     all.put("stack", StackScenario::new);
     all.put(
         "keeping", simulation -> new StackScenario(simulation, List.of(new Cycles(simulation))));
+    all.put("node", NodeScenario::new);
     return all;
   }
 }

@@ -29,6 +29,7 @@ public class Correspondent implements Behavior<Message> {
   private final @Nullable Duration pace;
   private @Nullable Participant participant;
   private @Nullable Initiative initiative;
+  private int unhandled;
 
   /** {@code pace} is the mean time between its own actions, or null if it only answers. */
   public Correspondent(History history, SimulatedNode node, @Nullable Duration pace) {
@@ -52,10 +53,25 @@ public class Correspondent implements Behavior<Message> {
   /** Runs in its stop hook. */
   protected void onStopping(Context<Message> self, Reason reason) {}
 
-  /** From now on it acts under a name. */
-  protected final void holds(String name, boolean isKept) {
-    participant().isKept = isKept;
+  /** It has been started as the kept process of this name. */
+  protected final void holdsKept(String name) {
+    participant().isKept = true;
     history.onNamed(participant(), name);
+  }
+
+  /** It is about to try to register a name. */
+  protected final void claims(String name) {
+    participant().claim = name;
+  }
+
+  /** It has learned whether it has won the name that it claims. */
+  protected final void onClaimEnded(boolean won) {
+    Participant me = participant();
+    check(won || me.name == null, "P3: %s got a message by a name that it was refused", me);
+    if (won && me.claim != null) {
+      history.onNamed(me, me.claim);
+    }
+    me.claim = null;
   }
 
   /** What the history knows of it. */
@@ -63,9 +79,10 @@ public class Correspondent implements Behavior<Message> {
     return Objects.requireNonNull(participant);
   }
 
-  /** Its calls that have not ended. */
-  protected final int openCalls() {
-    return (int) participant().watches.stream().filter(it -> it.kind == Watch.Kind.CALL).count();
+  /** How many notes it has postponed and not handled, and how many of its calls have not ended. */
+  protected final long unfinishedWork() {
+    return unhandled
+        + participant().watches.stream().filter(it -> it.kind == Watch.Kind.CALL).count();
   }
 
   /** Runs the body of any handler or callback. */
@@ -139,13 +156,18 @@ public class Correspondent implements Behavior<Message> {
     Participant me = participant();
     Send send = history.deliveries.get(note.id()).copyFor(me);
     if (send.arrivedAt != me || send.handled) {
+      if (send.target instanceof Target.ByName(String name) && name.equals(me.claim)) {
+        onClaimEnded(true);
+      }
       history.deliveries.onArrival(me, send);
+      unhandled++;
       history.links.onMessage(me, send.sender);
     }
     if (postpones(self)) {
       return;
     }
     history.deliveries.onHandled(me, send);
+    unhandled--;
     if (note.reply() != null) {
       note.reply().send(new Message.Reply(history.deliveries.onReply(me, send.sender).id, send.id));
     }

@@ -17,6 +17,9 @@ public final class Participant {
   /** Its links, monitors and calls that it has neither seen fire nor cancelled. */
   final List<Watch> watches = new ArrayList<>();
 
+  /** The name that it is trying to register. It may hold that before it has been told. */
+  @Nullable String claim;
+
   @Nullable String name;
   long namedAt = Long.MAX_VALUE;
 
@@ -47,6 +50,11 @@ public final class Participant {
   /** Whether it lives, on a node that is running or paused. */
   public boolean isAlive() {
     return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
+  }
+
+  /** Whether it lives, and has known since before {@code time} that it holds a name. */
+  public boolean hasHeldItsNameSince(long time) {
+    return namedAt < time && stoppedWith == null && isAlive();
   }
 
   /** Its pid as the processes of some node hold it. */

@@ -1,0 +1,230 @@
+package dev.troupe.names.simulation.node;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Scenario;
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.processes.History;
+import dev.troupe.cluster.simulation.processes.Message;
+import dev.troupe.cluster.simulation.processes.Participant;
+import dev.troupe.cluster.simulation.processes.Population;
+import dev.troupe.cluster.simulation.processes.World;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Named;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.process.supervision.RestartLimit;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An application on whole nodes. Its processes send and call by name and by pid, and watch both,
+ * while kept processes are moved, drained, passivated, stopped and killed. The {@link History}
+ * holds what they see to P1, P2 and P3. On any side of a fault that has a majority of a name's
+ * replicas, nothing sent by that name may be lost, while the fault lasts.
+ */
+public final class NodeScenario implements Scenario, World {
+  /** Kept processes that write to others. */
+  private static final String ROOM = "room";
+
+  /** Kept processes that only answer, and are passivated by the runtime. */
+  private static final String TWIN = "twin";
+
+  /** The same, but they passivate themselves. */
+  private static final String CART = "cart";
+
+  private static final List<String> KEPT =
+      List.of("room/0", "room/1", "room/2", "room/3", "twin/0", "twin/1", "cart/0", "cart/1");
+  private static final List<String> REGISTERED = List.of("desk-0", "desk-1", "desk-2");
+
+  private static final KeepAliveOptions OPTIONS =
+      KeepAliveOptions.DEFAULT.withRestartLimit(new RestartLimit(1000, Duration.ofSeconds(1)));
+
+  /** The time that a side has to recover from a change, as the promise of progress gives it. */
+  private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
+
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final Population population;
+  private final SteadySides sides;
+  private final Duration idleTimeout;
+  private final Map<String, Long> killedAt = new HashMap<>();
+  private @Nullable SimulatedNode draining;
+  private boolean healed;
+  private boolean recovered;
+
+  /** A scenario for one simulation. */
+  public NodeScenario(Simulation simulation) {
+    this.simulation = simulation;
+    var repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 20, 60)));
+    cluster = new SimulatedCluster(simulation, repairAfter, this::startApplication);
+    history = new History(simulation, this);
+    population =
+        new Population(
+            history, (node, pace) -> new Visitor(history, node, pace, simulation.pick(REGISTERED)));
+    sides = new SteadySides(simulation, history.reachability());
+    idleTimeout = Duration.ofMillis(simulation.pick(List.of(20, 100, 1_000)));
+  }
+
+  private void startApplication(WholeNode node) {
+    SimulatedNode here = node.simulated();
+    node.cluster().register(Message.class);
+    var names = node.names();
+    names.keepAlive(
+        ROOM,
+        id -> new Entity(history, here, Keys.kept(ROOM, id), population.pace(), null),
+        OPTIONS);
+    names.keepAlive(
+        TWIN,
+        id -> new Entity(history, here, Keys.kept(TWIN, id), null, null),
+        OPTIONS.withIdleTimeout(idleTimeout));
+    names.keepAlive(
+        CART, id -> new Entity(history, here, Keys.kept(CART, id), null, idleTimeout), OPTIONS);
+  }
+
+  @Override
+  public void boot(SimulatedNode node) {
+    cluster.boot(node);
+  }
+
+  @Override
+  public void onCrash(SimulatedNode node) {
+    cluster.onCrash(node);
+  }
+
+  @Override
+  public void startLoad() {
+    cluster.startLoad();
+    population.start();
+    sometimes(Duration.ofMillis(simulation.pick(List.of(200, 2_000))), this::move);
+    sometimes(Duration.ofSeconds(5), this::stop);
+    sometimes(Duration.ofSeconds(10), this::kill);
+  }
+
+  @Override
+  public void checkSafety() {
+    cluster.checkSafety();
+  }
+
+  @Override
+  public void onHealed() {
+    healed = true;
+    cluster.onHealed();
+  }
+
+  /** The load goes on until the cluster has been whole for long enough to be held to account. */
+  @Override
+  public void checkProgress() {
+    cluster.checkProgress();
+    if (!recovered) {
+      recovered = true;
+      population.onHealed();
+    }
+    population.checkJudged(Duration.ofNanos(TO_RECOVER).plusSeconds(2));
+  }
+
+  @Override
+  public Duration patience() {
+    return cluster.patience().plusSeconds(30);
+  }
+
+  @Override
+  public boolean mayLoseDisk(Machine machine) {
+    return cluster.mayLoseDisk(machine);
+  }
+
+  /** One node at a time hands over its kept processes, and then restarts or leaves. */
+  @Override
+  public void drain(SimulatedNode node) {
+    if (draining == null || !draining.isRunning()) {
+      draining = node;
+      Duration lingering = Duration.ofMillis(simulation.random().nextInt(20_000));
+      node.execute(
+          () ->
+              simulation.then(
+                  WholeNode.of(node).drain(), _ -> simulation.after(lingering, () -> go(node))));
+    }
+  }
+
+  @Override
+  public @Nullable String anyName() {
+    int choice = simulation.random().nextInt(10);
+    return choice < 6 ? simulation.pick(KEPT) : choice < 8 ? simulation.pick(REGISTERED) : null;
+  }
+
+  @Override
+  public Named<Message> named(SimulatedNode user, String name) {
+    WholeNode node = WholeNode.of(user);
+    return KEPT.contains(name)
+        ? node.kept(Keys.kind(name), Keys.id(name))
+        : node.names().name(name, Message.class);
+  }
+
+  @Override
+  public boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
+    long from = sentAt - TO_RECOVER;
+    List<SimulatedNode> side = sides.sideSince(sender, from);
+    if (side.isEmpty() || !hasMajority(side, named(sender, name).replicaGroup())) {
+      return false;
+    }
+    if (KEPT.contains(name)) {
+      boolean hasHost = side.size() > 1 || sender != draining;
+      return hasHost && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
+    }
+    Participant holder = history.holder(name);
+    return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
+  }
+
+  private static boolean hasMajority(List<SimulatedNode> side, List<String> seats) {
+    return 2 * side.stream().filter(node -> seats.contains(node.id().name())).count()
+        > seats.size();
+  }
+
+  private void go(SimulatedNode drained) {
+    simulation.count("nodes drained");
+    if (drained.isRunning() && !healed && simulation.random().nextBoolean()) {
+      cluster.drain(drained);
+    }
+    if (drained.isRunning()) {
+      drained.machine().kill();
+      drained.machine().start();
+    }
+  }
+
+  private void sometimes(Duration meanGap, BiConsumer<WholeNode, String> action) {
+    simulation.every(
+        meanGap,
+        () -> {
+          if (!simulation.nodes().isEmpty()) {
+            SimulatedNode node = simulation.pick(simulation.nodes());
+            node.execute(() -> action.accept(WholeNode.of(node), simulation.pick(KEPT)));
+          }
+        });
+  }
+
+  private void move(WholeNode from, String name) {
+    String to = simulation.pick(simulation.machines()).name();
+    var _ = from.kept(Keys.kind(name), Keys.id(name)).moveTo(to);
+  }
+
+  private void stop(WholeNode from, String name) {
+    var _ = from.kept(Keys.kind(name), Keys.id(name)).stop();
+  }
+
+  /** On its own node, so that the time of the kill is known. */
+  private void kill(WholeNode unused, String name) {
+    Participant holder = history.holder(name);
+    if (holder != null) {
+      SimulatedNode host = holder.node();
+      host.execute(
+          () -> {
+            killedAt.put(name, simulation.now());
+            WholeNode.of(host).processes().kill(holder.pidOn(host));
+          });
+    }
+  }
+}

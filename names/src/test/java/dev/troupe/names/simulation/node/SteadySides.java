@@ -1,0 +1,77 @@
+package dev.troupe.names.simulation.node;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.processes.Reachability;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the groups of nodes that must work while a fault lasts. A <em>side</em> is a group within
+ * which nothing is wrong, and from which every other node is wholly gone: stopped, paused or cut
+ * off from all of it. A cluster with no fault is one side.
+ */
+final class SteadySides {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+
+  private record Side(List<SimulatedNode> nodes, long since) {}
+
+  private final Simulation simulation;
+  private final Reachability reachability;
+  private Map<SimulatedNode, Side> sides = Map.of();
+
+  SteadySides(Simulation simulation, Reachability reachability) {
+    this.simulation = simulation;
+    this.reachability = reachability;
+    simulation.after(BETWEEN_LOOKS, this::look);
+  }
+
+  /** The side of a node, if that has been the same since {@code time}; otherwise no nodes. */
+  List<SimulatedNode> sideSince(SimulatedNode node, long time) {
+    Side side = sides.get(node);
+    if (side == null || side.since > time) {
+      return List.of();
+    }
+    boolean steady = side.nodes.stream().allMatch(it -> it.isRunning() && it.awakeSince() <= time);
+    return steady ? side.nodes : List.of();
+  }
+
+  private void look() {
+    simulation.after(BETWEEN_LOOKS, this::look);
+    List<SimulatedNode> all = simulation.nodes();
+    Map<SimulatedNode, Side> next = new HashMap<>();
+    for (SimulatedNode node : all) {
+      if (next.containsKey(node)) {
+        continue;
+      }
+      var nodes = all.stream().filter(other -> reachability.isHealthy(node, other)).toList();
+      if (isSide(nodes, all)) {
+        Side before = sides.get(node);
+        boolean same = before != null && before.nodes.equals(nodes);
+        Side side = same ? before : new Side(nodes, simulation.now());
+        nodes.forEach(member -> next.put(member, side));
+      }
+    }
+    sides = next;
+  }
+
+  private boolean isSide(List<SimulatedNode> nodes, List<SimulatedNode> all) {
+    for (SimulatedNode member : nodes) {
+      for (SimulatedNode other : all) {
+        if (nodes.contains(other)
+            ? !reachability.isHealthy(member, other)
+            : !isGone(other, member)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean isGone(SimulatedNode node, SimulatedNode seenFrom) {
+    return node.isPaused()
+        || simulation.network().connectedAt(node.machine(), seenFrom.machine()) < simulation.now();
+  }
+}
