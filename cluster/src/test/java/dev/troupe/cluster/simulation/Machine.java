@@ -203,8 +203,13 @@ public final class Machine {
     return simulation.now() < slowDiskUntil;
   }
 
+  /** Whether {@link #hangDisk} is in effect. */
+  public boolean hasHungDisk() {
+    return simulation.now() < hungDiskUntil;
+  }
+
   long diskDelay() {
-    if (simulation.now() < hungDiskUntil) {
+    if (hasHungDisk()) {
       return hungDiskUntil - simulation.now();
     }
     return hasSlowDisk()

@@ -32,6 +32,14 @@ public interface Scenario {
     return Duration.ofSeconds(30);
   }
 
+  /**
+   * The cluster has recovered, and no more faults are drawn. A scenario may now do what its checks
+   * need a calm for. After the time that it returns, a trial demands progress once more.
+   */
+  default Duration onRecovered() {
+    return Duration.ZERO;
+  }
+
   /** The faults that a trial may draw. Namesakes need real membership. */
   default Set<Fault> faults() {
     return EnumSet.complementOf(EnumSet.of(Fault.NAMESAKE));

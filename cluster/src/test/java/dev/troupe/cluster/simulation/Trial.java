@@ -35,6 +35,11 @@ public record Trial(
     simulation.fault("all faults have ended", "");
     checks.onHealed();
     simulation.runUntilPasses(checks.patience(), checks::checkProgress);
+    Duration epilogue = checks.onRecovered();
+    if (epilogue.isPositive()) {
+      simulation.runFor(epilogue);
+      simulation.runUntilPasses(checks.patience(), checks::checkProgress);
+    }
     return simulation;
   }
 }

@@ -24,10 +24,22 @@ final class Clients {
   static final class Attempt {
     final NodeId node;
     final long began;
+
+    /** The value of {@link Clients#calmSince} when it began. */
+    final long calmSince;
+
+    /** When it had observed all that it ever will. A retry only sends the same facts again. */
+    long decided = Long.MAX_VALUE;
+
     long ended = Long.MAX_VALUE;
+
+    /** Since when there had been no fault, at the time that it ended. */
+    long allWellSince = Health.NEVER;
+
     WriteOutcome outcome = new WriteOutcome.Unknown("in flight");
 
-    Attempt(NodeId node, long began) {
+    Attempt(NodeId node, long began, long calmSince) {
+      this.calmSince = calmSince;
       this.node = node;
       this.began = began;
     }
@@ -51,25 +63,39 @@ final class Clients {
   }
 
   final Simulation simulation;
+  final Health health;
+  final Causality causality;
 
-  /** Whatever was acknowledged before this time has reached all its homes. */
+  /** Whatever was acknowledged before this time must have reached all its homes. */
   long calmSince;
 
   private @Nullable AssertionError violation;
 
   Clients(Simulation simulation) {
     this.simulation = simulation;
+    health = new Health(simulation);
+    causality = new Causality(simulation);
   }
 
   /** Records a write, which is retried half of the time. */
   Attempt record(SimulatedNode node, Write write, Runnable onAcknowledged) {
-    var attempt = new Attempt(node.id(), simulation.now());
+    var attempt = new Attempt(node.id(), simulation.now(), calmSince);
+    write
+        .outcome()
+        .thenAccept(
+            first -> {
+              if (!(first instanceof WriteOutcome.Refused)) {
+                attempt.decided = simulation.now();
+              }
+            });
     (simulation.random().nextBoolean() ? write : write.retrying(PATIENCE))
         .outcome()
         .thenAccept(
             outcome -> {
               attempt.outcome = outcome;
               attempt.ended = simulation.now();
+              attempt.decided = Math.min(attempt.decided, attempt.ended);
+              attempt.allWellSince = health.allWellSince();
               simulation.count("writes " + outcome.getClass().getSimpleName());
               if (attempt.isAcknowledged()) {
                 verify(onAcknowledged);

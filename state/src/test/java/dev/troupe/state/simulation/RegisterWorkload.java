@@ -44,7 +44,7 @@ final class RegisterWorkload implements Workload {
     return Clients.all(surveys);
   }
 
-  private static void checkValues(String key, List<Attempt> writes, Set<Integer> values) {
+  private void checkValues(String key, List<Attempt> writes, Set<Integer> values) {
     boolean wasSet = writes.stream().anyMatch(Attempt::isAcknowledged);
     check(!wasSet || !values.isEmpty(), "%s is empty", key);
     for (int value = 0; value < writes.size(); value++) {
@@ -60,7 +60,12 @@ final class RegisterWorkload implements Workload {
             write);
       } else if (write.isAcknowledged()) {
         check(
-            writes.stream().anyMatch(w -> w != write && !w.isRefused() && w.ended > write.began),
+            writes.stream()
+                .anyMatch(
+                    w ->
+                        w != write
+                            && !w.isRefused()
+                            && !clients.causality.cannotHaveSeen(w, write)),
             "%s has lost %s",
             key,
             write);

@@ -101,7 +101,7 @@ final class SecondHands implements Workload {
     } else {
       // It needs no home and may be concurrent with the first value, so it only leaves a doubt.
       register(state, value.key).set(FIRST + 1);
-      value.erasures.add(new Attempt(node.id(), simulation.now()));
+      value.erasures.add(new Attempt(node.id(), simulation.now(), clients.calmSince));
     }
   }
 

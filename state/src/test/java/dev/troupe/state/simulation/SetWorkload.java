@@ -138,6 +138,20 @@ final class SetWorkload implements Workload {
             });
   }
 
+  /** Checks that every subscriber has been told of all that was acknowledged before a time. */
+  void checkSubscribers(long time) {
+    for (SimulatedNode node : simulation.nodes()) {
+      for (String key : KEYS) {
+        Set<Integer> told = requireNonNull(subscribers.get(node.id())).get(key);
+        try {
+          checkValue(key, told == null ? Set.of() : told, time);
+        } catch (AssertionError late) {
+          throw new AssertionError("the subscriber on " + node + " is late: " + late.getMessage());
+        }
+      }
+    }
+  }
+
   /** Checks that each element that must stay is on three disks, less those that were lost. */
   void audit() {
     elements.forEach(this::audit);

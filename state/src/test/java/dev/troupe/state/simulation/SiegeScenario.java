@@ -34,10 +34,19 @@ public final class SiegeScenario extends StateScenario {
   @Override
   public void startLoad() {
     super.startLoad();
-    simulation.every(Duration.ofMillis(300), () -> siege.beginIfCalmSince(clients.calmSince));
+    simulation.every(Duration.ofMillis(300), () -> siege.beginIfCalmSince(restedAt));
     simulation.every(Duration.ofMillis(60), this::act);
     simulation.every(Duration.ofMillis(60), this::lendAHand);
     simulation.every(Duration.ofMillis(300), this::askEachReplica);
+  }
+
+  /** A siege needs a cluster at rest, and makes cuts of its own. */
+  @Override
+  void startCuts() {}
+
+  @Override
+  public Duration onRecovered() {
+    return Duration.ZERO;
   }
 
   private void act() {
