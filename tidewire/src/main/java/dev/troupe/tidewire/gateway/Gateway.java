@@ -25,7 +25,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Serves one node's chat to WebSocket clients. */
 public final class Gateway implements AutoCloseable {
@@ -37,7 +36,7 @@ public final class Gateway implements AutoCloseable {
 
   private final Connection.Service service;
   private final Limits limits;
-  private final AtomicLong unreadOfAll = new AtomicLong();
+  private final Unread unreadOfAll = new Unread();
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(

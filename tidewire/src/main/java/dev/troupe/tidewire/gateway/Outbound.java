@@ -16,12 +16,7 @@ final class Outbound {
   static byte[] notice(Notice notice, String self, String node) {
     return JSON.writeValueAsBytes(
         switch (notice) {
-          case Notice.Said said ->
-              typed("post")
-                  .put("room", said.room())
-                  .put("number", said.number())
-                  .put("author", said.author())
-                  .put("text", said.text());
+          case Notice.Said said -> describe(said);
           case Notice.SignedIn(var rooms) ->
               typed("signed_in").put("user", self).put("node", node).putPOJO("rooms", rooms);
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
@@ -33,6 +28,19 @@ final class Outbound {
               typed("presence").put("user", user).put("sessions", sessions);
           case Notice.Answer answer -> answer(answer).put("id", answer.tag());
         });
+  }
+
+  /** A post reads the same to every client. */
+  static byte[] post(Notice.Said said) {
+    return JSON.writeValueAsBytes(describe(said));
+  }
+
+  private static ObjectNode describe(Notice.Said said) {
+    return typed("post")
+        .put("room", said.room())
+        .put("number", said.number())
+        .put("author", said.author())
+        .put("text", said.text());
   }
 
   static byte[] error(OptionalLong id, String reason, String message) {

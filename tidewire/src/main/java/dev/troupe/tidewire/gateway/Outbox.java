@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
+import dev.troupe.tidewire.chat.Notice.Said;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,11 +28,11 @@ final class Outbox {
 
   private final Channel channel;
   private final Limits limits;
-  private final AtomicLong unreadOfAll;
+  private final Unread unreadOfAll;
   private final AtomicLong unread = new AtomicLong();
   private final AtomicBoolean closing = new AtomicBoolean();
 
-  Outbox(Channel channel, Limits limits, AtomicLong unreadOfAll) {
+  Outbox(Channel channel, Limits limits, Unread unreadOfAll) {
     this.channel = channel;
     this.limits = limits;
     this.unreadOfAll = unreadOfAll;
@@ -41,17 +43,39 @@ final class Outbox {
   }
 
   void send(WebSocketFrame frame) {
-    boolean scarce = unreadOfAll.get() > limits.maxUnreadOfAll();
-    if (unread.get() > (scarce ? ALWAYS_ALLOWED_BYTES : limits.maxUnread())) {
-      close(Farewell.TOO_SLOW);
-    }
-    if (isClosing()) {
+    if (!admitsMore()) {
       frame.release();
       return;
     }
     int bytes = frame.content().readableBytes() + OVERHEAD_BYTES;
-    count(bytes);
-    onEventLoop(() -> write(frame, bytes));
+    count(bytes, bytes);
+    onEventLoop(() -> write(frame, () -> count(-bytes, -bytes)));
+  }
+
+  /** Sends a post whose bytes count in full for this client, and once for all together. */
+  void sendShared(Said said) {
+    if (!admitsMore()) {
+      return;
+    }
+    ByteBuf frame = unreadOfAll.hold(said, channel.alloc());
+    int bytes = frame.readableBytes() + OVERHEAD_BYTES;
+    count(bytes, OVERHEAD_BYTES);
+    Runnable done =
+        () -> {
+          count(-bytes, -OVERHEAD_BYTES);
+          unreadOfAll.release(said);
+        };
+    if (!onEventLoop(() -> write(frame.retainedDuplicate(), done))) {
+      done.run();
+    }
+  }
+
+  private boolean admitsMore() {
+    boolean scarce = unreadOfAll.bytes() > limits.maxUnreadOfAll();
+    if (unread.get() > (scarce ? ALWAYS_ALLOWED_BYTES : limits.maxUnread())) {
+      close(Farewell.TOO_SLOW);
+    }
+    return !isClosing();
   }
 
   /** Says why after what has been sent so far. The first reason stands. */
@@ -89,29 +113,30 @@ final class Outbox {
     return closing.get();
   }
 
-  private void write(WebSocketFrame frame, int bytes) {
+  private void write(Object frame, Runnable done) {
     channel
         .writeAndFlush(frame)
         .addListener(
             written -> {
-              count(-bytes);
+              done.run();
               if (!written.isSuccess()) {
                 channel.close();
               }
             });
   }
 
-  private void count(int bytes) {
-    unread.addAndGet(bytes);
-    unreadOfAll.addAndGet(bytes);
+  private void count(int forThisClient, int forAll) {
+    unread.addAndGet(forThisClient);
+    unreadOfAll.add(forAll);
   }
 
   /** Queues even when it is on the loop, so that nothing overtakes what other threads have sent. */
-  private void onEventLoop(Runnable task) {
+  private boolean onEventLoop(Runnable task) {
     try {
       channel.eventLoop().execute(task);
+      return true;
     } catch (RejectedExecutionException _) {
-      // The gateway has stopped, and has closed the channel.
+      return false; // The gateway has stopped, and has closed the channel.
     }
   }
 }

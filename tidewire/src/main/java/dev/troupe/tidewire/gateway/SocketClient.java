@@ -42,7 +42,11 @@ final class SocketClient implements Client {
 
   @Override
   public void onNotice(Notice notice) {
-    outbox.send(Outbound.notice(notice, user, processes.id().name()));
+    if (notice instanceof Notice.Said said && Unread.isWorthSharing(said)) {
+      outbox.sendShared(said);
+    } else {
+      outbox.send(Outbound.notice(notice, user, processes.id().name()));
+    }
   }
 
   @Override

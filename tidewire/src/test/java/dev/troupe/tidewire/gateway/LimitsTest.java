@@ -93,6 +93,24 @@ class LimitsTest {
   }
 
   @Test
+  void aLongPostThatWaitsForManyClientsCountsOnce() throws IOException {
+    start(AGES, 4 << 20);
+    var poster = signIn("poster", "hall");
+    var members = IntStream.range(0, 20).mapToObj(i -> signIn("member " + i, "hall")).toList();
+    members.forEach(Talker::stopReading);
+    var said = Stream.generate(() -> poster.say("hall", "語".repeat(4000))).limit(100).toList();
+    members.forEach(Talker::readOn);
+
+    for (Talker member : members) {
+      await()
+          .pollDelay(Duration.ZERO)
+          .atMost(PATIENCE)
+          .until(() -> !member.isOpen() || member.numbersHeard().equals(said));
+      assertThat(member.numbersHeard()).isEqualTo(said);
+    }
+  }
+
+  @Test
   void aClientThatFallsBehindAndReadsOnFindsACloseAndNoHole() throws IOException {
     start(new Limits(100_000, AGES, AGES, AGES, 100_000, PLENTY));
     var poster = signIn("poster", "hall");
