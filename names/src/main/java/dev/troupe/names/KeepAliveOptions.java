@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param rebalance hand a share to each node that joins the cluster
  * @param owner is told of each {@link Escalation} on this node; null to only log them
  * @param mailbox null for the node's default
+ * @param stopTimeout how long one that is moved or stopped may take to finish its work. After that
+ *     it stops with {@link Kept#UNFINISHED}, and 5 s later it is killed.
+ * @param rest how long one that was given up cannot be used. It grows each time, and starts over
+ *     once the process has run without a failure for as long as it last rested.
  */
 public record KeepAliveOptions(
     Placement placement,
@@ -30,10 +34,13 @@ public record KeepAliveOptions(
     @Nullable Duration idleTimeout,
     boolean rebalance,
     @Nullable Recipient<? super Escalation> owner,
-    @Nullable MailboxLimit mailbox) {
+    @Nullable MailboxLimit mailbox,
+    Duration stopTimeout,
+    Backoff rest) {
   /**
    * Placed by load and shared with new nodes; restarted at once, each up to 3 times in 5 s and all
-   * together 10,000 times in 10 s; never stopped for being idle.
+   * together 10,000 times in 10 s; never stopped for being idle; given 30 s to finish their work;
+   * resting for 5 s at first when given up, and for 5 minutes at most.
    */
   public static final KeepAliveOptions DEFAULT =
       new KeepAliveOptions(
@@ -44,7 +51,9 @@ public record KeepAliveOptions(
           null,
           true,
           null,
-          null);
+          null,
+          Duration.ofSeconds(30),
+          new Backoff(Duration.ofSeconds(5), Duration.ofMinutes(5), 0));
 
   /** Checks here what would otherwise fail later, inside the node. */
   public KeepAliveOptions {
@@ -52,6 +61,10 @@ public record KeepAliveOptions(
     requireNonNull(limit, "limit");
     requireNonNull(limitForAll, "limitForAll");
     requireNonNull(backoff, "backoff");
+    requireNonNull(rest, "rest");
+    if (!requireNonNull(stopTimeout, "stopTimeout").isPositive()) {
+      throw new IllegalArgumentException("A stop timeout must be positive, not " + stopTimeout);
+    }
     if (idleTimeout != null && idleTimeout.compareTo(Duration.ofMillis(10)) < 0) {
       throw new IllegalArgumentException(
           "An idle timeout must be 10 ms or more, not " + idleTimeout);
@@ -61,48 +74,150 @@ public record KeepAliveOptions(
   /** These options, and a placement. */
   public KeepAliveOptions withPlacement(Placement placement) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and a limit for each process. */
   public KeepAliveOptions withRestartLimit(RestartLimit limit) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and a limit for all on one node. */
   public KeepAliveOptions withLimitForAll(RestartLimit limitForAll) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and a wait before each restart. */
   public KeepAliveOptions withBackoff(Backoff backoff) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and a stop when idle. */
   public KeepAliveOptions withIdleTimeout(Duration idleTimeout) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, but a process stays where it is when a node joins. */
   public KeepAliveOptions withoutRebalancing() {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, false, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        false,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and an owner. */
   public KeepAliveOptions withOwner(Recipient<? super Escalation> owner) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
+  }
+
+  /** These options, and a time in which to finish the work before a move or a stop. */
+  public KeepAliveOptions withStopTimeout(Duration stopTimeout) {
+    return new KeepAliveOptions(
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
+  }
+
+  /** These options, and a rest for a process that was given up. */
+  public KeepAliveOptions withRest(Backoff rest) {
+    return new KeepAliveOptions(
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 
   /** These options, and a mailbox limit. */
   public KeepAliveOptions withMailbox(MailboxLimit mailbox) {
     return new KeepAliveOptions(
-        placement, limit, limitForAll, backoff, idleTimeout, rebalance, owner, mailbox);
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest);
   }
 }

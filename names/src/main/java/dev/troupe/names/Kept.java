@@ -13,12 +13,22 @@ import java.util.concurrent.CompletableFuture;
  * fresh behaviour. That lasts until it is {@linkplain #stop stopped}, ends in an {@linkplain
  * Reason#isOrderly orderly} way, or exceeds its restart limit.
  *
- * <p>When it is moved, it first handles all that was sent to it by name, and then stops with {@link
- * #MOVED}. Later messages wait for its successor.
+ * <p>When it is moved, it first finishes its work: it handles all that was sent to it by name, also
+ * what it has postponed, and runs the callbacks of its {@code ask} and {@code onComplete}. Then it
+ * stops with {@link #MOVED}. Later messages wait for its successor. Timers are not waited for.
+ *
+ * <p>It may be passivated, that is, stopped until its next use, by calling {@code stop()} in {@code
+ * onIdle} or with {@link KeepAliveOptions#withIdleTimeout}. Neither loses a message sent by name.
  */
 public interface Kept<M> extends Named<M> {
   /** Why a process stops when it is handed to another node. */
   Reason MOVED = new Reason.Shutdown("moved");
+
+  /**
+   * Why a process stops when it is to be moved or stopped, but has not finished its work within the
+   * {@linkplain KeepAliveOptions#stopTimeout time allowed}. Messages or callbacks have been lost.
+   */
+  Reason UNFINISHED = new Reason.Failed("stopped before it had finished its work");
 
   /** The id that was passed to {@link KeepAlive#get}. */
   String id();
@@ -57,7 +67,7 @@ public interface Kept<M> extends Named<M> {
   CompletableFuture<Boolean> moveTo(String node);
 
   /**
-   * Stops the process with {@link Reason#SHUTDOWN} once it has handled what was sent by name, and
+   * Stops the process with {@link Reason#SHUTDOWN} once it has finished its work, as in a move, and
    * forgets its id. A later message starts it anew.
    *
    * <p>The stop is confirmed once it is on three disks, where it leaves one small row for good: no

@@ -79,7 +79,7 @@ final class Assembly {
     lifetime.own(hosts);
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
-    lifetime.own(names::beginClosing);
+    lifetime.own(departure::stopKeptProcesses);
 
     if (transport != null) {
       transport.start();

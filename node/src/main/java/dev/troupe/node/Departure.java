@@ -2,11 +2,17 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.names.runtime.NamesService;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The ways in which a node prepares to go. None can be taken back. */
 final class Departure {
+  /** As long as a supervisor gives its children by default. */
+  private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
+
+  private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
+
   private final NamesService names;
   private final Membership membership;
   private final Lifetime lifetime;
@@ -29,6 +35,17 @@ final class Departure {
 
   CompletableFuture<Void> leave() {
     return membership.mayLeave().thenCompose(_ -> drain()).thenCompose(_ -> membership.leave());
+  }
+
+  /**
+   * The first step of closing, so that the supervised processes are still there for the kept ones
+   * to use. A node that has failed may be unable to take it.
+   */
+  void stopKeptProcesses() {
+    names.beginClosing();
+    if (lifetime.wasAskedToStop()) {
+      Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");
+    }
   }
 
   /** Leaves, and stops a second later, so that the operator who asked can still be answered. */

@@ -74,6 +74,11 @@ final class Lifetime {
     return asked.isDone();
   }
 
+  /** Whether it is ending, and not because it has failed. */
+  boolean wasAskedToStop() {
+    return asked.isDone() && asked.join().isEmpty();
+  }
+
   CompletableFuture<Void> whenStopped() {
     return stopped.copy();
   }

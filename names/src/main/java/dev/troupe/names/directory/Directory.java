@@ -93,23 +93,27 @@ public final class Directory {
 
   /**
    * Runs {@code then} once all that was sent by name is in the holder's mailbox, or has been lost
-   * with a stream. The resident must not offer its process to anybody meanwhile.
+   * with a stream. That says nothing of those to whom the resident offers its process meanwhile.
    */
   public void recall(Resident resident, Runnable then) {
     NodeId[] cachers = resident.takeCachers();
-    int[] outstanding = {cachers.length};
+    if (cachers.length == 0 && resident.recall == null) {
+      then.run();
+      return;
+    }
+    Recall recall = resident.recall != null ? resident.recall : new Recall();
+    resident.recall = recall;
+    recall.add(cachers.length, then);
     for (NodeId cacher : cachers) {
       site.ask(
           cacher,
           new Question.Recall(resident.name()),
           _ -> {
-            if (--outstanding[0] == 0) {
-              then.run();
+            if (recall.onAnswer()) {
+              resident.recall = null;
+              recall.finish();
             }
           });
-    }
-    if (cachers.length == 0) {
-      then.run();
     }
   }
 
@@ -148,6 +152,9 @@ public final class Directory {
     // A late renewal may still save a hold that is invalid at this instant.
     Answer answer = holder.isValid(resident.hold()) ? resident.whereabouts() : Plain.UNSURE;
     if (caching && answer instanceof Answer.Here) {
+      if (!resident.takesMessages()) {
+        return Plain.BUSY;
+      }
       resident.addCacher(asker);
     }
     return answer;

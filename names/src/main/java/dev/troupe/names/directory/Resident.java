@@ -18,6 +18,9 @@ public abstract class Resident implements Hold.Owner {
   /** Null once the name has been won. */
   @Nullable Candidacy candidacy;
 
+  /** Null unless answers to a recall are outstanding. */
+  @Nullable Recall recall;
+
   private NodeId[] cachers = NOBODY;
 
   protected Resident(String name) {
@@ -35,6 +38,11 @@ public abstract class Resident implements Hold.Owner {
 
   /** What to tell those who ask for the holder, while the hold is valid. */
   protected abstract Answer whereabouts();
+
+  /** False while senders must wait, although the process lives and holds the name. */
+  protected boolean takesMessages() {
+    return true;
+  }
 
   @Override
   public final String name() {

@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.cluster.protocol.Host;
 import dev.troupe.names.Kept;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -9,17 +8,14 @@ import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A kept process leaves this node without losing a message that was sent by name. The senders are
- * recalled, the process works off its mailbox and stops, and only then is the name let go.
+ * A kept process leaves this node without losing a message that was sent by name. The process
+ * finishes its work and stops ({@link Shutdown}), and only then is the name let go.
  */
 final class Departure {
-  private static final Duration TO_STOP = Duration.ofSeconds(30);
-
   /** What the ledger is told, if the process does not move. */
   enum Ending {
     /** A stop, which somebody waits to have confirmed. */
@@ -27,65 +23,50 @@ final class Departure {
     /** Its starts are removed. */
     RETIREMENT,
     /** Nothing: it ran by mistake. */
-    RETRACTION
+    RETRACTION,
+    /** Nothing: this node is closing, and the process should run again on another. */
+    CLOSING
   }
 
   private final Keeper keeper;
   private final Ward ward;
   private final Ending ending;
+  private final Shutdown shutdown;
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
-  private Host.@Nullable Scheduled kill;
-  private boolean recalled;
   private boolean over;
 
   Departure(
-      Keeper keeper, Ward ward, @Nullable NodeId heir, Ending ending, Consumer<Boolean> then) {
+      Ward ward, @Nullable NodeId heir, Ending ending, Reason reason, Consumer<Boolean> then) {
     this.ending = ending;
-    this.keeper = keeper;
+    this.keeper = ward.keeper;
     this.ward = ward;
     this.heir = heir;
     this.then = then;
+    shutdown = new Shutdown(ward, reason, this::letGo);
   }
 
+  /** Whether the process is to run again on another node. */
   boolean isMove() {
-    return heir != null;
+    return heir != null || ending == Ending.CLOSING;
   }
 
-  void start() {
-    keeper.directory.recall(ward, this::onRecalled);
+  Shutdown shutdown() {
+    return shutdown;
   }
 
   void onDeath(Reason reason) {
     if (reason.isOrderly() && !reason.equals(Kept.MOVED)) {
       heir = null;
     }
-    if (kill != null) {
-      kill.cancel();
-    }
-    if (recalled) {
-      letGo();
-    }
+    shutdown.onDeath();
   }
 
   /** The name has been lost. */
   void abort() {
     over = true;
+    shutdown.cancel();
     then.accept(false);
-  }
-
-  private void onRecalled() {
-    recalled = true;
-    Worker worker = ward.worker();
-    if (over) {
-      return;
-    }
-    if (worker == null) {
-      letGo();
-    } else {
-      worker.stopAfterBacklog(isMove() ? Kept.MOVED : Reason.SHUTDOWN);
-      kill = keeper.site.after(TO_STOP, () -> worker.evict(Reason.KILLED));
-    }
   }
 
   private void letGo() {
@@ -97,6 +78,7 @@ final class Departure {
       case STOP -> keeper.bookkeeper.erase(ward, this::forget);
       case RETIREMENT -> ward.removeStarts(() -> forget(true));
       case RETRACTION -> forget(true);
+      case CLOSING -> ward.onLost();
     }
   }
 

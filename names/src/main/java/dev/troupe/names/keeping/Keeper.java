@@ -41,6 +41,7 @@ public final class Keeper {
   private List<Load> offered = List.of();
   private long nextOffer;
   private boolean draining;
+  private boolean closing;
 
   public Keeper(Site site, Holder holder, Directory directory, Ledger ledger) {
     this.site = site;
@@ -74,6 +75,21 @@ public final class Keeper {
     mover.drain(then);
   }
 
+  /**
+   * Has every process finish its work and stop, since the node is closing. They stay kept, and so
+   * are started again on other nodes.
+   */
+  public void stopAll(Duration timeout) {
+    closing = true;
+    stopHosting();
+    wards().forEach(ward -> site.soon(() -> closeIfRunning(ward, timeout)));
+  }
+
+  /** Whether any kept process runs here. */
+  public boolean runsAny() {
+    return kinds.values().stream().anyMatch(kind -> kind.running() > 0);
+  }
+
   public void onQuestion(Asker asker, Question.ToKeeper question) {
     switch (question) {
       case Question.Summon(String name, Purpose purpose) ->
@@ -91,6 +107,13 @@ public final class Keeper {
       } else {
         ward.onDeath(reason);
       }
+    }
+  }
+
+  /** The idle timeout that a process has set itself has passed. */
+  public void onIdle(String name, Worker worker) {
+    if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
+      ward.passivate(null);
     }
   }
 
@@ -126,6 +149,10 @@ public final class Keeper {
         .limit(limit)
         .map(ward -> Keys.id(ward.name()))
         .toList();
+  }
+
+  boolean isClosing() {
+    return closing;
   }
 
   Collection<Kind> kinds() {
@@ -174,7 +201,7 @@ public final class Keeper {
     } else if (heir == null || !market.hosts(heir, ward.kind.name)) {
       asker.reply(Plain.NO);
     } else {
-      ward.moveTo(heir, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
+      ward.moveTo(heir, () -> {}, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
     }
   }
 
@@ -202,14 +229,18 @@ public final class Keeper {
   }
 
   private void stopIdlers(Kind kind, Duration period) {
-    wards(kind).filter(Keeper::isIdle).forEach(ward -> site.soon(() -> retireIfRunning(ward)));
+    wards(kind).filter(Keeper::isIdle).forEach(ward -> site.soon(() -> stopIfUnused(ward)));
     site.after(period, () -> stopIdlers(kind, period));
   }
 
-  private static void retireIfRunning(Ward ward) {
-    if (ward.isRunning()) {
-      ward.retire();
+  private static void closeIfRunning(Ward ward, Duration timeout) {
+    if (ward.isKept() && ward.mayLeave()) {
+      ward.close(timeout);
     }
+  }
+
+  private static void stopIfUnused(Ward ward) {
+    ward.passivate(Reason.SHUTDOWN);
   }
 
   private static boolean isIdle(Ward ward) {

@@ -34,6 +34,25 @@ final class Mover {
     }
   }
 
+  /**
+   * One of the {@link #MOVES_AT_ONCE}. A process that only waits for its callbacks costs nothing,
+   * and frees its slot, or a few slow ones would hold up a whole drain.
+   */
+  private final class Slot {
+    private boolean freed;
+
+    Slot() {
+      moving++;
+    }
+
+    void free() {
+      if (!freed) {
+        freed = true;
+        onMoved();
+      }
+    }
+  }
+
   private final Keeper keeper;
   private final ArrayDeque<Move> planned = new ArrayDeque<>();
   private final List<Share> owed = new ArrayList<>();
@@ -119,10 +138,13 @@ final class Mover {
     while (moving < MOVES_AT_ONCE && !planned.isEmpty()) {
       Move move = planned.remove();
       Ward ward = move.ward();
+      if (!ward.mayLeave()) {
+        continue;
+      }
       NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());
-      if (ward.mayLeave() && heir != null && keeper.market.hosts(heir, ward.kind.name)) {
-        moving++;
-        ward.moveTo(heir, _ -> onMoved());
+      if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
+        var slot = new Slot();
+        ward.moveTo(heir, slot::free, _ -> slot.free());
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.Escalation;
+import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
@@ -13,10 +14,12 @@ import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,7 @@ final class Ward extends Enrolment {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
 
-  private sealed interface Phase permits Simple, Failed, Leaving {}
+  private sealed interface Phase permits Simple, Passivating, Failed, Leaving {}
 
   private enum Simple implements Phase {
     CLAIMING,
@@ -44,6 +47,8 @@ final class Ward extends Enrolment {
 
   /** The name stays here, or the next message would start the process again elsewhere. */
   private record Failed(Reason reason) implements Phase {}
+
+  private record Passivating(Passivation passivation) implements Phase {}
 
   private record Leaving(Departure departure) implements Phase {}
 
@@ -65,19 +70,19 @@ final class Ward extends Enrolment {
   }
 
   boolean isRunning() {
-    return phase == Simple.RUNNING;
+    return phase == Simple.RUNNING || phase instanceof Passivating;
   }
 
   @Override
   boolean isKept() {
-    return phase == Simple.RUNNING
+    return isRunning()
         || phase == Simple.RESTARTING
         || (phase instanceof Leaving(var departure) && departure.isMove());
   }
 
   @Override
   boolean mayLeave() {
-    return phase == Simple.RUNNING || phase == Simple.RESTARTING || phase instanceof Failed;
+    return isRunning() || phase == Simple.RESTARTING || phase instanceof Failed;
   }
 
   @Nullable Worker worker() {
@@ -102,6 +107,8 @@ final class Ward extends Enrolment {
       begin();
     } else if (phase == Simple.VERIFYING) {
       inquire(summons);
+    } else if (phase instanceof Passivating(var passivation) && passivation.callOff()) {
+      phase = Simple.RUNNING;
     }
     serve();
   }
@@ -155,9 +162,12 @@ final class Ward extends Enrolment {
     if (phase instanceof Failed(Reason reason)) {
       return new Answer.GivenUp(reason);
     }
-    return isRunning() && worker != null && worker.isAlive()
-        ? new Answer.Here(worker.number())
-        : Plain.BUSY;
+    return worker != null && worker.isAlive() ? new Answer.Here(worker.number()) : Plain.BUSY;
+  }
+
+  @Override
+  protected boolean takesMessages() {
+    return phase == Simple.RUNNING;
   }
 
   void onDeath(Reason reason) {
@@ -169,24 +179,66 @@ final class Ward extends Enrolment {
     takeCachers();
     if (reason.isOrderly()) {
       retire();
-    } else if (phase == Simple.RUNNING) {
+    } else if (isRunning()) {
       restart(reason);
     }
   }
 
-  /** {@code then} hears whether that worked. One that was given up is only forgotten. */
-  void moveTo(NodeId heir, Consumer<Boolean> then) {
-    depart(phase instanceof Failed ? null : heir, Ending.RETIREMENT, then);
+  /**
+   * {@code then} hears whether that worked. One that was given up is only forgotten.
+   *
+   * @param whenWaiting see {@link Shutdown#start}
+   */
+  void moveTo(NodeId heir, Runnable whenWaiting, Consumer<Boolean> then) {
+    NodeId target = phase instanceof Failed ? null : heir;
+    var departure = new Departure(this, target, Ending.RETIREMENT, Kept.MOVED, then);
+    depart(departure, kind.options.stopTimeout(), whenWaiting);
   }
 
   /** Stops for good. {@code then} hears whether that is certain. */
   void dismiss(Consumer<Boolean> then) {
-    depart(null, Ending.STOP, then);
+    depart(Ending.STOP, Reason.SHUTDOWN, then);
   }
 
   /** Stops for good, with nobody waiting to hear of it. */
   void retire() {
-    depart(null, Ending.RETIREMENT, _ -> {});
+    depart(Ending.RETIREMENT, Reason.SHUTDOWN, _ -> {});
+  }
+
+  /** Stops because the node is closing. It is started again on another. */
+  void close(Duration timeout) {
+    depart(new Departure(this, null, Ending.CLOSING, Reason.SHUTDOWN, _ -> {}), timeout, () -> {});
+  }
+
+  /** See {@link Passivation}. In any other phase, a request to stop is on its way already. */
+  void passivate(@Nullable Reason ifUnused) {
+    if (phase == Simple.RUNNING && worker != null) {
+      var passivation = new Passivation(this, worker, ifUnused);
+      phase = new Passivating(passivation);
+      passivation.start();
+    }
+  }
+
+  /** With a reason, the process has asked to stop, but has work to finish first. */
+  void onNotPassivated(Passivation passivation, @Nullable Reason stopsLater) {
+    if (!phase.equals(new Passivating(passivation))) {
+      return;
+    }
+    if (stopsLater != null) {
+      depart(Ending.RETIREMENT, stopsLater, _ -> {});
+    } else {
+      phase = Simple.RUNNING;
+      serve();
+    }
+  }
+
+  boolean hasWaitingSenders() {
+    return waiting != null && waiting.stream().anyMatch(it -> it.purpose() == Purpose.USE);
+  }
+
+  /** Offers a process that is leaving to those who have messages for it. */
+  void admitWaitingSenders() {
+    answerIfAlive(summons -> summons.purpose() == Purpose.USE);
   }
 
   /** Stays down until it is started by hand. */
@@ -229,13 +281,19 @@ final class Ward extends Enrolment {
 
   @Override
   void retract() {
-    depart(null, Ending.RETRACTION, _ -> {});
+    depart(Ending.RETRACTION, Reason.SHUTDOWN, _ -> {});
   }
 
-  private void depart(@Nullable NodeId heir, Ending ending, Consumer<Boolean> then) {
-    var departure = new Departure(keeper, this, heir, ending, then);
+  private void depart(Ending ending, Reason reason, Consumer<Boolean> then) {
+    depart(new Departure(this, null, ending, reason, then), kind.options.stopTimeout(), () -> {});
+  }
+
+  private void depart(Departure departure, Duration timeout, Runnable whenWaiting) {
+    if (phase instanceof Passivating(var passivation)) {
+      var _ = passivation.callOff();
+    }
     phase = new Leaving(departure);
-    departure.start();
+    departure.shutdown().start(timeout, whenWaiting);
   }
 
   /** A slow request must not bring back a process that was stopped after its asker gave up. */
@@ -316,7 +374,7 @@ final class Ward extends Enrolment {
 
   private void run() {
     // This node may have been paused since it decided to.
-    if (!keeper.directory.holds(this)) {
+    if (!keeper.directory.holds(this) || keeper.isClosing()) {
       onLost();
       return;
     }
@@ -337,8 +395,14 @@ final class Ward extends Enrolment {
   private void serve() {
     if (phase instanceof Failed(Reason reason)) {
       answerAll(new Answer.GivenUp(reason));
-    } else if (waiting != null && whereabouts() instanceof Answer.Here here) {
-      waiting.removeIf(summons -> serve(summons, here));
+    } else if (takesMessages()) {
+      answerIfAlive(_ -> true);
+    }
+  }
+
+  private void answerIfAlive(Predicate<Summons> which) {
+    if (waiting != null && whereabouts() instanceof Answer.Here here) {
+      waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
       waiting = waiting.isEmpty() ? null : waiting;
     }
   }

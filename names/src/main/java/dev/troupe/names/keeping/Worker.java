@@ -3,6 +3,10 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.StopRequest;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. Its death must be reported to {@link Keeper#onDeath}. */
 public interface Worker extends Occupant {
@@ -18,8 +22,17 @@ public interface Worker extends Occupant {
   /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */
   boolean wasDisplaced();
 
-  /** Has it stop itself once it has handled what is in its mailbox. */
+  /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
+
+  /** See {@link dev.troupe.process.runtime.Engine#stopWhenFinished}. */
+  StopRequest stopWhenFinished(Reason reason);
+
+  /**
+   * See {@link dev.troupe.process.runtime.Engine#stopIfIdle}. {@code ifAlive} runs as a step of the
+   * protocol.
+   */
+  StopRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive);
 
   /** How often in a row this has been asked with no activity in between, counting from 1. */
   int countIdleness();

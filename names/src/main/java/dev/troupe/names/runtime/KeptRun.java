@@ -8,7 +8,10 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.runtime.StopRequest;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +78,24 @@ final class KeptRun extends Tenure implements Worker {
   @Override
   public void stopAfterBacklog(Reason reason) {
     desk.engine.stopAfterBacklog(pid(), reason);
+  }
+
+  @Override
+  public StopRequest stopWhenFinished(Reason reason) {
+    return desk.engine.stopWhenFinished(pid(), reason);
+  }
+
+  @Override
+  public StopRequest stopIfIdle(@Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
+    return desk.engine.stopIfIdle(
+        pid(), ifUnused, stopsLater -> desk.post(() -> ifAlive.accept(stopsLater)));
+  }
+
+  /** The senders are recalled first, so that a stop in {@code onIdle} loses nothing. */
+  @Override
+  public boolean deferIdle() {
+    desk.post(() -> desk.protocol.keeper.onIdle(name, this));
+    return true;
   }
 
   @Override

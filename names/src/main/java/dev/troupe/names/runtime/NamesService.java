@@ -183,6 +183,18 @@ public final class NamesService implements Names, AutoCloseable {
     desk.post(protocol.keeper::stopHosting);
   }
 
+  /**
+   * Has the kept processes finish their work and run their stop hooks, after {@link #beginClosing}.
+   * It completes when none runs here any more.
+   */
+  public CompletableFuture<Boolean> stopKept(Duration timeout) {
+    return desk.request(
+        request -> {
+          protocol.keeper.stopAll(timeout);
+          when(() -> !protocol.keeper.runsAny(), () -> request.succeed(true));
+        });
+  }
+
   /** Fails the requests that are still open. */
   @Override
   public void close() {

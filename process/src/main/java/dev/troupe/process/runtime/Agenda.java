@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ final class Agenda {
   private @Nullable Reason stopReason;
   private @Nullable Runnable farewell;
 
+  /** The request to stop that the process has reached and is working towards. */
+  private @Nullable PendingStop pendingStop;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -25,8 +29,16 @@ final class Agenda {
     this.process = process;
   }
 
-  void postpone(Letter letter) {
-    postponed = keep(postponed, letter);
+  /** Keeps {@code copy}, which has the same message as the letter that is being handled. */
+  void postpone(Letter original, Letter copy) {
+    postponed = keep(postponed, copy);
+    if (pendingStop instanceof GracefulStop stop) {
+      stop.onPostponed(original, copy);
+    }
+  }
+
+  List<Letter> postponed() {
+    return postponed != null ? postponed : List.of();
   }
 
   /** From any thread. The list only ever grows, so reading it without a lock can only miss some. */
@@ -48,6 +60,39 @@ final class Agenda {
 
   void continueWith(Letter letter) {
     continuations = keep(continuations, letter);
+    if (pendingStop instanceof GracefulStop stop) {
+      stop.onContinuation(letter);
+    }
+  }
+
+  /** Whether a stop now would drop something that the process has already taken on. */
+  boolean hasWork() {
+    return postponed != null || continuations != null || process.pendingCallbacks > 0;
+  }
+
+  void workTowards(PendingStop request) {
+    pendingStop = request;
+  }
+
+  void forget(PendingStop request) {
+    if (pendingStop == request) {
+      pendingStop = null;
+    }
+  }
+
+  /** A handler has dealt with this letter, or has taken it with a blocking receive. */
+  void onHandled(Letter letter) {
+    if (pendingStop instanceof GracefulStop stop) {
+      stop.onHandled(letter);
+    }
+  }
+
+  void afterHandler(Letter letter) {
+    PendingStop request = pendingStop;
+    if (request != null) {
+      onHandled(letter);
+      request.review();
+    }
   }
 
   void reorder(boolean retryPostponed) {
@@ -69,6 +114,11 @@ final class Agenda {
     if (farewell != null) {
       this.farewell = farewell;
     }
+  }
+
+  /** Takes back an orderly stop that would drop work, and returns its reason. */
+  Optional<Reason> putOffStop() {
+    return hasWork() ? takeBackOrderlyStop() : Optional.empty();
   }
 
   @Nullable Reason stopReason() {
@@ -94,6 +144,31 @@ final class Agenda {
     idleArmed = false;
   }
 
+  /** Whether the idle timeout has passed, but an attachment has deferred {@code onIdle}. */
+  boolean isIdleDue() {
+    return idleArmed && idleTimer == null;
+  }
+
+  void retryIdle() {
+    if (isIdleDue()) {
+      setIdleTimer(0);
+    }
+  }
+
+  void runIdle() throws Exception {
+    idleArmed = false;
+    process.idle();
+  }
+
+  private Optional<Reason> takeBackOrderlyStop() {
+    Reason reason = stopReason;
+    if (reason == null || !reason.isOrderly()) {
+      return Optional.empty();
+    }
+    stopReason = null;
+    return Optional.of(reason);
+  }
+
   private void setIdleTimer(long nanos) {
     if (idleTimer != null) {
       idleTimer.cancel();
@@ -107,9 +182,13 @@ final class Agenda {
     long left = idleDeadline - process.engine.clock.now();
     if (idleArmed && left > 0) {
       setIdleTimer(left);
-    } else if (idleArmed) {
-      idleArmed = false;
-      process.idle();
+    } else if (idleArmed && pendingStop != null) {
+      runIdle();
+      if (pendingStop instanceof GracefulStop) {
+        var _ = takeBackOrderlyStop(); // It will stop anyway, once that loses nothing.
+      }
+    } else if (idleArmed && !process.deferIdle()) {
+      runIdle();
     }
   }
 

@@ -20,6 +20,15 @@ public interface Attachment {
     return null;
   }
 
+  /**
+   * Runs on the process's thread when its idle timeout has passed.
+   *
+   * @return true to have {@code onIdle} wait for a {@link StopRequest}, which must then follow
+   */
+  default boolean deferIdle() {
+    return false;
+  }
+
   /** Runs once: after the process's last send, and before anyone is told of its death. */
   void release(Pid<?> pid, Reason reason);
 }

@@ -59,6 +59,11 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
+  public boolean deferIdle() {
+    return all.stream().anyMatch(Attachment::deferIdle);
+  }
+
+  @Override
   public void release(Pid<?> pid, Reason reason) {
     all.forEach(attachment -> attachment.release(pid, reason));
   }

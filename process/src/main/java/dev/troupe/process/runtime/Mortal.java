@@ -100,6 +100,11 @@ abstract class Mortal<M> extends Mailbox<M> {
     return fate == null;
   }
 
+  final boolean deferIdle() {
+    Attachment held = attached;
+    return held != null && held.deferIdle();
+  }
+
   final List<Attachment> attachments() {
     return Attachments.listOf(attached);
   }

@@ -23,6 +23,9 @@ final class Process<M> extends Mortal<M> {
   /** The process that spawned this one with a link. The dead forget it, to keep no ancestors. */
   @Nullable AnyPid<?> parent;
 
+  /** The callbacks of {@code ask} and {@code onComplete} that have yet to run. */
+  int pendingCallbacks;
+
   private Behavior<M> behavior;
 
   /** A burial clears it, perhaps while a handler still runs. So read it once for each use. */
@@ -127,6 +130,19 @@ final class Process<M> extends Mortal<M> {
     }
   }
 
+  /** From any thread, which may get an old value. */
+  int handled() {
+    return handled;
+  }
+
+  /** A blocking receive has taken this letter. */
+  void onReceived(Letter letter) {
+    onActivity();
+    if (agenda != null) {
+      agenda.onHandled(letter);
+    }
+  }
+
   void idle() throws Exception {
     behavior.onIdle(new ProcessContext<>(this));
   }
@@ -213,6 +229,9 @@ final class Process<M> extends Mortal<M> {
         }
         mine.handling = letter;
         handle(letter, self);
+        if (agenda != null) {
+          agenda.afterHandler(letter);
+        }
       }
       reorder();
       end = stopReason();
@@ -275,6 +294,7 @@ final class Process<M> extends Mortal<M> {
           ring(timer, self);
         }
       }
+      case PendingStop request -> request.onReached();
       default -> {
         onActivity();
         ((Errand) letter.content).run();

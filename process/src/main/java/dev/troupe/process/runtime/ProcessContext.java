@@ -70,8 +70,13 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       Duration timeout,
       Callback<Outcome<R>> then) {
     requireCallbacks("call()");
+    var callback = new PendingCallback(process);
     Call.<Q, R>withListener(
-        Destination.of(target), request, timeout, outcome -> post(() -> then.accept(outcome)));
+        Destination.of(target),
+        request,
+        timeout,
+        outcome -> callback.post(() -> then.accept(outcome)));
+    callback.count();
   }
 
   @Override
@@ -79,12 +84,14 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       CompletionStage<T> stage, Callback<T> then, Callback<Throwable> otherwise) {
     requireCallbacks("the future's get()");
     Headroom.require();
+    var callback = new PendingCallback(process);
     stage.whenComplete(
         (value, failure) ->
-            post(
+            callback.post(
                 failure == null
                     ? () -> then.accept(value)
                     : () -> otherwise.accept(cause(failure))));
+    callback.count();
   }
 
   @Override
@@ -168,13 +175,14 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public void postpone() {
     Turn turn = turn();
-    M message = turn.handling == null ? null : messageIn(turn.handling);
-    if (message == null) {
+    Letter original = turn.handling;
+    M message = original == null ? null : messageIn(original);
+    if (original == null || message == null) {
       throw new IllegalStateException("Only onMessage can postpone, and only once");
     }
     var letter = Letter.message(message, turn.weigh(message));
     turn.handling = null;
-    turn.act(() -> process.agenda().postpone(letter));
+    turn.act(() -> process.agenda().postpone(original, letter));
   }
 
   @Override
@@ -246,10 +254,6 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     }
   }
 
-  private void post(Errand errand) {
-    process.post(Letter.notice(errand));
-  }
-
   private @Nullable Letter select(Predicate<Letter> matches, Duration timeout) {
     Turn turn = turn();
     Headroom.require();
@@ -264,7 +268,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
     process.mayAct();
     process.requireAlive();
     if (letter != null) {
-      process.onActivity();
+      process.onReceived(letter);
     }
     return letter;
   }

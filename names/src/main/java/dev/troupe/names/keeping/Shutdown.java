@@ -1,0 +1,135 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.names.Kept;
+import dev.troupe.names.site.Site;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.time.Clock;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The graceful shutdown of one kept process. Its senders are recalled, so that new messages by name
+ * wait for its successor, and it stops once it has finished its work.
+ *
+ * <p>Invariant: the process stops for the given reason only if it has handled every message that
+ * was sent to it by name, and has run every callback. If its time runs out first, it stops with
+ * {@link Kept#UNFINISHED}, or is killed.
+ *
+ * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
+ * each other are moved at once. So if the process gets no further, the waiting messages are let in,
+ * and a new round begins. The same happens before they would have waited too long.
+ */
+final class Shutdown {
+  private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
+  private static final long SLOWEST_CHECKS = Duration.ofSeconds(3).toNanos();
+  private static final long LONGEST_ROUND = Seeker.PATIENCE.minusSeconds(2).toNanos();
+
+  /** From the end of its time until it is killed. */
+  static final Duration FOR_STOP_HOOK = Duration.ofSeconds(5);
+
+  private final Ward ward;
+  private final Site site;
+  private final Reason reason;
+  private final Runnable then;
+  private Runnable whenWaiting = () -> {};
+
+  private long began;
+  private long allowance;
+  private long betweenChecks = FIRST_CHECK;
+  private long roundBegan;
+  private int leastWorkLeft;
+  private boolean recalled;
+  private boolean cancelled;
+  private Host.@Nullable Scheduled timer;
+
+  /** {@code then} runs once the process is dead, and all that was sent by name has arrived. */
+  Shutdown(Ward ward, Reason reason, Runnable then) {
+    this.ward = ward;
+    this.site = ward.keeper.site;
+    this.reason = reason;
+    this.then = then;
+  }
+
+  /** {@code whenWaiting} runs if the process has worked off its mailbox, but cannot stop yet. */
+  void start(Duration timeout, Runnable whenWaiting) {
+    this.whenWaiting = whenWaiting;
+    began = site.now();
+    allowance = Clock.nanos(timeout);
+    beginRound();
+  }
+
+  void onDeath() {
+    cancelTimer();
+    if (recalled) {
+      then.run();
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+    cancelTimer();
+  }
+
+  private void beginRound() {
+    recalled = false;
+    roundBegan = site.now();
+    leastWorkLeft = StopRequest.IN_MAILBOX;
+    ward.keeper.directory.recall(ward, this::onRecalled);
+  }
+
+  private void onRecalled() {
+    recalled = true;
+    Worker worker = ward.worker();
+    if (cancelled) {
+      return;
+    }
+    if (worker == null) {
+      then.run();
+    } else {
+      StopRequest request = worker.stopWhenFinished(reason);
+      request.submit();
+      checkLater(worker, request);
+    }
+  }
+
+  /** At random times, so that of two processes that wait for each other, one gives way first. */
+  private void checkLater(Worker worker, StopRequest request) {
+    long delay = site.random().nextLong(betweenChecks / 2, betweenChecks);
+    long left = Math.max(FIRST_CHECK, allowance - (site.now() - began));
+    timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker, request));
+  }
+
+  private void check(Worker worker, StopRequest request) {
+    long now = site.now();
+    if (now - began >= allowance) {
+      worker.stopAfterBacklog(Kept.UNFINISHED);
+      timer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
+      return;
+    }
+    int workLeft = request.workLeft();
+    boolean waiting = workLeft != StopRequest.IN_MAILBOX;
+    boolean stalled = waiting && workLeft >= leastWorkLeft;
+    leastWorkLeft = Math.min(leastWorkLeft, workLeft);
+    if (stalled || !waiting) {
+      betweenChecks = Math.min(SLOWEST_CHECKS, 2 * betweenChecks);
+    }
+    if (waiting) {
+      whenWaiting.run();
+    }
+    boolean overdue = now + betweenChecks - roundBegan > LONGEST_ROUND;
+    if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
+      ward.admitWaitingSenders();
+      beginRound();
+    } else {
+      checkLater(worker, request);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+}

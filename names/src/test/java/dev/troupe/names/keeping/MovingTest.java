@@ -1,0 +1,245 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A kept process finishes its work before it leaves. Each begins on n1, and n0 sends to it. */
+class MovingTest {
+  private static final int BY_PID = -1;
+
+  record Job(int number, long millis) {}
+
+  sealed interface Payment {}
+
+  record Transfer(String to) implements Payment {}
+
+  record Credit(Pid<Boolean> reply) implements Payment {}
+
+  private final List<Integer> done = new ArrayList<>();
+  private final List<Outcome<Boolean>> transfers = new ArrayList<>();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(
+          1,
+          3,
+          node -> {
+            node.cluster().register(Job.class, Payment.class);
+            node.names().keepAlive("serial", _ -> new Serial());
+            node.names().keepAlive("wallet", _ -> wallet(id -> node.kept("wallet", id)));
+          });
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move", "drain", "stop"})
+  void postponedMessagesAndCallbacksAreFinishedFirst(String how) {
+    CompletableFuture<Reason> down = startAndWatch("a");
+    var _ = send(serial("a"), 100, Duration.ZERO, 10);
+    cluster.simulation().runFor(ofMillis(50));
+
+    CompletableFuture<?> left =
+        switch (how) {
+          case "move" -> serial("a").moveTo("n2");
+          case "drain" -> cluster.node(1).drain();
+          default -> serial("a").stop();
+        };
+    cluster.await(left);
+
+    assertThat(done).isEqualTo(upTo(100));
+    assertThat(cluster.await(down)).isEqualTo(how.equals("stop") ? Reason.SHUTDOWN : Kept.MOVED);
+  }
+
+  @Test
+  void aStreamByNameThatIsFasterThanTheProcessGoesOnToItsSuccessorInOrder() {
+    CompletableFuture<Reason> down = startAndWatch("a");
+    CompletableFuture<?> sent = send(serial("a"), 600, ofMillis(5), 10);
+    cluster.simulation().runFor(ofMillis(500));
+
+    assertThat(cluster.await(serial("a").moveTo("n2"))).isTrue();
+
+    assertThat(sent).as("it moved while the stream went on").isNotDone();
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(done).isEqualTo(upTo(600));
+  }
+
+  @Test
+  void aStreamByPidDoesNotKeepItFromMoving() {
+    CompletableFuture<Reason> down = startAndWatch("a");
+    Pid<Job> pid = cluster.await(serial("a").reach());
+    var _ = send(serial("a"), 100, Duration.ZERO, 10);
+    var _ =
+        cluster.spawn(
+            0,
+            self -> {
+              while (!down.isDone()) {
+                pid.send(new Job(BY_PID, 10));
+                self.processes().sleep(ofMillis(5));
+              }
+            });
+    cluster.simulation().runFor(ofMillis(50));
+
+    assertThat(cluster.await(serial("a").moveTo("n2"))).isTrue();
+
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+    assertThat(done).filteredOn(number -> number != BY_PID).isEqualTo(upTo(100));
+  }
+
+  @Test
+  void newMessagesDoNotExpireWhileALongBacklogIsFinished() {
+    CompletableFuture<Reason> down = startAndWatch("a");
+    var _ = send(serial("a"), 150, Duration.ZERO, 100);
+    cluster.simulation().runFor(ofMillis(50));
+    CompletableFuture<?> drained = cluster.node(1).drain();
+    cluster.simulation().runFor(ofMillis(500));
+
+    serial("a").send(new Job(150, 1));
+    cluster.await(drained);
+
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(done).isEqualTo(upTo(151));
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+  }
+
+  @Test
+  void workThatOutlastsTheLimitIsSignalledAndTheProcessStillMoves() {
+    CompletableFuture<Reason> down = startAndWatch("a");
+    var _ = send(serial("a"), 2, Duration.ZERO, 25_000);
+    cluster.simulation().runFor(ofMillis(50));
+
+    cluster.await(cluster.node(1).drain());
+
+    assertThat(done).containsExactly(0);
+    assertThat(cluster.await(down)).isEqualTo(Kept.UNFINISHED);
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(cluster.await(serial("a").whereIs())).isPresent();
+  }
+
+  @Test
+  void processesThatWaitDoNotTakeTurnsAtItInADrain() {
+    List<Kept<Job>> all = IntStream.range(0, 1000).mapToObj(i -> serial("" + i)).toList();
+    all.stream().map(each -> each.start(Placement.on("n1"))).toList().forEach(cluster::await);
+    all.forEach(each -> each.send(new Job(0, 60_000)));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    CompletableFuture<?> drained = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(35));
+
+    assertThat(drained).isDone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100})
+  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets) {
+    var random = new Random(1);
+    List<CompletableFuture<Reason>> downs = new ArrayList<>();
+    for (int i = 0; i < wallets; i++) {
+      Pid<?> pid = cluster.await(cluster.node(0).kept("wallet", "" + i).start(Placement.on("n1")));
+      downs.add(cluster.node(0).processes().whenDown(pid));
+    }
+    CompletableFuture<?> sent =
+        cluster.spawn(
+            0,
+            self -> {
+              for (int i = 0; i < 3000; i++) {
+                cluster
+                    .node(0)
+                    .<Payment>kept("wallet", "" + random.nextInt(wallets))
+                    .send(new Transfer("" + random.nextInt(wallets)));
+                self.processes().sleep(ofMillis(1));
+              }
+              self.processes().sleep(ofSeconds(5));
+            });
+    cluster.simulation().runFor(ofMillis(300));
+
+    CompletableFuture<?> drained = cluster.node(1).drain();
+    cluster.simulation().runFor(ofMillis(2500));
+
+    assertThat(downs).as("all moved while the transfers went on").allMatch(it -> it.isDone());
+    cluster.await(drained);
+    cluster.await(sent);
+    assertThat(downs).map(cluster::await).containsOnly(Kept.MOVED);
+    assertThat(transfers).hasSize(3000).containsOnly(new Outcome.Replied<>(true));
+  }
+
+  private CompletableFuture<Reason> startAndWatch(String id) {
+    Pid<Job> pid = cluster.await(serial(id).start(Placement.on("n1")));
+    return cluster.node(0).processes().whenDown(pid);
+  }
+
+  private Kept<Job> serial(String id) {
+    return cluster.node(0).kept("serial", id);
+  }
+
+  private CompletableFuture<?> send(Recipient<Job> target, int count, Duration gap, long millis) {
+    return cluster.spawn(
+        0,
+        self -> {
+          for (int number = 0; number < count; number++) {
+            target.send(new Job(number, millis));
+            if (gap.isPositive()) {
+              self.processes().sleep(gap);
+            }
+          }
+          self.processes().sleep(ofSeconds(1));
+        });
+  }
+
+  private static List<Integer> upTo(int count) {
+    return IntStream.range(0, count).boxed().toList();
+  }
+
+  /** Saves the debit, and then asks the other wallet, by name, to take the credit. */
+  private Behavior<Payment> wallet(Function<String, Kept<Payment>> wallets) {
+    return (self, payment) -> {
+      switch (payment) {
+        case Credit(var reply) -> reply.send(true);
+        case Transfer(String to) ->
+            self.onComplete(
+                Delay.of(self, 10),
+                _ ->
+                    self.<Payment, Boolean>ask(
+                        wallets.apply(to), Credit::new, ofSeconds(5), transfers::add));
+      }
+    };
+  }
+
+  /** Does one job at a time, and postpones the others. */
+  private final class Serial implements Behavior<Job> {
+    private boolean busy;
+
+    @Override
+    public void onMessage(Context<Job> self, Job job) {
+      if (busy) {
+        self.postpone();
+        return;
+      }
+      busy = true;
+      self.onComplete(
+          Delay.of(self, job.millis()),
+          _ -> {
+            done.add(job.number());
+            busy = false;
+            self.become(this);
+          });
+    }
+  }
+}

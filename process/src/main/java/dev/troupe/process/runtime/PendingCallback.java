@@ -1,0 +1,35 @@
+package dev.troupe.process.runtime;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The callback of an {@code ask} or {@code onComplete}, which counts as work until it has run. */
+final class PendingCallback implements Errand {
+  private final Process<?> process;
+  private @Nullable Errand body;
+  private boolean counted;
+
+  PendingCallback(Process<?> process) {
+    this.process = process;
+  }
+
+  /** On the process's thread, once it is certain that {@link #post} will be called. */
+  void count() {
+    counted = true;
+    process.pendingCallbacks++;
+  }
+
+  /** From any thread. */
+  void post(Errand body) {
+    this.body = body;
+    process.post(Letter.notice(this));
+  }
+
+  @Override
+  public void run() throws Exception {
+    if (counted) {
+      process.pendingCallbacks--;
+    }
+    Objects.requireNonNull(body).run();
+  }
+}

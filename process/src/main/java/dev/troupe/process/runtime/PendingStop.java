@@ -1,0 +1,47 @@
+package dev.troupe.process.runtime;
+
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A {@link StopRequest} as the process sees it: a notice in its mailbox, which is no activity. */
+abstract sealed class PendingStop implements StopRequest permits GracefulStop, IdleStop {
+  private enum State {
+    OPEN,
+    ACCEPTED,
+    WITHDRAWN
+  }
+
+  final Process<?> process;
+  volatile int workLeft = IN_MAILBOX;
+
+  private final AtomicReference<State> state = new AtomicReference<>(State.OPEN);
+
+  PendingStop(Process<?> process) {
+    this.process = process;
+  }
+
+  /** The process has handled all that was ahead of this in its mailbox. */
+  abstract void onReached() throws Exception;
+
+  /** A handler has returned, and this is the request that the process is working towards. */
+  abstract void review();
+
+  @Override
+  public final void submit() {
+    process.post(Letter.notice(this));
+  }
+
+  @Override
+  public final boolean withdraw() {
+    return state.compareAndExchange(State.OPEN, State.WITHDRAWN) != State.ACCEPTED;
+  }
+
+  @Override
+  public final int workLeft() {
+    return workLeft;
+  }
+
+  /** Returns false if the request has been withdrawn. Otherwise it no longer can be. */
+  final boolean accept() {
+    return state.compareAndSet(State.OPEN, State.ACCEPTED);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.troupe.process.runtime;
+
+/**
+ * Asks a process to stop without losing work. Whoever makes the request holds new messages back,
+ * and may let them through again only after it has {@linkplain #withdraw withdrawn} the request.
+ * Thread-safe, and nothing blocks.
+ *
+ * <p>Invariant: either the process acts on a request or it is withdrawn, never both.
+ */
+public interface StopRequest {
+  /** What {@link #workLeft} gives until the process has come to the request. */
+  int IN_MAILBOX = Integer.MAX_VALUE;
+
+  /** For a process that has ended already. */
+  StopRequest OF_THE_DEAD =
+      new StopRequest() {
+        @Override
+        public void submit() {}
+
+        @Override
+        public boolean withdraw() {
+          return false;
+        }
+
+        @Override
+        public int workLeft() {
+          return 0;
+        }
+      };
+
+  /** Puts the request behind what is in the mailbox now. Call it once, even after a withdrawal. */
+  void submit();
+
+  /** Takes the request back. Returns false if that is too late. */
+  boolean withdraw();
+
+  /** How many callbacks and postponed messages the process is waiting for. */
+  int workLeft();
+}
