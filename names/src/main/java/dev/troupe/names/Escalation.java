@@ -3,8 +3,9 @@ package dev.troupe.names;
 import dev.troupe.process.Reason;
 
 /**
- * A kept process exceeded a restart limit and was given up. It stays down, and messages to it fail,
- * until somebody calls {@link Kept#start}.
+ * A kept process exceeded a restart limit and was given up. Messages to it fail while it
+ * {@linkplain KeepAliveOptions#rest rests}, and after that the next one starts it again. {@link
+ * Kept#start} does so at once.
  *
  * @param reason why it last died
  */

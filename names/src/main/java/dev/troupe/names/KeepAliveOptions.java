@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param stopTimeout how long one that is moved or stopped may take to finish its work. After that
  *     it stops with {@link Kept#UNFINISHED}, and 5 s later it is killed.
  * @param rest how long one that was given up cannot be used. It grows each time, and starts over
- *     once the process has run without a failure for as long as it last rested.
+ *     once the process has run without a failure for as long as it last rested, and for the period
+ *     of its limit.
  */
 public record KeepAliveOptions(
     Placement placement,

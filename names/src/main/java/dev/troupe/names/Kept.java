@@ -11,7 +11,8 @@ import java.util.concurrent.CompletableFuture;
  * <p>From then on it is restarted in place when it crashes, started on a survivor when its node is
  * lost, and started again after a restart of the whole cluster, each time with a new pid and a
  * fresh behaviour. That lasts until it is {@linkplain #stop stopped}, ends in an {@linkplain
- * Reason#isOrderly orderly} way, or exceeds its restart limit.
+ * Reason#isOrderly orderly} way, or exceeds its restart limit. In the last case it is given up: it
+ * {@linkplain KeepAliveOptions#rest rests}, and only then does a use start it again.
  *
  * <p>When it is moved, it first finishes its work: it handles all that was sent to it by name, also
  * what it has postponed, and runs the callbacks of its {@code ask} and {@code onComplete}. Then it
@@ -34,7 +35,7 @@ public interface Kept<M> extends Named<M> {
   String id();
 
   /**
-   * Starts the process unless it is running, also if it was given up after too many restarts.
+   * Starts the process unless it is running, also if it was given up and is still resting.
    *
    * @param placement matters only if it is not running
    * @return completes once it has been spawned and its id is on disk, or fails with {@link
@@ -51,7 +52,8 @@ public interface Kept<M> extends Named<M> {
    * however many wait, they are served at a pace that leaves room for live traffic.
    *
    * @return a pid to monitor, since it may have died already. Fails with {@link
-   *     NameUnavailableException} if the process was given up, or after about a minute
+   *     NameUnavailableException} if the process was given up and is resting, or after about a
+   *     minute
    */
   CompletableFuture<Pid<M>> reach();
 

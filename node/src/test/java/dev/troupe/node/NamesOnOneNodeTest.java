@@ -19,6 +19,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.RestartLimit;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -216,6 +217,25 @@ class NamesOnOneNodeTest {
 
     fragile.start().join();
     assertThat(read(fragile)).isEmpty();
+  }
+
+  @Test
+  void theMetricsCountThoseThatWereGivenUp() {
+    var registry = new SimpleMeterRegistry();
+    node.metrics().bindTo(registry);
+    var down = registry.get("troupe.kept.given.up").gauge();
+    var escalations = registry.get("troupe.kept.escalations").functionCounter();
+    double downBefore = down.value();
+    double escalationsBefore = escalations.count();
+    var options = KeepAliveOptions.DEFAULT.withRestartLimit(new RestartLimit(0, PATIENCE));
+    Kept<Request> counted = node.keepAlive("counted", _ -> new Notebook(), options).get("a");
+
+    crash(counted);
+    await().until(() -> down.value() == downBefore + 1);
+    counted.start().join();
+
+    assertThat(down.value()).isEqualTo(downBefore);
+    assertThat(escalations.count()).isEqualTo(escalationsBefore + 1);
   }
 
   @Test

@@ -15,6 +15,7 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartBudget;
+import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -83,6 +84,13 @@ public final class Keeper {
     closing = true;
     stopHosting();
     wards().forEach(ward -> site.soon(() -> closeIfRunning(ward, timeout)));
+  }
+
+  /** Starts a process of this node at once, if it was given up. */
+  public void revive(String name) {
+    if (directory.get(name) instanceof Ward ward) {
+      ward.revive();
+    }
   }
 
   /** Whether any kept process runs here. */
@@ -230,12 +238,21 @@ public final class Keeper {
 
   private void stopIdlers(Kind kind, Duration period) {
     wards(kind).filter(Keeper::isIdle).forEach(ward -> site.soon(() -> stopIfUnused(ward)));
+    kind.givenUp.keySet().forEach(id -> site.soon(() -> forgetIfUnused(kind, id)));
     site.after(period, () -> stopIdlers(kind, period));
   }
 
   private static void closeIfRunning(Ward ward, Duration timeout) {
     if (ward.isKept() && ward.mayLeave()) {
       ward.close(timeout);
+    }
+  }
+
+  /** That also forgets its rests, so it waits for as long as the longest of those. */
+  private void forgetIfUnused(Kind kind, String id) {
+    if (directory.get(Keys.kept(kind.name, id)) instanceof Ward ward
+        && ward.isUnusedAfterRest(Clock.nanos(kind.options.rest().max()))) {
+      ward.retire();
     }
   }
 

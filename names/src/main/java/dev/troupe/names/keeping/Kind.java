@@ -2,8 +2,13 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartBudget;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A kind of kept process that this node has declared. */
@@ -11,12 +16,24 @@ public final class Kind {
   final String name;
   final KeepAliveOptions options;
   final Worker.Factory factory;
-  final Consumer<Escalation> owner;
+
+  /** Nobody may ever use a singleton, so after a rest it starts by itself. */
+  final boolean isSingleton;
+
+  final Map<String, Reason> givenUp = new ConcurrentHashMap<>();
   final AtomicInteger running = new AtomicInteger();
   RestartBudget budget;
 
+  private final Consumer<Escalation> owner;
+  private final AtomicLong escalations = new AtomicLong();
+
   public Kind(
-      String name, KeepAliveOptions options, Worker.Factory factory, Consumer<Escalation> owner) {
+      String name,
+      KeepAliveOptions options,
+      boolean isSingleton,
+      Worker.Factory factory,
+      Consumer<Escalation> owner) {
+    this.isSingleton = isSingleton;
     this.name = name;
     this.options = options;
     this.factory = factory;
@@ -27,5 +44,21 @@ public final class Kind {
   /** How many run on this node. Thread-safe. */
   public int running() {
     return running.get();
+  }
+
+  /** The ids of those on this node that were given up and are still down, and why. Thread-safe. */
+  public Map<String, Reason> givenUp() {
+    return Collections.unmodifiableMap(givenUp);
+  }
+
+  /** How often one has been given up on this node. Thread-safe. */
+  public long escalations() {
+    return escalations.get();
+  }
+
+  void onGivenUp(String id, Reason reason) {
+    givenUp.put(id, reason);
+    escalations.incrementAndGet();
+    owner.accept(new Escalation(name, id, reason));
   }
 }

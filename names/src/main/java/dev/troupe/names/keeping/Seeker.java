@@ -132,7 +132,9 @@ public final class Seeker {
 
   private void use(Quest<Sighting> quest, String name, Placement placement, Sighting sighting) {
     switch (sighting) {
-      case Sighting.Found _, Sighting.GivenUp _ -> quest.finish(sighting);
+      case Sighting.Found _ -> quest.finish(sighting);
+      // Only its own node knows whether it has rested.
+      case Sighting.GivenUp(NodeId node, _) -> summon(quest, node, name, Purpose.USE);
       case Sighting.Busy(NodeId node) -> summon(quest, node, name, Purpose.USE);
       case Sighting.Vacant(boolean orphan, _) ->
           summon(

@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.Escalation;
 import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
@@ -34,19 +33,24 @@ final class Ward extends Enrolment {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
 
-  private sealed interface Phase permits Simple, Passivating, Failed, Leaving {}
+  private sealed interface Phase permits Simple, Passivating, Restarting, Failed, Leaving {}
 
   private enum Simple implements Phase {
     CLAIMING,
     /** The name is won, but it is not yet known whether the process should run. */
     VERIFYING,
     RUNNING,
-    RESTARTING,
     GONE
   }
 
-  /** The name stays here, or the next message would start the process again elsewhere. */
-  private record Failed(Reason reason) implements Phase {}
+  /**
+   * It was given up. The name stays here, or the next message would start the process again
+   * elsewhere, with no rest.
+   */
+  private record Failed(Reason reason, long restsUntil) implements Phase {}
+
+  /** A new one for each restart, so that a timer can tell whether it is still wanted. */
+  private static final class Restarting implements Phase {}
 
   private record Passivating(Passivation passivation) implements Phase {}
 
@@ -76,13 +80,13 @@ final class Ward extends Enrolment {
   @Override
   boolean isKept() {
     return isRunning()
-        || phase == Simple.RESTARTING
+        || phase instanceof Restarting
         || (phase instanceof Leaving(var departure) && departure.isMove());
   }
 
   @Override
   boolean mayLeave() {
-    return isRunning() || phase == Simple.RESTARTING || phase instanceof Failed;
+    return isRunning() || phase instanceof Restarting || phase instanceof Failed;
   }
 
   @Nullable Worker worker() {
@@ -102,9 +106,10 @@ final class Ward extends Enrolment {
     if (summons.purpose() == Purpose.START) {
       startsAsked++;
     }
-    if (summons.purpose() == Purpose.START && phase instanceof Failed) {
-      restarts = null;
-      begin();
+    if (phase instanceof Failed failed) {
+      if (summons.purpose() == Purpose.START || keeper.site.now() >= failed.restsUntil()) {
+        revive();
+      }
     } else if (phase == Simple.VERIFYING) {
       inquire(summons);
     } else if (phase instanceof Passivating(var passivation) && passivation.callOff()) {
@@ -159,7 +164,7 @@ final class Ward extends Enrolment {
 
   @Override
   protected Answer whereabouts() {
-    if (phase instanceof Failed(Reason reason)) {
+    if (phase instanceof Failed(Reason reason, _)) {
       return new Answer.GivenUp(reason);
     }
     return worker != null && worker.isAlive() ? new Answer.Here(worker.number()) : Plain.BUSY;
@@ -241,16 +246,36 @@ final class Ward extends Enrolment {
     answerIfAlive(summons -> summons.purpose() == Purpose.USE);
   }
 
-  /** Stays down until it is started by hand. */
+  /** Stays down until it is started by hand, or is used after its rest. */
   void giveUp(Reason reason) {
-    phase = new Failed(reason);
+    long now = keeper.site.now();
     if (worker != null) {
+      restarts().onEnd(now);
       worker.evict(Reason.SHUTDOWN);
       dropWorker();
     }
+    long rest = restarts().giveUp(keeper.site.random());
+    var failed = new Failed(reason, now + rest);
+    phase = failed;
     removeStarts(() -> {});
-    kind.owner.accept(new Escalation(kind.name, Keys.id(name()), reason));
+    kind.onGivenUp(Keys.id(name()), reason);
+    if (kind.isSingleton) {
+      keeper.site.after(Duration.ofNanos(rest), () -> reviveAfter(failed));
+    }
     serve();
+  }
+
+  /** Starts it at once, if it was given up. */
+  void revive() {
+    if (phase instanceof Failed) {
+      leaveFailure();
+      begin();
+    }
+  }
+
+  /** Whether it was given up, and nobody has used it for so long after its rest. */
+  boolean isUnusedAfterRest(long nanos) {
+    return phase instanceof Failed failed && keeper.site.now() - failed.restsUntil() > nanos;
   }
 
   /** Gives up the name, and answers everyone who waits. */
@@ -260,6 +285,7 @@ final class Ward extends Enrolment {
   }
 
   void onGone(Answer answer) {
+    leaveFailure();
     phase = Simple.GONE;
     dropWorker();
     answerAll(answer);
@@ -292,6 +318,7 @@ final class Ward extends Enrolment {
     if (phase instanceof Passivating(var passivation)) {
       var _ = passivation.callOff();
     }
+    leaveFailure();
     phase = new Leaving(departure);
     departure.shutdown().start(timeout, whenWaiting);
   }
@@ -344,24 +371,41 @@ final class Ward extends Enrolment {
 
   private void restart(Reason reason) {
     long now = keeper.site.now();
-    if (restarts == null) {
-      restarts = new Restarts(kind.options);
-    }
-    if (!restarts.spend(now)) {
+    restarts().onEnd(now);
+    if (!restarts().spend(now)) {
       giveUp(reason);
     } else if (!kind.budget.spend(now)) {
       keeper.giveUpAll(kind, reason);
     } else {
-      phase = Simple.RESTARTING;
+      var restarting = new Restarting();
+      phase = restarting;
       kind.factory.onRestart(name(), reason);
-      Restarts counted = restarts;
       keeper.site.after(
-          restarts.pause(now, keeper.site.random()),
+          restarts().pause(keeper.site.random()),
           () -> {
-            if (phase == Simple.RESTARTING && restarts == counted) {
+            if (phase == restarting) {
               run();
             }
           });
+    }
+  }
+
+  private Restarts restarts() {
+    if (restarts == null) {
+      restarts = new Restarts(kind.options);
+    }
+    return restarts;
+  }
+
+  private void reviveAfter(Phase failed) {
+    if (phase == failed) {
+      revive();
+    }
+  }
+
+  private void leaveFailure() {
+    if (phase instanceof Failed) {
+      kind.givenUp.remove(Keys.id(name()));
     }
   }
 
@@ -379,6 +423,9 @@ final class Ward extends Enrolment {
       return;
     }
     phase = Simple.RUNNING;
+    if (restarts != null) {
+      restarts.onStart(keeper.site.now());
+    }
     worker = kind.factory.spawn(name(), hold());
     kind.running.incrementAndGet();
     serve();
@@ -393,7 +440,7 @@ final class Ward extends Enrolment {
 
   /** Answers those who need wait no longer. */
   private void serve() {
-    if (phase instanceof Failed(Reason reason)) {
+    if (phase instanceof Failed(Reason reason, _)) {
       answerAll(new Answer.GivenUp(reason));
     } else if (takesMessages()) {
       answerIfAlive(_ -> true);

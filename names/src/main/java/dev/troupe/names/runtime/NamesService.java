@@ -21,6 +21,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.Engine;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -57,12 +59,20 @@ public final class NamesService implements Names, AutoCloseable {
    */
   public record Counts(int held, int replicated, long undelivered, long lost) {}
 
+  /**
+   * The processes of one kind that were given up on this node, and have not run since.
+   *
+   * @param example the id of one of them
+   * @param reason what that one last died of
+   */
+  public record GivenUp(String kind, int count, String example, String reason) {}
+
   private final Desk desk;
   private final Finder finder;
   private final Router router;
   private final NamesProtocol protocol;
   private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
-  private final Map<String, KeepAlive<?>> kinds = new ConcurrentSkipListMap<>();
+  private final Map<String, Declared<?>> kinds = new ConcurrentSkipListMap<>();
 
   /**
    * Installs the protocol.
@@ -108,6 +118,14 @@ public final class NamesService implements Names, AutoCloseable {
   @Override
   public <M> KeepAlive<M> keepAlive(
       String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
+    return declare(kind, factory, options, false);
+  }
+
+  private <M> KeepAlive<M> declare(
+      String kind,
+      Function<String, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      boolean isSingleton) {
     if (Handle.checked("A kind", kind).contains("/")) {
       throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
     }
@@ -121,6 +139,7 @@ public final class NamesService implements Names, AutoCloseable {
         new Kind(
             kind,
             options,
+            isSingleton,
             KeptRun.factory(desk, factory, spawning),
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));
@@ -132,7 +151,7 @@ public final class NamesService implements Names, AutoCloseable {
   @Override
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
-    Kept<M> singleton = this.<M>keepAlive(name, _ -> factory.get(), options).get(SINGLETON_ID);
+    Kept<M> singleton = this.<M>declare(name, _ -> factory.get(), options, true).get(SINGLETON_ID);
     desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
   }
@@ -140,6 +159,35 @@ public final class NamesService implements Names, AutoCloseable {
   /** The kinds that this node has declared, by name. */
   public List<KeepAlive<?>> kinds() {
     return List.copyOf(kinds.values());
+  }
+
+  /** What is down on this node for having passed a restart limit. It waits for nothing. */
+  public List<GivenUp> givenUp() {
+    return kinds.values().stream().flatMap(kind -> kind.givenUp().stream()).toList();
+  }
+
+  /** How often a kept process has been given up on this node. */
+  public long escalations() {
+    return kinds.values().stream().mapToLong(kind -> kind.local().escalations()).sum();
+  }
+
+  /**
+   * Has processes of this node that were given up started again now.
+   *
+   * @param id null for all of the kind
+   * @return how many there are
+   */
+  public int revive(String kind, @Nullable String id) {
+    Declared<?> found = kinds.get(kind);
+    if (found == null) {
+      return 0;
+    }
+    List<String> ids =
+        found.local().givenUp().keySet().stream()
+            .filter(it -> id == null || id.equals(it))
+            .toList();
+    ids.forEach(each -> desk.post(() -> protocol.keeper.revive(Keys.kept(kind, each))));
+    return ids.size();
   }
 
   /** The newest view after which a replica group may change again, as far as this node goes. */
@@ -238,7 +286,7 @@ public final class NamesService implements Names, AutoCloseable {
       owner.send(escalation);
     } else {
       LOG.error(
-          "Gave up {} '{}' after too many restarts; it last died of {}. Start it again by hand",
+          "Gave up {} '{}' after too many restarts; it last died of {}. It can be used again after a rest, or at once after 'bin/troupe revive'",
           escalation.kind(),
           escalation.id(),
           escalation.reason());
@@ -251,6 +299,13 @@ public final class NamesService implements Names, AutoCloseable {
     @Override
     public Kept<M> get(String id) {
       return new KeptHandle<>(finder, routes, id);
+    }
+
+    Optional<GivenUp> givenUp() {
+      Map<String, Reason> all = local.givenUp();
+      return all.entrySet().stream()
+          .findAny()
+          .map(one -> new GivenUp(kind, all.size(), one.getKey(), one.getValue().toString()));
     }
 
     @Override

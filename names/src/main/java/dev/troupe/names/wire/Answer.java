@@ -55,6 +55,6 @@ public sealed interface Answer {
   /** Ask that node instead. */
   record Elsewhere(NodeId node) implements Answer {}
 
-  /** The process exceeded its restart limit, and stays down. */
+  /** The process exceeded its restart limit, and is down. */
   record GivenUp(Reason reason) implements Answer {}
 }

@@ -6,6 +6,7 @@ import dev.troupe.node.inspect.Census;
 import dev.troupe.node.inspect.Inspection;
 import dev.troupe.node.inspect.Painter;
 import dev.troupe.node.inspect.Refusal;
+import dev.troupe.node.inspect.Revival;
 import dev.troupe.node.inspect.Risk;
 import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.inspect.Survey;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** Carries out operators' requests, from this node's endpoint or through another node. */
 public final class Commands implements AutoCloseable {
   /** Those that change something. */
-  static final Set<String> ORDERS = Set.of("drain", "down", "confirm");
+  static final Set<String> ORDERS = Set.of("drain", "down", "confirm", "revive", "revive-here");
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
@@ -109,6 +110,8 @@ public final class Commands implements AutoCloseable {
       case "whereis" -> Whereabouts.of(subject, request.required("name"));
       case "get" -> Value.of(subject, request.required("key"), request.limit());
       case "risk" -> risk(request);
+      case "revive" -> revive(request.required("name"));
+      case "revive-here" -> reviveHere(request.required("name"));
       case "down" -> down(request);
       case "confirm" -> confirm();
       case "drain" -> drain(request.required("node"));
@@ -123,6 +126,23 @@ public final class Commands implements AutoCloseable {
       case "restarts" -> Top.byRestarts(census, limit);
       default -> throw Refusal.invalid("Sort by mailbox, messages or restarts, not '" + by + "'");
     };
+  }
+
+  private Revival revive(String name) {
+    Collection<Member> nodes = Survey.nodesKnownTo(subject);
+    var counts = askAll(nodes, new Request("revive-here", Map.of("name", name)), Integer.class);
+    return new Revival(
+        counts.values().stream().mapToInt(count -> count).sum(),
+        nodes.stream().map(Member::name).filter(node -> !counts.containsKey(node)).toList());
+  }
+
+  private int reviveHere(String name) {
+    String[] parts = name.split("/", 2);
+    int count = subject.names().revive(parts[0], parts.length == 2 ? parts[1] : null);
+    if (count > 0) {
+      LOG.warn("An operator has revived {} of the kind '{}'", count, parts[0]);
+    }
+    return count;
   }
 
   private Object drain(String self) {
@@ -159,23 +179,23 @@ public final class Commands implements AutoCloseable {
 
   private Survey survey() {
     Collection<Member> nodes = Survey.nodesKnownTo(subject);
-    return new Survey(subject, nodes, askAll(nodes, "vitals", Vitals.class));
+    return new Survey(subject, nodes, askAll(nodes, Request.of("vitals"), Vitals.class));
   }
 
   private List<Portrait> portraits() {
     Collection<Member> nodes = Survey.nodesKnownTo(subject);
-    Map<String, Portrait> answers = askAll(nodes, "portrait", Portrait.class);
+    Map<String, Portrait> answers = askAll(nodes, Request.of("portrait"), Portrait.class);
     return nodes.stream()
         .map(node -> answers.getOrDefault(node.name(), Painter.unreachable(node)))
         .toList();
   }
 
   /** The answers of those that give one in time, by name. */
-  private <T> Map<String, T> askAll(Collection<Member> nodes, String command, Class<T> type) {
+  private <T> Map<String, T> askAll(Collection<Member> nodes, Request request, Class<T> type) {
     var asked = new HashMap<String, CompletableFuture<Reply>>();
     for (Member node : nodes) {
       if (!node.name().equals(subject.name())) {
-        asked.put(node.name(), relay.ask(node.id(), Request.of(command), FOR_EVERYONE));
+        asked.put(node.name(), relay.ask(node.id(), request, FOR_EVERYONE));
       }
     }
     var answers = new HashMap<String, T>();
@@ -185,7 +205,7 @@ public final class Commands implements AutoCloseable {
             answers.put(name, reply.join().read(type));
           }
         });
-    answers.put(subject.name(), type.cast(answer(Request.of(command))));
+    answers.put(subject.name(), type.cast(answer(request)));
     return answers;
   }
 

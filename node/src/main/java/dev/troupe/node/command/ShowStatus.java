@@ -56,7 +56,7 @@ final class ShowStatus extends Operation {
     status.warnings().forEach(warning -> say("Warning: %s", warning));
     status.problems().forEach(problem -> say("Problem: %s", problem));
     if (status.problems().isEmpty()) {
-      say("All is well.");
+      say(status.warnings().isEmpty() ? "All is well." : "Any one node may be restarted.");
     }
   }
 }

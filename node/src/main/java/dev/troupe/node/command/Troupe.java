@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       WhereIs.class,
       Get.class,
       Page.class,
+      Revive.class,
       Drain.class,
       Down.class,
       Confirm.class

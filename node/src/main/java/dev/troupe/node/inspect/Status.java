@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param view 0 until that node has been admitted
  * @param unreachable what each node that answered cannot reach
  * @param problems in words; none if any one node may be restarted now
- * @param warnings what will become a problem, and must not hold up the restarts that mend it
+ * @param warnings what needs attention, but must not hold up the restarts that mend it
  */
 public record Status(
     String node,

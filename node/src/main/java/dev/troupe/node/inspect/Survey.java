@@ -4,6 +4,7 @@ import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.runtime.NamesService.GivenUp;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.time.Instant;
@@ -180,8 +181,15 @@ public final class Survey {
           if (expiry != null && expiry.isBefore(Instant.now().plus(RENEW_WITHIN))) {
             warnings.add("The certificate of " + name + " ends at " + expiry);
           }
+          vitals.givenUp().forEach(kind -> warnings.add(describe(name, kind)));
         });
     return warnings;
+  }
+
+  private static String describe(String node, GivenUp down) {
+    return ("%s has given up %d of the kind '%s' after too many restarts, such as '%s', which died of %s."
+            + " Each starts again when it is used after its rest, or now with 'revive %s'")
+        .formatted(node, down.count(), down.kind(), down.example(), down.reason(), down.kind());
   }
 
   private long copies(Group group) {

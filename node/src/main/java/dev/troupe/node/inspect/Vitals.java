@@ -2,9 +2,11 @@ package dev.troupe.node.inspect;
 
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.names.runtime.NamesService;
 import dev.troupe.state.StateMetrics;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param catchingUp shards that it is a home of, and cannot answer for yet
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
+ * @param givenUp its kept processes that are down after too many restarts, by kind
  */
 public record Vitals(
     Subject.Phase phase,
@@ -27,7 +30,13 @@ public record Vitals(
     List<String> awaited,
     int handingOver,
     boolean diskHealthy,
+    List<NamesService.GivenUp> givenUp,
     @Nullable Instant certificateExpiry) {
+  /** A node of an older version says nothing of what it has given up. */
+  public Vitals {
+    givenUp = Objects.requireNonNullElse(givenUp, List.of());
+  }
+
   /** Of this node. It waits for nothing. */
   public static Vitals of(Subject subject) {
     var counts = subject.engine().counts();
@@ -44,6 +53,7 @@ public record Vitals(
         subject.state().awaited(),
         state.shardsToHandOver(),
         state.diskHealthy(),
+        subject.names().givenUp(),
         subject.certificateExpiry().orElse(null));
   }
 }

@@ -107,6 +107,10 @@ public final class Meters implements MeterBinder {
     names.gauge("names.held", NamesService.Counts::held);
     names.counter("names.lost", NamesService.Counts::lost);
     names.counter("names.undelivered", NamesService.Counts::undelivered);
+    var kept = new Source<>(registry, subject::names);
+    kept.gauge(
+        "kept.given.up", it -> it.givenUp().stream().mapToInt(NamesService.GivenUp::count).sum());
+    kept.counter("kept.escalations", NamesService::escalations);
   }
 
   private static String word(Enum<?> constant) {

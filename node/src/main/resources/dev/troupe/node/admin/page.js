@@ -25,7 +25,7 @@ function show({nodes}, status) {
   find("#summary").textContent =
     `${up} of ${nodes.length} nodes up · ${processes} processes · view ${status.view} · seen from ${status.node}`;
   find("#problems").replaceChildren(
-    ...status.problems.map(textContent => Object.assign(document.createElement("li"), {textContent})));
+    ...[...status.problems, ...status.warnings].map(textContent => Object.assign(document.createElement("li"), {textContent})));
 }
 
 async function poll() {

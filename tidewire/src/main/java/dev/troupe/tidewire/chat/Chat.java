@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -10,6 +9,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
 import dev.troupe.process.supervision.DynamicSupervisor;
@@ -75,7 +75,7 @@ public final class Chat {
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
             .withRestartLimit(limit)
-            .withOwner(node.spawn(new Caretaker(limit.period(), this::revive)));
+            .withRest(new Backoff(limit.period(), limit.period().multipliedBy(8), 0));
     rooms = node.keepAlive(ROOM, name -> new Room(name, admission), options);
     users = node.keepAlive(USER, name -> new User(this, name), options);
     sessions = node.supervise(sessionSupervisor(limit));
@@ -149,10 +149,6 @@ public final class Chat {
   /** Spread out, so that those who failed together do not return together. */
   static Duration retryDelay() {
     return Duration.ofMillis(ThreadLocalRandom.current().nextInt(100, 300));
-  }
-
-  private void revive(Escalation given) {
-    var unused = (given.kind().equals(ROOM) ? room(given.id()) : user(given.id())).start();
   }
 
   private DynamicSupervisorSpec<Client, SessionMessage> sessionSupervisor(RestartLimit limit) {

@@ -107,6 +107,20 @@ class CommandsTest {
   }
 
   @Test
+  void statusShowsKeptProcessesThatWereGivenUpAndReviveStartsThem() throws Exception {
+    List.of("a", "b", "c").forEach(id -> cluster.node(3).ask("break-safe " + id));
+    eventually(() -> operator.run("whereis", "safe/c").succeeded().contains("nobody"));
+
+    assertThat(operator.run("status").succeeded())
+        .containsPattern("has given up . of the kind 'safe'.*as ordered")
+        .doesNotContain("All is well");
+    assertThat(operator.run("revive", "safe/a").succeeded()).contains("Revived 1.");
+    assertThat(operator.run("whereis", "safe/a").succeeded()).doesNotContain("nobody");
+    assertThat(operator.run("revive", "safe").succeeded()).contains("Revived 2.");
+    assertThat(operator.run("status").succeeded()).contains("All is well");
+  }
+
+  @Test
   void getShowsEveryTypeAndLetsNoValueSteerTheTerminal() throws Exception {
     assertThat(get("fruit")).contains("set<String>", "  fig\n", "  yam & co\n", "  ?[2J\n");
     assertThat(get("stock")).contains("fig = 42");

@@ -1,12 +1,15 @@
 package dev.troupe.verify.operations;
 
+import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.Node;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.verify.nodes.Console;
@@ -42,6 +45,14 @@ final class Shop implements NodeProgram {
     var tills = node.keepAlive("till", _ -> new Clerk());
     var clerks =
         node.supervise(DynamicSupervisorSpec.<Integer, String>of("clerks", _ -> new Clerk()));
+    var safes =
+        node.keepAlive(
+            "safe",
+            _ -> new Clerk(),
+            KeepAliveOptions.DEFAULT
+                .withRestartLimit(new RestartLimit(0, Duration.ofSeconds(1)))
+                .withRest(Backoff.between(Duration.ofHours(1), Duration.ofHours(1))));
+    console.on("break-safe", id -> safes.get(id.getFirst()).sendTracked("crash"));
     console.on("till", id -> tills.get(id.getFirst()).start());
     console.on("tell-till", words -> tills.get(words.getFirst()).sendTracked(words.getLast()));
     console.on(
