@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param placement where first use starts one
  * @param limit on the restarts of each process. A start on another node is not a restart.
  * @param limitForAll on the restarts of all of the kind on one node. Past it, all are given up.
+ *     Those that die of a lost node, through their links, count as one.
  * @param backoff how long a failed process stays down
  * @param idleTimeout stop one that has handled nothing for this long, or up to half as long again;
  *     null for never

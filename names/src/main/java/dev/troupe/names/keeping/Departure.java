@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.Kept;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A kept process leaves this node without losing a message that was sent by name. The process
  * finishes its work and stops ({@link Shutdown}), and only then is the name let go.
  */
-final class Departure {
+final class Departure implements Phase {
   /** What the ledger is told, if the process does not move. */
   enum Ending {
     /** A stop, which somebody waits to have confirmed. */
@@ -55,8 +54,9 @@ final class Departure {
     return shutdown;
   }
 
-  void onDeath(Reason reason) {
-    if (reason.isOrderly() && !reason.equals(Kept.MOVED)) {
+  /** One that has {@code ended} by its own wish is not started again. */
+  void onDeath(boolean ended) {
+    if (ended) {
       heir = null;
     }
     shutdown.onDeath();

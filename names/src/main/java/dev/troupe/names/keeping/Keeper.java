@@ -113,7 +113,7 @@ public final class Keeper {
       if (worker.wasDisplaced()) {
         ward.onLost();
       } else {
-        ward.onDeath(reason);
+        ward.onDeath(reason, worker.diedOfLoss(reason));
       }
     }
   }

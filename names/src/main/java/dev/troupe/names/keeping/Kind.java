@@ -22,6 +22,7 @@ public final class Kind {
 
   final Map<String, Reason> givenUp = new ConcurrentHashMap<>();
   final AtomicInteger running = new AtomicInteger();
+  final RestartQueue restarts;
   RestartBudget budget;
 
   private final Consumer<Escalation> owner;
@@ -38,6 +39,7 @@ public final class Kind {
     this.options = options;
     this.factory = factory;
     this.owner = owner;
+    restarts = new RestartQueue(factory);
     budget = new RestartBudget(options.limitForAll());
   }
 

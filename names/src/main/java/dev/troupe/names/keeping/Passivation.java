@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * recalled first, and only then does the process see whether it is still idle. Anyone who asks for
  * it before that calls the passivation off.
  */
-final class Passivation {
+final class Passivation implements Phase {
   private final Ward ward;
   private final StopRequest request;
 

@@ -11,7 +11,12 @@ final class Restarts {
   private final KeepAliveOptions options;
   private RestartBudget budget;
   private long lastStart;
+
+  /** Its failures since it last ran for the longest backoff. */
   private int inARow;
+
+  /** Its failures since it last ran for the period of the limit for all. */
+  private int recent;
 
   /** How often it has been given up since it last ran well. */
   private int givenUp;
@@ -31,6 +36,7 @@ final class Restarts {
   void onEnd(long now) {
     long ran = now - lastStart;
     inARow = ran >= Clock.nanos(options.backoff().max()) ? 1 : inARow + 1;
+    recent = ran >= Clock.nanos(options.limitForAll().period()) ? 1 : recent + 1;
     if (ran >= Math.max(lastRest, Clock.nanos(options.limit().period()))) {
       givenUp = 0;
       lastRest = 0;
@@ -40,6 +46,15 @@ final class Restarts {
   /** Tells whether the limit allows a restart. */
   boolean spend(long now) {
     return budget.spend(now);
+  }
+
+  /** The same for the limit of its whole kind, on which the victims of a lost node count as one. */
+  boolean spendShared(RestartBudget shared, long now, boolean loss) {
+    return loss ? shared.spendOnLoss(now, recent) : shared.spend(now);
+  }
+
+  boolean isRepeating() {
+    return recent > 1;
   }
 
   Duration pause(RandomGenerator random) {

@@ -4,6 +4,8 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
+import dev.troupe.names.keeping.Phase.Failed;
+import dev.troupe.names.keeping.Phase.Simple;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
@@ -33,29 +35,6 @@ final class Ward extends Enrolment {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
 
-  private sealed interface Phase permits Simple, Passivating, Restarting, Failed, Leaving {}
-
-  private enum Simple implements Phase {
-    CLAIMING,
-    /** The name is won, but it is not yet known whether the process should run. */
-    VERIFYING,
-    RUNNING,
-    GONE
-  }
-
-  /**
-   * It was given up. The name stays here, or the next message would start the process again
-   * elsewhere, with no rest.
-   */
-  private record Failed(Reason reason, long restsUntil) implements Phase {}
-
-  /** A new one for each restart, so that a timer can tell whether it is still wanted. */
-  private static final class Restarting implements Phase {}
-
-  private record Passivating(Passivation passivation) implements Phase {}
-
-  private record Leaving(Departure departure) implements Phase {}
-
   final Kind kind;
 
   private Phase phase = Simple.CLAIMING;
@@ -74,19 +53,19 @@ final class Ward extends Enrolment {
   }
 
   boolean isRunning() {
-    return phase == Simple.RUNNING || phase instanceof Passivating;
+    return phase == Simple.RUNNING || phase instanceof Passivation;
   }
 
   @Override
   boolean isKept() {
     return isRunning()
-        || phase instanceof Restarting
-        || (phase instanceof Leaving(var departure) && departure.isMove());
+        || phase instanceof Restart
+        || (phase instanceof Departure departure && departure.isMove());
   }
 
   @Override
   boolean mayLeave() {
-    return isRunning() || phase instanceof Restarting || phase instanceof Failed;
+    return isRunning() || phase instanceof Restart || phase instanceof Failed;
   }
 
   @Nullable Worker worker() {
@@ -110,9 +89,11 @@ final class Ward extends Enrolment {
       if (summons.purpose() == Purpose.START || keeper.site.now() >= failed.restsUntil()) {
         revive();
       }
+    } else if (phase instanceof Restart restart) {
+      restart.hurry();
     } else if (phase == Simple.VERIFYING) {
       inquire(summons);
-    } else if (phase instanceof Passivating(var passivation) && passivation.callOff()) {
+    } else if (phase instanceof Passivation passivation && passivation.callOff()) {
       phase = Simple.RUNNING;
     }
     serve();
@@ -157,7 +138,7 @@ final class Ward extends Enrolment {
     }
     Phase last = phase;
     leave(Parting.ABANDON, Plain.UNSURE);
-    if (last instanceof Leaving(var departure)) {
+    if (last instanceof Departure departure) {
       departure.abort();
     }
   }
@@ -175,17 +156,19 @@ final class Ward extends Enrolment {
     return phase == Simple.RUNNING;
   }
 
-  void onDeath(Reason reason) {
+  /** After a {@code loss} it has not ended by itself, even if the reason is an orderly one. */
+  void onDeath(Reason reason, boolean loss) {
     dropWorker();
-    if (phase instanceof Leaving(var departure)) {
-      departure.onDeath(reason);
+    boolean ended = reason.isOrderly() && !loss;
+    if (phase instanceof Departure departure) {
+      departure.onDeath(ended && !reason.equals(Kept.MOVED));
       return;
     }
     takeCachers();
-    if (reason.isOrderly()) {
+    if (ended) {
       retire();
     } else if (isRunning()) {
-      restart(reason);
+      restart(reason, loss);
     }
   }
 
@@ -219,14 +202,14 @@ final class Ward extends Enrolment {
   void passivate(@Nullable Reason ifUnused) {
     if (phase == Simple.RUNNING && worker != null) {
       var passivation = new Passivation(this, worker, ifUnused);
-      phase = new Passivating(passivation);
+      phase = passivation;
       passivation.start();
     }
   }
 
   /** With a reason, the process has asked to stop, but has work to finish first. */
   void onNotPassivated(Passivation passivation, @Nullable Reason stopsLater) {
-    if (!phase.equals(new Passivating(passivation))) {
+    if (phase != passivation) {
       return;
     }
     if (stopsLater != null) {
@@ -273,6 +256,12 @@ final class Ward extends Enrolment {
     }
   }
 
+  void runIfStill(Restart restart) {
+    if (phase == restart) {
+      run();
+    }
+  }
+
   /** Whether it was given up, and nobody has used it for so long after its rest. */
   boolean isUnusedAfterRest(long nanos) {
     return phase instanceof Failed failed && keeper.site.now() - failed.restsUntil() > nanos;
@@ -315,11 +304,11 @@ final class Ward extends Enrolment {
   }
 
   private void depart(Departure departure, Duration timeout, Runnable whenWaiting) {
-    if (phase instanceof Passivating(var passivation)) {
+    if (phase instanceof Passivation passivation) {
       var _ = passivation.callOff();
     }
     leaveFailure();
-    phase = new Leaving(departure);
+    phase = departure;
     departure.shutdown().start(timeout, whenWaiting);
   }
 
@@ -369,24 +358,18 @@ final class Ward extends Enrolment {
     }
   }
 
-  private void restart(Reason reason) {
+  private void restart(Reason reason, boolean loss) {
     long now = keeper.site.now();
     restarts().onEnd(now);
     if (!restarts().spend(now)) {
       giveUp(reason);
-    } else if (!kind.budget.spend(now)) {
+    } else if (!restarts().spendShared(kind.budget, now, loss)) {
       keeper.giveUpAll(kind, reason);
     } else {
-      var restarting = new Restarting();
-      phase = restarting;
+      var restart = new Restart(this, restarts().isRepeating());
+      phase = restart;
       kind.factory.onRestart(name(), reason);
-      keeper.site.after(
-          restarts().pause(keeper.site.random()),
-          () -> {
-            if (phase == restarting) {
-              run();
-            }
-          });
+      restart.startAfter(restarts().pause(keeper.site.random()));
     }
   }
 

@@ -4,6 +4,7 @@ import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.supervision.RestartBudget;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,18 @@ public interface Worker extends Occupant {
     /** Spawns a process that may act only while {@code hold} is valid. */
     Worker spawn(String name, Hold hold);
 
+    /** Runs a step of the protocol once the processes spawned so far have been given a turn. */
+    void afterSpawned(Runnable then);
+
     /** A worker has died, and another will take its place on this node. */
     default void onRestart(String name, Reason reason) {}
   }
 
   /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */
   boolean wasDisplaced();
+
+  /** Whether its death was {@linkplain RestartBudget#isLoss the fault of another node}. */
+  boolean diedOfLoss(Reason reason);
 
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);

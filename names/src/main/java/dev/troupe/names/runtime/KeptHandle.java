@@ -7,6 +7,8 @@ import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AfterOwnEnd;
+import dev.troupe.process.runtime.Engine;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,16 +65,21 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     return yesOrNo("stop", then -> protocol().seeker.stop(name(), then));
   }
 
+  /** Both requests end the process, which may be the very one that is asking. */
   private CompletableFuture<Boolean> yesOrNo(
       String action, Consumer<Consumer<Optional<Boolean>>> quest) {
-    return finder
-        .desk()
-        .request(
-            request ->
-                quest.accept(
-                    answer ->
-                        answer.ifPresentOrElse(
-                            request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
+    CompletableFuture<Boolean> result =
+        finder
+            .desk()
+            .request(
+                request ->
+                    quest.accept(
+                        answer ->
+                            answer.ifPresentOrElse(
+                                request::succeed,
+                                () -> fail(request, action, Reason.NO_CONNECTION))));
+    Pid<?> caller = Engine.currentProcess();
+    return caller != null && standsFor(caller) ? AfterOwnEnd.of(caller, result) : result;
   }
 
   private void fail(Desk.Request<?> request, String action, Reason reason) {

@@ -1,5 +1,6 @@
 package dev.troupe.names.runtime;
 
+import dev.troupe.names.Kept;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.wire.Keys;
@@ -9,6 +10,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.supervision.RestartBudget;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. */
 final class KeptRun extends Tenure implements Worker {
+  private static final Reason LINK_MOVED = new Reason.Failed("a linked process was moved");
+
   private final Hold hold;
   private @Nullable Pid<?> pid;
   private volatile boolean lostName;
@@ -33,6 +37,11 @@ final class KeptRun extends Tenure implements Worker {
       @Override
       public void onRestart(String name, Reason reason) {
         desk.engine.restarts().add(Keys.kind(name), Keys.id(name), reason);
+      }
+
+      @Override
+      public void afterSpawned(Runnable then) {
+        desk.engine.execute(() -> desk.post(then));
       }
 
       @Override
@@ -73,6 +82,17 @@ final class KeptRun extends Tenure implements Worker {
   @Override
   public boolean wasDisplaced() {
     return lostName || desk.isClosing();
+  }
+
+  @Override
+  public boolean diedOfLoss(Reason reason) {
+    return reason == LINK_MOVED || RestartBudget.isLoss(pid, reason);
+  }
+
+  /** {@link Kept#MOVED} tells a watcher that nothing was lost, which is not so after a signal. */
+  @Override
+  public Reason deathBy(Reason signal) {
+    return signal.equals(Kept.MOVED) ? LINK_MOVED : signal;
   }
 
   @Override

@@ -45,6 +45,11 @@ class MovingTest {
           node -> {
             node.cluster().register(Job.class, Payment.class);
             node.names().keepAlive("serial", _ -> new Serial());
+            node.names()
+                .<String>keepAlive(
+                    "nomad",
+                    id ->
+                        (self, to) -> self.onComplete(node.kept("nomad", id).moveTo(to), _ -> {}));
             node.names().keepAlive("wallet", _ -> wallet(id -> node.kept("wallet", id)));
           });
 
@@ -147,7 +152,7 @@ class MovingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100})
+  @ValueSource(ints = {2, 100})
   void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets) {
     var random = new Random(1);
     List<CompletableFuture<Reason>> downs = new ArrayList<>();
@@ -178,6 +183,18 @@ class MovingTest {
     cluster.await(sent);
     assertThat(downs).map(cluster::await).containsOnly(Kept.MOVED);
     assertThat(transfers).hasSize(3000).containsOnly(new Outcome.Replied<>(true));
+  }
+
+  @Test
+  void aProcessDoesNotWaitForItsCallbackOnItsOwnMove() {
+    Kept<String> nomad = cluster.node(0).kept("nomad", "a");
+    Pid<String> pid = cluster.await(nomad.start(Placement.on("n1")));
+    CompletableFuture<Reason> down = cluster.node(0).processes().whenDown(pid);
+
+    nomad.send("n2");
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(down).isCompletedWithValue(Kept.MOVED);
   }
 
   private CompletableFuture<Reason> startAndWatch(String id) {

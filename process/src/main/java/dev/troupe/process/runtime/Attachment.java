@@ -29,6 +29,11 @@ public interface Attachment {
     return false;
   }
 
+  /** What the process dies of when it gets an exit signal that it does not trap. */
+  default Reason deathBy(Reason signal) {
+    return signal;
+  }
+
   /** Runs once: after the process's last send, and before anyone is told of its death. */
   void release(Pid<?> pid, Reason reason);
 }

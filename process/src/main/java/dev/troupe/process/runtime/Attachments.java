@@ -64,6 +64,15 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
+  public Reason deathBy(Reason signal) {
+    Reason reason = signal;
+    for (Attachment attachment : all) {
+      reason = attachment.deathBy(reason);
+    }
+    return reason;
+  }
+
+  @Override
   public void release(Pid<?> pid, Reason reason) {
     all.forEach(attachment -> attachment.release(pid, reason));
   }

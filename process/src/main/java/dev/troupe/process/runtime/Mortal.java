@@ -215,7 +215,7 @@ abstract class Mortal<M> extends Mailbox<M> {
           || (sender instanceof Mortal<?> local && local.isVictimOfAnotherNode())) {
         blameAnotherNode();
       }
-      terminate(reason);
+      terminate(attached instanceof Attachment held ? held.deathBy(reason) : reason);
     }
   }
 

@@ -91,7 +91,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
                 failure == null
                     ? () -> then.accept(value)
                     : () -> otherwise.accept(cause(failure))));
-    callback.count();
+    if (!AfterOwnEnd.awaitsEndOf(process, stage)) {
+      callback.count();
+    }
   }
 
   @Override

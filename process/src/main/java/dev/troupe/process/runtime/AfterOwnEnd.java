@@ -1,0 +1,42 @@
+package dev.troupe.process.runtime;
+
+import dev.troupe.process.Pid;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * A future that succeeds only once a certain process has ended, such as that of its own move. If
+ * that process has a callback on it, a {@link StopRequest} does not wait for that callback, since
+ * each would be waiting for the other. The same holds for the stages derived from it.
+ */
+public final class AfterOwnEnd<T> extends CompletableFuture<T> {
+  private final Pid<?> process;
+
+  private AfterOwnEnd(Pid<?> process) {
+    this.process = process;
+  }
+
+  /** A future that completes as {@code source} does. */
+  public static <T> CompletableFuture<T> of(Pid<?> process, CompletableFuture<T> source) {
+    var marked = new AfterOwnEnd<T>(process);
+    var _ =
+        source.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                marked.complete(value);
+              } else {
+                marked.completeExceptionally(failure);
+              }
+            });
+    return marked;
+  }
+
+  static boolean awaitsEndOf(Pid<?> process, CompletionStage<?> stage) {
+    return stage instanceof AfterOwnEnd<?> marked && marked.process == process;
+  }
+
+  @Override
+  public <U> CompletableFuture<U> newIncompleteFuture() {
+    return new AfterOwnEnd<>(process);
+  }
+}
