@@ -39,7 +39,10 @@ public interface Behavior<M> {
    */
   default void onUndelivered(Context<M> self, Undelivered undelivered) throws Exception {}
 
-  /** Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. */
+  /**
+   * Nothing has arrived within the {@linkplain Context#idleTimeout idle timeout}. A process that
+   * the cluster keeps alive may stop here, and loses no message that was sent to it by name.
+   */
   default void onIdle(Context<M> self) throws Exception {}
 
   /**

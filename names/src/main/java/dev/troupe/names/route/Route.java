@@ -177,7 +177,8 @@ public abstract class Route<M> extends Destination<M> {
     return binding;
   }
 
-  private boolean isHeldBy(AnyPid<?> process) {
+  /** Whether this process of this node holds the name. */
+  protected final boolean isHeldBy(AnyPid<?> process) {
     Binding binding = binding();
     return binding != null
         ? binding.holder == process

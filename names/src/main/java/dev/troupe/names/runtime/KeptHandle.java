@@ -8,6 +8,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AfterOwnEnd;
+import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,8 +79,9 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
                             answer.ifPresentOrElse(
                                 request::succeed,
                                 () -> fail(request, action, Reason.NO_CONNECTION))));
-    Pid<?> caller = Engine.currentProcess();
-    return caller != null && standsFor(caller) ? AfterOwnEnd.of(caller, result) : result;
+    return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
+        ? AfterOwnEnd.of(caller, result)
+        : result;
   }
 
   private void fail(Desk.Request<?> request, String action, Reason reason) {

@@ -46,6 +46,21 @@ class JudgementTest {
   }
 
   @Test
+  void aMoveThatLeavesAJobUndoneIsFound() {
+    record(20_000, A, new Fact.JobTaken(1, 7));
+    record(20_100, A, new Fact.WorkerStopped(7, "Shutdown[detail=moved]", true));
+
+    assertThat(violated()).containsExactly("Moves");
+  }
+
+  @Test
+  void soIsACallThatTimesOutWithNoFaultNearIt() {
+    record(35_000, A, new Fact.JobOutcome(1, "worker", 20_000_000, "TIMEOUT"));
+
+    assertThat(violated()).containsExactly("Moves");
+  }
+
+  @Test
   void aHolderMayRecordAnOldProofLate() {
     handOverAName(10_100);
 

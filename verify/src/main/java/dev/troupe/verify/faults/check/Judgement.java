@@ -32,6 +32,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             disasters.judgeLongCuts(weather),
             new ChatCheck(history).judge(),
             new KeptCheck(history, circumstances).judge(),
+            new JobCheck(history, circumstances).judge(),
             new VigilCheck(history, circumstances).judge(),
             new LetterCheck().judge(history),
             new PresenceCheck(history, weather).judge(),

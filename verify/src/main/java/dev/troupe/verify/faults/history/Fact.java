@@ -131,6 +131,18 @@ public sealed interface Fact {
   /** The writer's monitor of the name fired, and it is about to make another. */
   record ReaderDown(long writer, String reason) implements Letter {}
 
+  /** One {@code run} of a kept process has seen a job for the first time. */
+  record JobTaken(long job, long run) implements Fact {}
+
+  /** It is about to answer. */
+  record JobDone(long job) implements Fact {}
+
+  /** What the caller got. The failure is empty if that was the answer. */
+  record JobOutcome(long job, String worker, long began, String failure) implements Fact {}
+
+  /** The stop hook of a process that does jobs is running. */
+  record WorkerStopped(long run, String reason, boolean orderly) implements Fact {}
+
   /** A process is {@code coming}, is confirmed as {@code present}, or is {@code leaving}. */
   record Visiting(int place, long visitor, String step) implements Fact {}
 

@@ -46,7 +46,7 @@ public final class LoadedNode {
       Load load) {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
-    builder.messages(Letters.Letter.class);
+    builder.messages(Letters.Letter.class, Jobs.Job.class);
     Server server =
         load.basic()
             ? Server.start(builder, tokens, listen, Limits.DEFAULT)
@@ -74,6 +74,7 @@ public final class LoadedNode {
     new Writes(node.state(), recorder).start(working);
     if (!load.basic()) {
       new Values(node, recorder).start(working, watching);
+      new Jobs(node, recorder).start(working);
       Moves.watch(node, server.chat(), recorder, watching);
     }
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
