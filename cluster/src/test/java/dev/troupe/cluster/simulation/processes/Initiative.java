@@ -211,17 +211,25 @@ final class Initiative {
 
   /** Its reply skips the mailbox, and so has no place in the order. */
   private void call(Target target) {
+    if (isMyself(target)) {
+      return; // That is refused at once.
+    }
     Send send = history.deliveries.onSend(me, target);
     try {
       checkAnswers(
           recipient(target)
               .<Message.Reply>call(reply -> new Message.Note(send.id, reply), BLOCKS_AT_MOST),
           send);
-    } catch (CallFailedException failed) {
-      // A call that fails at once is not sent.
-      send.undelivered = failed.reason() == Reason.CALLING_SELF;
+    } catch (CallFailedException _) {
       simulation.count("blocking calls that failed");
     }
+  }
+
+  private boolean isMyself(Target target) {
+    return switch (target) {
+      case Target.ByPid(Participant process) -> process == me;
+      case Target.ByName(String name) -> name.equals(me.name) || name.equals(me.claim);
+    };
   }
 
   private void checkAnswers(Message.Reply reply, Send call) {
