@@ -1,5 +1,6 @@
 package dev.troupe.names.simulation.node;
 
+import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -14,9 +15,11 @@ import dev.troupe.names.Named;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ public final class NodeScenario implements Scenario, World {
   private final Population population;
   private final SteadySides sides;
   private final Duration idleTimeout;
+  private final @Nullable LastingFaults lastingFaults;
   private final Map<String, Long> killedAt = new HashMap<>();
   private @Nullable SimulatedNode draining;
   private boolean healed;
@@ -68,6 +72,7 @@ public final class NodeScenario implements Scenario, World {
             history, (node, pace) -> new Visitor(history, node, pace, simulation.pick(REGISTERED)));
     sides = new SteadySides(simulation, history.reachability());
     idleTimeout = Duration.ofMillis(simulation.pick(List.of(20, 100, 1_000)));
+    lastingFaults = simulation.random().nextInt(4) == 0 ? new LastingFaults(simulation) : null;
   }
 
   private void startApplication(WholeNode node) {
@@ -100,6 +105,9 @@ public final class NodeScenario implements Scenario, World {
   public void startLoad() {
     cluster.startLoad();
     population.start();
+    if (lastingFaults != null) {
+      lastingFaults.start();
+    }
     sometimes(Duration.ofMillis(simulation.pick(List.of(200, 2_000))), this::move);
     sometimes(Duration.ofSeconds(5), this::stop);
     sometimes(Duration.ofSeconds(10), this::kill);
@@ -113,6 +121,9 @@ public final class NodeScenario implements Scenario, World {
   @Override
   public void onHealed() {
     healed = true;
+    if (lastingFaults != null) {
+      lastingFaults.end();
+    }
     cluster.onHealed();
   }
 
@@ -130,6 +141,14 @@ public final class NodeScenario implements Scenario, World {
   @Override
   public Duration patience() {
     return cluster.patience().plusSeconds(30);
+  }
+
+  /** Beside lasting faults come only those that excuse nothing. */
+  @Override
+  public Set<Fault> faults() {
+    return lastingFaults == null
+        ? cluster.faults()
+        : EnumSet.of(Fault.RESET, Fault.CLOCK_DRIFT, Fault.SLOW_DISK);
   }
 
   @Override
@@ -168,7 +187,7 @@ public final class NodeScenario implements Scenario, World {
   public boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
     long from = sentAt - TO_RECOVER;
     List<SimulatedNode> side = sides.sideSince(sender, from);
-    if (side.isEmpty() || !hasMajority(side, named(sender, name).replicaGroup())) {
+    if (side.isEmpty() || !hasMajority(side, named(sender, name).replicaGroup(), sentAt)) {
       return false;
     }
     if (KEPT.contains(name)) {
@@ -179,9 +198,10 @@ public final class NodeScenario implements Scenario, World {
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
   }
 
-  private static boolean hasMajority(List<SimulatedNode> side, List<String> seats) {
-    return 2 * side.stream().filter(node -> seats.contains(node.id().name())).count()
-        > seats.size();
+  /** A node that has lost its disk may not vote until it is ready, which can take an operator. */
+  private static boolean hasMajority(List<SimulatedNode> side, List<String> seats, long time) {
+    var voting = side.stream().filter(node -> WholeNode.of(node).wasReadyAt(time));
+    return 2 * voting.filter(node -> seats.contains(node.id().name())).count() > seats.size();
   }
 
   private void go(SimulatedNode drained) {

@@ -20,7 +20,7 @@ public final class WholeNode {
   private final SimulatedProcesses processes;
   private final StateService state;
   private final NamesService names;
-  private final CompletableFuture<?> serving;
+  private long servingSince = Long.MAX_VALUE;
 
   WholeNode(Simulation simulation, SimulatedNode node) {
     simulated = node;
@@ -30,7 +30,8 @@ public final class WholeNode {
     var storage = SimulatedStorage.of(node.machine());
     state = new StateService(node, storage, Group.HOMES, remote.codec(), engine, remote::pidOf);
     names = new NamesService(node, engine, remote::pidOf, state.ownState());
-    serving = CompletableFuture.allOf(names.whenServing(), state.whenReady());
+    CompletableFuture.allOf(names.whenServing(), state.whenReady())
+        .thenRun(() -> servingSince = simulation.now());
   }
 
   /** The whole node that runs on a simulated one. */
@@ -76,7 +77,11 @@ public final class WholeNode {
 
   /** Whether it is in the view, grants names and has caught up with shared state. */
   public boolean isReady() {
-    return serving.isDone() && simulated.view().isPresent();
+    return servingSince != Long.MAX_VALUE && simulated.view().isPresent();
+  }
+
+  boolean wasReadyAt(long time) {
+    return servingSince <= time;
   }
 
   /** Hands its kept processes to other nodes, and hosts none from now on. */

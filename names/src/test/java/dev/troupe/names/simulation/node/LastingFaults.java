@@ -1,0 +1,64 @@
+package dev.troupe.names.simulation.node;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One fault at a time, each for most of a minute. Random faults come so fast that they nearly
+ * always excuse a loss; under these, the rest of the cluster has time to recover and must work.
+ */
+final class LastingFaults {
+  private final Simulation simulation;
+  private Runnable repair = () -> {};
+  private boolean ended;
+
+  LastingFaults(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void start() {
+    simulation.after(seconds(2, 10), this::strike);
+  }
+
+  /** Repairs the present fault, and draws no more. */
+  void end() {
+    ended = true;
+    repair();
+  }
+
+  private void strike() {
+    if (ended) {
+      return;
+    }
+    List<Machine> machines = simulation.shuffled(simulation.machines());
+    Machine[] few = machines.stream().limit(machines.size() < 5 ? 1 : 2).toArray(Machine[]::new);
+    Machine[] half = machines.stream().limit(machines.size() / 2).toArray(Machine[]::new);
+    switch (simulation.random().nextInt(3)) {
+      case 0 -> repair = simulation.network().isolate(few)::heal;
+      case 1 -> repair = simulation.network().isolate(half)::heal;
+      default -> {
+        List<Machine> victims = List.of(few).stream().filter(Machine::isRunning).toList();
+        victims.forEach(Machine::crash);
+        repair = () -> victims.stream().filter(it -> !it.isRetired()).forEach(Machine::start);
+      }
+    }
+    simulation.count("lasting faults");
+    simulation.after(
+        seconds(35, 55),
+        () -> {
+          repair();
+          start();
+        });
+  }
+
+  private void repair() {
+    repair.run();
+    repair = () -> {};
+  }
+
+  private Duration seconds(int least, int most) {
+    return Duration.ofMillis(simulation.random().nextInt(1_000 * least, 1_000 * most));
+  }
+}
