@@ -22,6 +22,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
     List<Verdict> verdicts =
         List.of(
             new OrderCheck().judge(transcripts),
+            new LossCheck(history, clockError.toNanos() / 1_000).judge(),
             new SignalCheck(history, circumstances).judge(transcripts),
             new NameCheck(history, circumstances).judge(),
             new StateCheck(history, circumstances, weather).judge(),

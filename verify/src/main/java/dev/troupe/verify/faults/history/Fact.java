@@ -143,6 +143,22 @@ public sealed interface Fact {
   /** The stop hook of a process that does jobs is running. */
   record WorkerStopped(long run, String reason, boolean orderly) implements Fact {}
 
+  /**
+   * A receiver got the number {@code after} right after {@code before}. The last one between them
+   * was sent after {@code lastLostAt}. Its monitor of the sender, which has not fired, was there by
+   * {@code monitoredAt}; if it has none, that is far in the future.
+   */
+  record Skipped(long before, long after, long lastLostAt, long monitoredAt) implements Fact {}
+
+  /** A message is about to be sent by a name that is monitored on this node. */
+  record Entrusting(long trial, String kind) implements Fact {}
+
+  /** That message was {@code handled} or {@code refused}, or the monitor {@code signalled}. */
+  record Accounted(long trial, String how) implements Fact {}
+
+  /** A monitor has fired, of a kept process that gets nothing but offers. */
+  record OfferedTo(String id, String reason) implements Fact {}
+
   /** A process is {@code coming}, is confirmed as {@code present}, or is {@code leaving}. */
   record Visiting(int place, long visitor, String step) implements Fact {}
 

@@ -69,6 +69,9 @@ public final class LoadedNode {
     new Contests(node, recorder).start(working);
     new Dismissals(node, recorder).start(working);
     new Letters(node, recorder).start(working);
+    new MixedLetters(node, recorder).start(working);
+    new RenewedMonitors(node, recorder).start(working);
+    new FirstSends(node, recorder).start(working);
     new Vigils(node, recorder).start(working);
     new Visits(node, recorder).start(working);
     new Writes(node.state(), recorder).start(working);
