@@ -57,6 +57,20 @@ class BackPressureTest extends TwoNodes {
   }
 
   @Test
+  void aLocalSenderAndOtherNodesTogetherStayWithinTheBound() {
+    Pid<Object> slow = slowReceiver(new MailboxLimit(1_000, 1 << 20));
+    List<TestNode> senders = List.of(a, network.start("c"), network.start("d"));
+    senders.subList(1, 3).forEach(sender -> network.connect(sender, b));
+    // The others get their credit for an empty mailbox, which the local sender then fills.
+    senders.forEach(sender -> offerFromThread(sender.see(slow), "x", 2));
+    offerFromThread(slow, "x", 2_000);
+    // No frame moves meanwhile, so they use up all their credit before they hear of that.
+    senders.forEach(sender -> IntStream.range(0, 500).forEach(_ -> sender.see(slow).offer("x")));
+    network.settle();
+    assertThat(b.engine.isAlive(slow)).isTrue();
+  }
+
+  @Test
   void aCongestedStreamHoldsBackTheSenderThatFillsItButNotTheOthers() {
     wire.near().setCongested(true);
     String large = "x".repeat(100_000);
