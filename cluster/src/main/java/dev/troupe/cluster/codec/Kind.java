@@ -45,6 +45,9 @@ final class Kind {
   static final int SET = 15;
   static final int MAP = 16;
 
+  /** The pid for a call's reply: the caller's number (8 bytes), and then as for {@link #PID}. */
+  static final int REPLY_PID = 17;
+
   /** From here on a length follows, then that many bytes, so an old node can skip a new kind. */
   static final int FIRST_SIZED = 32;
 

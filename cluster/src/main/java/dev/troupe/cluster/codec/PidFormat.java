@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Flaw;
+import dev.troupe.process.runtime.AnyPid;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +33,20 @@ final class PidFormat {
     if (named == null || !named.id.equals(node)) {
       named = remember(node);
     }
-    out.writeByte(Kind.PID).writeLong(node.incarnation()).writeLong(pid.number());
+    if (pid instanceof AnyPid<?> any && any.process() != any) {
+      out.writeByte(Kind.REPLY_PID).writeLong(any.process().number());
+    } else {
+      out.writeByte(Kind.PID);
+    }
+    out.writeLong(node.incarnation()).writeLong(pid.number());
     out.writeVarint(named.name.length).write(named.name, 0, named.name.length);
   }
 
-  Pid<?> read(Input in) {
+  Pid<?> read(int kind, Input in) {
     if (mapping == null) {
       throw new DecodeException("Found a pid, which has no meaning here");
     }
+    long caller = kind == Kind.REPLY_PID ? in.readLong() : 0;
     long incarnation = in.readLong();
     long number = in.readLong();
     int length = in.readCount();
@@ -51,7 +58,9 @@ final class PidFormat {
       String name = new String(in.array(), start, length, StandardCharsets.UTF_8);
       named = remember(new NodeId(name, incarnation));
     }
-    return mapping.resolve(named.id, number);
+    return kind == Kind.REPLY_PID
+        ? mapping.resolveReply(named.id, number, caller)
+        : mapping.resolve(named.id, number);
   }
 
   private Named remember(NodeId node) {

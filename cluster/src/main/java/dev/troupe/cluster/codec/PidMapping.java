@@ -8,4 +8,9 @@ import dev.troupe.process.Pid;
 public interface PidMapping {
   /** The pid with this address, whether or not its process is alive. */
   Pid<?> resolve(NodeId node, long number);
+
+  /** The same for the pid that takes the reply to a call of the process {@code caller}. */
+  default Pid<?> resolveReply(NodeId node, long number, long caller) {
+    return resolve(node, number);
+  }
 }

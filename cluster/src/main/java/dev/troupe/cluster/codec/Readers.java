@@ -17,7 +17,7 @@ final class Readers {
     return switch (kind) {
       case Kind.NULL -> null;
       case Kind.RECORD, Kind.ENUM -> codec.registry.get(in.readInt()).read(kind, in, codec, depth);
-      case Kind.PID -> codec.pids.read(in);
+      case Kind.PID, Kind.REPLY_PID -> codec.pids.read(kind, in);
       case Kind.OPTIONAL -> Containers.readOptional(in, expected, codec, deeper(depth));
       case Kind.LIST -> Containers.readList(in, expected, codec, deeper(depth));
       case Kind.SET -> Containers.readSet(in, expected, codec, deeper(depth));

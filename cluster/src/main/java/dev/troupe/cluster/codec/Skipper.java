@@ -15,8 +15,8 @@ final class Skipper {
         in.readInt();
         skipFields(in, depth);
       }
-      case Kind.PID -> {
-        in.advance(2 * Long.BYTES);
+      case Kind.PID, Kind.REPLY_PID -> {
+        in.advance((kind == Kind.PID ? 2 : 3) * Long.BYTES);
         in.advance(in.readCount());
       }
       case Kind.OPTIONAL, Kind.LIST, Kind.SET -> skipValues(in.readCount(), in, depth);

@@ -2,9 +2,11 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.PidMapping;
 import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.util.Map;
@@ -12,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The nodes that this one has heard of, and the way from an address to a pid. */
-final class Peers {
+final class Peers implements PidMapping {
   /** Where a node takes requests to start a process. No process has a negative number. */
   static final long NURSERY = -1;
 
@@ -27,7 +29,7 @@ final class Peers {
   Peers(Engine engine, AnyPid<?> nursery) {
     this.engine = engine;
     this.nursery = nursery;
-    this.codec = new Codec(this::pid).register(Control.class, NodeEvent.class);
+    this.codec = new Codec(this).register(Control.class, NodeEvent.class);
   }
 
   Receiver open(Stream stream) {
@@ -38,6 +40,18 @@ final class Peers {
     return node.equals(engine.id())
         ? local(number)
         : new RemotePid<>(named(node.name()), node, number);
+  }
+
+  @Override
+  public Pid<?> resolve(NodeId node, long number) {
+    return pid(node, number);
+  }
+
+  @Override
+  public Pid<?> resolveReply(NodeId node, long number, long caller) {
+    return node.equals(engine.id())
+        ? engine.replyPid(number, caller)
+        : new RemotePid.ForReply<>(named(node.name()), node, number, caller);
   }
 
   @SuppressWarnings("unchecked") // Numbers are untyped.

@@ -9,7 +9,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A process on another node. It hands each request to the session of the moment. */
-final class RemotePid<M> extends AnyPid<M> {
+sealed class RemotePid<M> extends AnyPid<M> {
+  /** Takes the reply to a call that a process of that node has made. */
+  static final class ForReply<M> extends RemotePid<M> {
+    private final long caller;
+
+    ForReply(Peer peer, NodeId node, long number, long caller) {
+      super(peer, node, number);
+      this.caller = caller;
+    }
+
+    @Override
+    public AnyPid<?> process() {
+      return new RemotePid<>(peer, node(), caller);
+    }
+  }
+
   final Peer peer;
 
   private final NodeId node;

@@ -37,9 +37,14 @@ public final class Seeker {
 
   /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
   public void find(String name, boolean caching, Consumer<Sighting> then) {
+    find(name, caching, Directory.PATIENCE, then);
+  }
+
+  /** The same, within another time. */
+  public void find(String name, boolean caching, Duration patience, Consumer<Sighting> then) {
     Quest.start(
         site,
-        Directory.PATIENCE,
+        patience,
         new Sighting.Unsure(),
         quest -> lookUp(quest, name, caching, found -> conclude(quest, found)),
         then);
@@ -47,9 +52,14 @@ public final class Seeker {
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
   public void use(String name, Placement placement, Consumer<Sighting> then) {
+    use(name, placement, PATIENCE, then);
+  }
+
+  /** The same, within another time. */
+  public void use(String name, Placement placement, Duration patience, Consumer<Sighting> then) {
     Quest.start(
         site,
-        PATIENCE,
+        patience,
         new Sighting.Unsure(),
         quest -> lookUp(quest, name, true, found -> use(quest, name, placement, found)),
         then);

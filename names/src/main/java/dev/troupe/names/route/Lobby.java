@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,10 @@ final class Lobby implements Slot {
     return earlier.size() + later.size();
   }
 
+  private LongStream deadlines() {
+    return Stream.concat(earlier.stream(), later.stream()).mapToLong(Parcel::deadline);
+  }
+
   private void markEarlier() {
     earlier.addAll(later);
     later.clear();
@@ -134,14 +139,17 @@ final class Lobby implements Slot {
   private void beginSearching() {
     if (!searching) {
       searching = true;
-      search();
+      search(router.resolver.patience(routes.name(id)));
     }
   }
 
-  private void search() {
+  private void search(Duration patience) {
     markEarlier();
     router.resolver.resolve(
-        routes.name(id), this::onFound, reason -> router.engine.execute(() -> onNotFound(reason)));
+        routes.name(id),
+        patience,
+        this::onFound,
+        reason -> router.engine.execute(() -> onNotFound(reason)));
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
@@ -216,10 +224,7 @@ final class Lobby implements Slot {
         expiry.cancel();
         expiry = null;
       }
-      Stream.concat(earlier.stream(), later.stream())
-          .mapToLong(Parcel::deadline)
-          .min()
-          .ifPresent(next -> expireAt(Math.max(next, now + BETWEEN_EXPIRIES)));
+      deadlines().min().ifPresent(next -> expireAt(Math.max(next, now + BETWEEN_EXPIRIES)));
     }
     overdue.forEach(parcel -> parcel.fail(Reason.NO_CONNECTION));
   }
@@ -229,7 +234,9 @@ final class Lobby implements Slot {
       close();
       routes.vacate(id, this);
     } else {
-      search();
+      // A search can start a kept process, so it must not outlast those who want one.
+      long last = deadlines().max().orElseThrow();
+      search(Duration.ofNanos(Math.max(BETWEEN_EXPIRIES, last - router.engine.nanoTime())));
     }
   }
 

@@ -12,10 +12,10 @@ import java.util.function.LongPredicate;
 /** What routes need to be told. Thread-safe, and nothing blocks. */
 public interface Resolver {
   /**
-   * Finds the holder to cache, within {@link #patience}. {@code found} must run before the holder's
+   * Finds the holder to cache, within {@code patience}. {@code found} must run before the holder's
    * recall is passed to {@link Routes#recall}.
    */
-  void resolve(String name, Consumer<Pid<?>> found, Consumer<Reason> failed);
+  void resolve(String name, Duration patience, Consumer<Pid<?>> found, Consumer<Reason> failed);
 
   /** How long it may take to find the holder of this name. */
   Duration patience(String name);

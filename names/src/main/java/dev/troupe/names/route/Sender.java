@@ -78,7 +78,7 @@ final class Sender implements Attachment, Sequencer {
       step(() -> sendByName(mail, message, bytes));
       return true;
     }
-    if (!(target.bind() instanceof AnyPid<M> receiver) || goesNow(receiver)) {
+    if (!(target.bind() instanceof AnyPid<M> receiver) || goesNow(receiver.process())) {
       return false;
     }
     boolean isRemote = !receiver.node().equals(router.engine.id());
@@ -88,7 +88,7 @@ final class Sender implements Attachment, Sequencer {
       lastQueued = message;
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
-    step(() -> enqueue(new Send.ToPid(sends, receiver, repeated ? 0 : bytes, delivery)));
+    step(() -> enqueue(new Send.ToPid(sends, receiver.process(), repeated ? 0 : bytes, delivery)));
     return true;
   }
 
@@ -119,7 +119,7 @@ final class Sender implements Attachment, Sequencer {
   public synchronized boolean hasQueuedFor(Destination<?> target) {
     return target instanceof Route<?> route
         ? queuedNames.contains(route.name())
-        : target.bind() instanceof Pid<?> pid && queuedPids.containsKey(pid);
+        : target.bind() instanceof AnyPid<?> pid && queuedPids.containsKey(pid.process());
   }
 
   @Override

@@ -42,7 +42,8 @@ record Finder(
   }
 
   @Override
-  public void resolve(String name, Consumer<Pid<?>> found, Consumer<Reason> failed) {
+  public void resolve(
+      String name, Duration patience, Consumer<Pid<?>> found, Consumer<Reason> failed) {
     Consumer<Sighting> then =
         sighting -> {
           if (sighting instanceof Sighting.Found holder) {
@@ -55,9 +56,9 @@ record Finder(
       failed.accept(Reason.SHUTDOWN);
     } else if (Keys.isKept(name)) {
       Placement placement = placementOfKind.apply(Keys.kind(name));
-      desk.post(() -> desk.protocol.seeker.use(name, placement, then));
+      desk.post(() -> desk.protocol.seeker.use(name, placement, patience, then));
     } else {
-      desk.post(() -> desk.protocol.seeker.find(name, true, then));
+      desk.post(() -> desk.protocol.seeker.find(name, true, patience, then));
     }
   }
 

@@ -36,6 +36,14 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** Ends the process at once with {@code reason}, whether or not it traps exits. */
   public abstract void terminate(Reason reason);
 
+  /**
+   * The process among whose messages one to this pid takes its place. That is this pid, unless it
+   * is for a reply that its caller will see in order with its other messages.
+   */
+  public AnyPid<?> process() {
+    return this;
+  }
+
   /** Like {@link #deliver}, on behalf of the local process of this number, or of a thread if 0. */
   public void deliverFrom(long sender, M message, int bytes) {
     deliver(message, bytes);

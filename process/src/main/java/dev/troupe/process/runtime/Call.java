@@ -4,6 +4,7 @@ import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
 import dev.troupe.process.schedule.Wait;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.process.time.Clock;
@@ -27,10 +28,17 @@ final class Call<R> extends Phantom<R> {
 
   private static final Reason INTERRUPTED = new Reason.Failed("the calling thread was interrupted");
 
+  private enum Style {
+    BLOCKING,
+    FUTURE,
+    CALLBACK
+  }
+
   private final Destination<?> target;
   private final Turn turn = Turn.ofCaller();
   private final @Nullable Process<?> caller = turn.process;
   private final boolean endsWithCaller;
+  private final boolean inOrder;
   private final Consumer<Outcome<R>> listener;
   private final AtomicReference<@Nullable Outcome<R>> outcome = new AtomicReference<>();
   private volatile @Nullable Alarm timeout;
@@ -55,10 +63,16 @@ final class Call<R> extends Phantom<R> {
       };
 
   /** {@code listener} runs on the thread that settles the call, so it must be brief. */
-  private Call(Destination<?> target, boolean endsWithCaller, Consumer<Outcome<R>> listener) {
+  private Call(Destination<?> target, Style style, Consumer<Outcome<R>> listener) {
     super(target.engine());
     this.target = target;
-    this.endsWithCaller = endsWithCaller;
+    endsWithCaller = style != Style.FUTURE;
+    // A behaviour that blocks takes the reply ahead of its mailbox anyway. A script may look there.
+    inOrder =
+        style == Style.CALLBACK
+            || (style == Style.BLOCKING
+                && caller != null
+                && Script.class.isAssignableFrom(caller.kind()));
     this.listener = listener;
   }
 
@@ -66,7 +80,7 @@ final class Call<R> extends Phantom<R> {
       Destination<M> target, Function<Pid<R>, ? extends M> request, Duration timeout) {
     var wait = new Wait();
     Destination<M> bound = target.bindForCall();
-    var call = new Call<R>(bound, true, _ -> wait.open());
+    var call = new Call<R>(bound, Style.BLOCKING, _ -> wait.open());
     if (call.caller == call.target) {
       throw call.failure(Reason.CALLING_SELF);
     }
@@ -101,7 +115,7 @@ final class Call<R> extends Phantom<R> {
                       }
                     });
     Destination<M> bound = target.bindForCall();
-    new Call<>(bound, false, complete).send(bound, request, false).failAfter(timeout);
+    new Call<>(bound, Style.FUTURE, complete).send(bound, request, false).failAfter(timeout);
     return future;
   }
 
@@ -114,9 +128,14 @@ final class Call<R> extends Phantom<R> {
       Duration timeout,
       Consumer<Outcome<R>> listener) {
     Destination<M> bound = target.bindForCall();
-    new Call<>(bound, true, listener)
+    new Call<>(bound, Style.CALLBACK, listener)
         .send(bound, request, timeout.compareTo(BRIEF) > 0)
         .failAfter(timeout);
+  }
+
+  @Override
+  public AnyPid<?> process() {
+    return inOrder && caller != null ? caller : this;
   }
 
   @Override

@@ -253,6 +253,12 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return found != null ? (AnyPid<M>) found : Phantom.dead(this, number);
   }
 
+  /** Like {@link #pid}, for a pid whose {@link AnyPid#process} has the number {@code caller}. */
+  public AnyPid<?> replyPid(long number, long caller) {
+    LocalPid<?> found = table.find(number);
+    return found != null ? found : Phantom.deadReply(this, number, pid(caller));
+  }
+
   /** A dead pid, for a signal that has no process to name. */
   public <M> AnyPid<M> nobody() {
     return Phantom.dead(this, 0);

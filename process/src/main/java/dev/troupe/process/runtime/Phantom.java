@@ -10,10 +10,25 @@ class Phantom<M> extends LocalPid<M> {
 
   /** Stands for a process that is gone. */
   static <M> Phantom<M> dead(Engine engine, long number) {
-    var dead = new Phantom<M>(engine);
-    dead.number = number;
-    dead.markBuried();
-    return dead;
+    return new Phantom<M>(engine).buriedAs(number);
+  }
+
+  /**
+   * Stands for a call that is over. It keeps its caller, so that it is encoded as it always was.
+   */
+  static Phantom<?> deadReply(Engine engine, long number, AnyPid<?> caller) {
+    return new Phantom<>(engine) {
+      @Override
+      public AnyPid<?> process() {
+        return caller;
+      }
+    }.buriedAs(number);
+  }
+
+  final Phantom<M> buriedAs(long number) {
+    this.number = number;
+    markBuried();
+    return this;
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sender on n0 reaches one receiver by its pid and by its names, and the order must hold. */
 class OrderStoriesTest {
@@ -82,6 +84,47 @@ class OrderStoriesTest {
 
     assertThat(heard).startsWith(1).endsWith(400);
     assertThat(heard.stream().map(Integer.class::cast)).isSorted().doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aReplyDoesNotOvertakeWhatWasSentToTheAskersName(int home) {
+    Behavior<Object> replier =
+        (_, replyTo) -> {
+          name(0, "asker").send("by name");
+          untyped(replyTo).send("reply");
+        };
+    cluster.await(name(0, "replier").register(cluster.node(0).processes().spawn(replier)));
+    Behavior<Object> asker =
+        (self, message) -> {
+          if (message.equals("ask")) {
+            self.ask(name(home, "replier"), replyTo -> replyTo, ofSeconds(5), heard::add);
+          } else {
+            heard.add(message);
+          }
+        };
+    Pid<Object> pid = cluster.node(home).processes().spawn(asker);
+    cluster.await(name(home, "asker").register(pid));
+
+    pid.send("ask");
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(heard).containsExactly("by name", new Outcome.Replied<>("reply"));
+  }
+
+  @Test
+  void aMessageThatWasDroppedDoesNotStartItsProcessAfterwards() {
+    Named<Object> room = cluster.node(0).kept("room", "a");
+    Network.Damage cut = cutOffTheSender();
+
+    room.send(1);
+    cluster.simulation().runFor(ofSeconds(1));
+    room.send(2);
+    cluster.simulation().runFor(ofMillis(10_500));
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(cluster.await(room.whereIs())).isEmpty();
   }
 
   @Test
@@ -217,6 +260,11 @@ class OrderStoriesTest {
                 returned.add(undelivered);
               }
             });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Pid<Object> untyped(Object pid) {
+    return (Pid<Object>) pid;
   }
 
   private Behavior<Object> listener() {
