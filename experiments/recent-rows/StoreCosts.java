@@ -23,7 +23,7 @@ void main(String[] arguments) {
   shards = Integer.parseInt(arguments[1]);
   counters = new int[shards * WRITERS];
   var storage = new RocksStorage(Path.of(arguments[2]));
-  var store = new Store(storage.open(), cells);
+  var store = new Store(storage.open(), cells, 0);
   time("write, 2,000 to a sync", ROWS, () -> write(store, ROWS, 2_000));
   time("write, 1 to a sync", 5_000, () -> write(store, 5_000, 1));
   var outlines = new ArrayList<Outline>();
@@ -36,7 +36,7 @@ void main(String[] arguments) {
       store.rows().within(user % shards, "online/u" + user, ROOT, Bytes.EMPTY, 64, true);
     }
   });
-  time("open", ROWS, () -> new Store(storage.open(), cells));
+  time("open", ROWS, () -> new Store(storage.open(), cells, 0));
   storage.close();
 }
 

@@ -7,6 +7,8 @@ open module dev.troupe.state {
   requires rocksdbjni;
 
   exports dev.troupe.state;
+  exports dev.troupe.state.author to
+      dev.troupe.names;
   exports dev.troupe.state.service to
       dev.troupe.node;
 }

@@ -1,5 +1,6 @@
 package dev.troupe.state;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,12 @@ public interface State {
 
   /** The most that one write may take when encoded. */
   int MAX_WRITE_BYTES = 1 << 20;
+
+  /**
+   * Every write has its outcome within this time of being made. A removal of more than 4,096
+   * elements is made in parts of that size, and each part has this long.
+   */
+  Duration WRITE_DEADLINE = Duration.ofSeconds(5);
 
   /** Keys that start with this are Troupe's own. They are not listed, and cannot be used. */
   String RESERVED_PREFIX = "troupe/";

@@ -5,9 +5,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A write under way. It completes normally only if it is acknowledged, and otherwise with {@link
- * WriteFailedException}, within seconds. One node's writes to the same thing take effect in the
- * order in which they were made, even if it does not wait for each. A retry is a later write: wait
- * for a write that is being retried before you make one that must follow it.
+ * WriteFailedException}, within {@link dev.troupe.state.State#WRITE_DEADLINE}. One node's writes to
+ * the same thing take effect in the order in which they were made, even if it does not wait for
+ * each. A retry is a later write: wait for a write that is being retried before you make one that
+ * must follow it.
+ *
+ * <p>The writes of a kept process keep their order across its restarts and moves too. None takes
+ * effect after a later one that was acknowledged, whatever its own outcome was. A write is a kept
+ * process's if it is made in one of its handlers, and it can be retried only until that run ends.
  */
 public abstract class Write extends CompletableFuture<WriteOutcome.Acknowledged> {
   /** Only the runtime makes writes. */

@@ -13,7 +13,10 @@ public sealed interface WriteOutcome {
 
   /** Why a write was refused. */
   enum Why {
-    /** Too few nodes are in reach; or, for a removal, no home of the key is. Try again later. */
+    /**
+     * Too few nodes are in reach, or they answer too slowly; or, for a removal, no home of the key
+     * is in reach. Try again later.
+     */
     UNAVAILABLE,
     /** This node has too many writes in flight. Try again when some have ended. */
     OVERLOADED,
@@ -25,6 +28,8 @@ public sealed interface WriteOutcome {
      */
     UNKNOWN_PARTS,
     /** The write exceeds one of the limits in {@link State}. */
-    TOO_LARGE
+    TOO_LARGE,
+    /** The kept process that made it has lost its name, or has ended before a retry. */
+    SUPERSEDED
   }
 }

@@ -70,6 +70,13 @@ final class Departure implements Phase {
   }
 
   private void letGo() {
+    keeper.writes.afterAll(ward.name(), this::release);
+  }
+
+  private void release() {
+    if (over) {
+      return;
+    }
     if (heir != null) {
       handOver(heir);
       return;

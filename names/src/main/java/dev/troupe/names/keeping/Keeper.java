@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Holder;
+import dev.troupe.names.lock.SharedTokens;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
@@ -30,6 +31,8 @@ public final class Keeper {
 
   private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
 
+  public final OpenWrites writes;
+  public final SharedTokens tokens;
   final Site site;
   final Holder holder;
   final Directory directory;
@@ -48,6 +51,8 @@ public final class Keeper {
     this.site = site;
     this.holder = holder;
     this.directory = directory;
+    writes = new OpenWrites(site);
+    tokens = new SharedTokens(site);
     calm = new Calm(site, holder);
     bookkeeper = new Bookkeeper(site, directory, ledger);
     reviewer = new Reviewer(site, calm);

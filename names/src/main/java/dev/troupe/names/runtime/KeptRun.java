@@ -11,6 +11,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
+import dev.troupe.state.author.Author;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,17 +19,20 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. */
-final class KeptRun extends Tenure implements Worker {
+final class KeptRun extends Tenure implements Worker, Author {
   private static final Reason LINK_MOVED = new Reason.Failed("a linked process was moved");
 
   private final Hold hold;
+  private final long tokenMark;
   private @Nullable Pid<?> pid;
+  private volatile boolean ended;
   private volatile boolean lostName;
   private volatile byte idleness;
 
   private KeptRun(Desk desk, String name, Hold hold) {
     super(desk, name);
     this.hold = hold;
+    tokenMark = desk.protocol.keeper.tokens.mark();
   }
 
   static <M> Worker.Factory factory(
@@ -76,6 +80,7 @@ final class KeptRun extends Tenure implements Worker {
 
   @Override
   void onDeath(Reason reason) {
+    ended = true;
     desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason));
   }
 
@@ -123,6 +128,41 @@ final class KeptRun extends Tenure implements Worker {
       "NonAtomicVolatileUpdate") // A lost reset ends a process early, and loses nothing.
   public int countIdleness() {
     return ++idleness;
+  }
+
+  @Override
+  public String name() {
+    return name;
+  }
+
+  @Override
+  public boolean beginWrite() {
+    if (ended) {
+      return false;
+    }
+    desk.protocol.keeper.writes.onMade(name);
+    return true;
+  }
+
+  @Override
+  public void endWrite() {
+    desk.protocol.keeper.writes.onEnded(name);
+  }
+
+  @Override
+  public long token() {
+    return desk.protocol.keeper.tokens.tokenFor(hold, tokenMark);
+  }
+
+  @Override
+  public void drawToken(Runnable then) {
+    desk.post(() -> desk.protocol.keeper.tokens.draw(hold, tokenMark, then));
+  }
+
+  /** This outlives the process, so it cannot use the quick check, which ignores a release. */
+  @Override
+  public boolean holdsName() {
+    return hold.isValid(desk.protocol.site.now());
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */

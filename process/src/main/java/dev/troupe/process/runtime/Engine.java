@@ -28,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
@@ -80,6 +81,28 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** The process that the calling thread is running, if any. */
   public static @Nullable Pid<?> currentProcess() {
     return Turn.ofCaller().process;
+  }
+
+  /**
+   * Runs a brief effect on others as a send would run: if the calling thread's process is dead, or
+   * an attachment objects, this throws instead. The effect is given that process's attachment of a
+   * type, or null if there is none.
+   */
+  public static <A, T> T actWith(Class<A> type, Function<@Nullable A, T> effect) {
+    Turn turn = Turn.ofCaller();
+    turn.enter();
+    try {
+      if (turn.process != null) {
+        for (Attachment held : turn.process.attachments()) {
+          if (type.isInstance(held)) {
+            return effect.apply(type.cast(held));
+          }
+        }
+      }
+      return effect.apply(null);
+    } finally {
+      turn.leave();
+    }
   }
 
   /**

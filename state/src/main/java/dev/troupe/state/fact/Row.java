@@ -9,9 +9,25 @@ import java.util.List;
  * shard. Where a writer has several at one place, readers heed the latest.
  *
  * @param place the key's type and the path within it; see {@link Places}
+ * @param stamp an encoded {@link Stamp} if an entity wrote it, and otherwise empty
  */
-public record Row(String key, Bytes place, long writer, int counter, Bytes value) {
+public record Row(String key, Bytes place, long writer, int counter, Bytes value, Bytes stamp) {
   private static final int DOT_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** A row without a stamp. */
+  public Row(String key, Bytes place, long writer, int counter, Bytes value) {
+    this(key, place, writer, counter, value, Bytes.EMPTY);
+  }
+
+  /** The same row, as written by an entity. */
+  public Row stamped(Stamp by) {
+    return new Row(key, place, writer, counter, value, by.encode());
+  }
+
+  /** Whether an entity wrote it. */
+  public boolean isStamped() {
+    return stamp.length() > 0;
+  }
 
   /** Where the row sorts among those of its key. */
   public Bytes position() {
@@ -20,7 +36,7 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
 
   /** The same fact at a position of its own, just after the one that it gives up to a later row. */
   public Row displaced() {
-    return new Row(key, Places.withNumber(position(), counter), writer, counter, value);
+    return new Row(key, Places.withNumber(position(), counter), writer, counter, value, stamp);
   }
 
   /** What readers heed: each writer's latest row at each place, as it was written. */
@@ -46,17 +62,17 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
   }
 
   /** The row at the place where it was written, even if it has been displaced since. */
-  Row asWritten() {
+  public Row asWritten() {
     if (!isDisplaced()) {
       return this;
     }
     Bytes written = Bytes.copyOf(place.toArray(), 0, place.length() - 2 * Long.BYTES);
-    return new Row(key, written, writer, counter, value);
+    return new Row(key, written, writer, counter, value, stamp);
   }
 
   /** Its size, without framing. */
   public int bytes() {
-    return key.length() + place.length() + DOT_BYTES + value.length();
+    return key.length() + place.length() + DOT_BYTES + value.length() + stamp.length();
   }
 
   /** The size of many. */
@@ -68,9 +84,9 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
     return bytes;
   }
 
-  /** Enough of this row to tell it from all others. */
+  /** Enough of this row to tell it from all others, and who wrote it. */
   public Row withoutValue() {
-    return new Row(key, place, writer, counter, Bytes.EMPTY);
+    return new Row(key, place, writer, counter, Bytes.EMPTY, stamp);
   }
 
   /** Whether a writer's rows last only as long as the start of the node that wrote them. */

@@ -31,6 +31,13 @@ public final class Trace {
     return KEYS + key;
   }
 
+  /** A new trace of the removal of {@code dots}, all of which lie within a scope. */
+  public static Row of(
+      Mint mint, int shard, String key, Bytes scope, Dots dots, List<Row> baselines) {
+    long serial = mint.next(shard);
+    return mint.row(keyFor(key), place(scope, serial), serial, value(dots, baselines));
+  }
+
   /** Whether a row is one. */
   public static boolean is(Row row) {
     return row.key().startsWith(KEYS);
@@ -42,7 +49,7 @@ public final class Trace {
   }
 
   /** The value of a trace: the dots that a delta removes, and the baselines that go with that. */
-  public static Bytes value(Dots dots, List<Row> baselines) {
+  private static Bytes value(Dots dots, List<Row> baselines) {
     var out = new ByteArrayOutputStream();
     write(out, dots.encode());
     for (Row baseline : baselines) {
@@ -104,8 +111,11 @@ public final class Trace {
     return places;
   }
 
-  /** Neither a type nor a segment is empty, so no place below a scope goes on with a zero. */
-  private static Bytes exactly(Bytes scope) {
+  /**
+   * The place that holds the traces of one scope, and of none below it. Neither a type nor a
+   * segment is empty, so no place below a scope goes on with a zero.
+   */
+  public static Bytes exactly(Bytes scope) {
     return Bytes.copyOf(rooted(scope, 1));
   }
 

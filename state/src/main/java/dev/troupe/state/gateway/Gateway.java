@@ -10,6 +10,7 @@ import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.author.Author;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -83,10 +84,16 @@ public final class Gateway {
 
   /** Starts a write, unless too many are in flight. */
   public Write write(Mutation mutation) {
+    // A presence entry belongs to its process, so no successor writes the same one.
+    boolean isPresence = mutation instanceof Mutation.Track || mutation instanceof Mutation.Untrack;
+    return isPresence ? write(mutation, null) : processes.asCaller(by -> write(mutation, by));
+  }
+
+  Write write(Mutation mutation, @Nullable Author author) {
     if (mutation.bytes() > State.MAX_WRITE_BYTES) {
       return tooLarge(mutation, "a write", mutation.bytes(), State.MAX_WRITE_BYTES);
     }
-    var write = new PendingWrite(this);
+    var write = new PendingWrite(this, author);
     int weight = mutation.weight();
     if (writeWeight.addAndGet(weight) > MAX_WRITE_WEIGHT) {
       writeWeight.addAndGet(-weight);
@@ -94,22 +101,29 @@ public final class Gateway {
       end(write, Ending.declined(mutation, WriteOutcome.Why.OVERLOADED, detail));
     } else if (closed) {
       end(write, Ending.declined(mutation, WriteOutcome.Why.UNAVAILABLE, STOPPED));
+    } else if (author != null && !author.beginWrite()) {
+      writeWeight.addAndGet(-weight);
+      end(write, Ending.superseded(mutation, author.name()));
     } else {
-      submit(mutation, weight, write);
+      submit(mutation, author, weight, write);
     }
     return write;
   }
 
-  private void submit(Mutation mutation, int weight, PendingWrite write) {
+  private void submit(Mutation mutation, @Nullable Author author, int weight, PendingWrite write) {
+    long madeAt = host.nanoTime();
     writes.incrementAndGet();
     Runnable abort = () -> end(write, new Ending(new WriteOutcome.Unknown(STOPPED), null));
     Consumer<Ending> done =
         ending -> {
           writeWeight.addAndGet(-weight);
           writes.decrementAndGet();
+          if (author != null) {
+            author.endWrite();
+          }
           finish(abort, () -> end(write, ending));
         };
-    enter(abort, () -> protocol.admission().submit(mutation, done));
+    enter(abort, () -> protocol.admission().submit(mutation, author, madeAt, done));
   }
 
   /** A write that is refused for its size, now and at every retry. */
@@ -117,7 +131,7 @@ public final class Gateway {
     String detail =
         "%s to '%s' takes %d bytes, and the limit is %d. Split it up"
             .formatted(what, mutation.key(), bytes, limit);
-    var write = new PendingWrite(this);
+    var write = new PendingWrite(this, null);
     end(write, new Ending(new WriteOutcome.Refused(WriteOutcome.Why.TOO_LARGE, detail), null));
     return write;
   }

@@ -3,6 +3,7 @@ package dev.troupe.state.gateway;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteFailedException;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.author.Author;
 import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
 import java.time.Duration;
@@ -27,11 +28,13 @@ final class PendingWrite extends Write {
   }
 
   private final Gateway gateway;
+  private final @Nullable Author author;
 
   /** Apart from this future itself, which the application may cancel or give a timeout. */
   private final CompletableFuture<Attempt> ended = new CompletableFuture<>();
 
-  PendingWrite(Gateway gateway) {
+  PendingWrite(Gateway gateway, @Nullable Author author) {
+    this.author = author;
     this.gateway = gateway;
   }
 
@@ -55,14 +58,14 @@ final class PendingWrite extends Write {
 
   @Override
   public Write retry() {
-    var retry = new PendingWrite(gateway);
+    var retry = new PendingWrite(gateway, author);
     ended.thenCompose(this::next).thenAccept(retry::end);
     return retry;
   }
 
   @Override
   public Write retrying(Duration patience) {
-    var last = new PendingWrite(gateway);
+    var last = new PendingWrite(gateway, author);
     long start = gateway.nanoTime();
     ended.thenAccept(attempt -> last.persist(attempt, start, patience, FIRST_PAUSE));
     return last;
@@ -90,7 +93,7 @@ final class PendingWrite extends Write {
       }
       synchronized (attempt) {
         if (attempt.next == null) {
-          attempt.next = (PendingWrite) gateway.write(again);
+          attempt.next = (PendingWrite) gateway.write(again, author);
           return attempt.next.ended;
         }
         if (!attempt.next.ended.isDone()) {

@@ -2,8 +2,11 @@ package dev.troupe.state.gateway;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.state.author.Author;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** What shared state needs of a node's processes. Thread-safe. */
 public interface ProcessPort {
@@ -24,6 +27,12 @@ public interface ProcessPort {
 
   /** Sends one message to many. */
   <M> void sendAll(List<Pid<M>> receivers, M message);
+
+  /**
+   * Makes a write on behalf of the calling thread, and tells {@code write} which entity that is
+   * running, if any. As with a send, a process that has been killed is stopped here.
+   */
+  <T> T asCaller(Function<@Nullable Author, T> write);
 
   /** Runs the application's code, or other long work, off the protocol's thread. */
   void execute(Runnable task);

@@ -7,7 +7,8 @@ import java.nio.ByteOrder;
 
 /**
  * How a row lies in a cell: four links, two lengths, its entry, and its value. An entry ends with
- * the eight bytes of the row's writer, and a value begins with the four of its counter.
+ * the eight bytes of the row's writer, and a value begins with the four of its counter, whose top
+ * bit is not part of it.
  */
 record RowCells(Cells cells) {
   static final int LEFT = 0;
@@ -65,7 +66,7 @@ record RowCells(Cells cells) {
   }
 
   int counter(int row) {
-    return cells.slab(row).getInt(valueStart(row));
+    return cells.slab(row).getInt(valueStart(row)) & Integer.MAX_VALUE;
   }
 
   byte[] entry(int row) {

@@ -1,5 +1,6 @@
 package dev.troupe.state.message;
 
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Row;
@@ -93,4 +94,25 @@ public sealed interface StateMessage {
 
   /** The sender, a home in that view, has synced all that the receiver held with those hashes. */
   record Covered(long view, List<Holding> holdings) implements StateMessage {}
+
+  /** Asks how far the receiver's writes have come, and which dots it has seen in some shards. */
+  record Survey(long id, List<Integer> shards) implements StateMessage {}
+
+  /** Part of the answer to a {@link Survey}, for a shard of which the sender holds anything. */
+  record Seen(long survey, int shard, Bytes dots) implements StateMessage {}
+
+  /**
+   * Ends the answer to a {@link Survey}.
+   *
+   * @param begun how many deltas the sender has begun to deliver
+   * @param arrived so many of the first of those are no longer on their way to any node
+   * @param outOfReach the members that it has no stream to, and removed nodes that may come back
+   */
+  record Surveyed(long survey, long view, long begun, long arrived, List<String> outOfReach)
+      implements StateMessage {
+    /** Whether the sender knows of no node but the members of {@code asked}. */
+    public boolean accountsForAllOf(View asked) {
+      return view == asked.number() && asked.members().keySet().containsAll(outOfReach);
+    }
+  }
 }

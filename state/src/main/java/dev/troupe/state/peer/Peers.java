@@ -28,6 +28,7 @@ public final class Peers {
   private final Set<NodeId> late = new HashSet<>();
   private List<Member> membersInReach = List.of();
   private boolean aboutToGo;
+  private long epoch;
   private volatile View view = new View(0, Map.of(), Set.of(), List.of());
 
   /** Before any view or stream. */
@@ -101,7 +102,13 @@ public final class Peers {
     return membersInReach;
   }
 
+  /** A number that changes whenever the view does, or who is in reach. */
+  public long epoch() {
+    return epoch;
+  }
+
   private void recount() {
+    epoch++;
     membersInReach =
         inReach.values().stream().filter(node -> view.members().containsKey(node.name())).toList();
   }

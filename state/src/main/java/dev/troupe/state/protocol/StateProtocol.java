@@ -23,9 +23,12 @@ import dev.troupe.state.message.StateMessage.NotStored;
 import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.message.StateMessage.Pull;
 import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.Seen;
 import dev.troupe.state.message.StateMessage.SharesClosed;
 import dev.troupe.state.message.StateMessage.Stored;
 import dev.troupe.state.message.StateMessage.Supplies;
+import dev.troupe.state.message.StateMessage.Survey;
+import dev.troupe.state.message.StateMessage.Surveyed;
 import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
@@ -35,9 +38,11 @@ import dev.troupe.state.read.Mirrors;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.repair.CatchUp;
 import dev.troupe.state.repair.Donor;
+import dev.troupe.state.repair.FenceCollector;
 import dev.troupe.state.repair.Offerer;
 import dev.troupe.state.repair.Orphans;
 import dev.troupe.state.repair.Puller;
+import dev.troupe.state.repair.SurveyResponder;
 import dev.troupe.state.repair.Traffic;
 import dev.troupe.state.replica.Baselines;
 import dev.troupe.state.replica.Feeds;
@@ -77,6 +82,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Sweeper sweeper;
   private final Settler settler;
   private final Orphans orphans;
+  private final FenceCollector fenceCollector;
+  private final SurveyResponder surveys;
   private final Traffic traffic;
   private final CatchUp catchUp;
   private final Offerer offerer;
@@ -133,6 +140,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
     writer = new Writer(host, peers, copies);
+    fenceCollector = new FenceCollector(host, peers, queue);
+    surveys = new SurveyResponder(host, peers, queue, writer);
     attendance = new Attendance(host, peers, writer, watch);
     mutator = new Mutator(host, peers, reader, writer, attendance, copies);
     admission = new Admission(host, mutator);
@@ -231,6 +240,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     sweeper.start();
     settler.start();
     orphans.start();
+    fenceCollector.start();
     review.set();
   }
 
@@ -257,6 +267,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case Pull pull -> donor.onPull(from, pull);
       case Supplies supplies -> puller.onSupplies(from, supplies);
       case Covered covered -> offerer.onCovered(from, covered);
+      case Survey survey -> surveys.onSurvey(from, survey);
+      case Seen seen -> fenceCollector.onSeen(seen);
+      case Surveyed answer -> fenceCollector.onSurveyed(from, answer);
     }
   }
 
@@ -284,6 +297,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   @Override
   public void onView(View view) {
+    surveys.onView(view);
     peers.onView(view);
     catchUp.onView();
     feeds.endUnserved();

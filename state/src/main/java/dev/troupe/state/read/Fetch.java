@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 
 /** One slice being fetched: whom it has asked, and who has yet to answer. */
 abstract sealed class Fetch permits Lookup, Observation {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
 
   final Peers peers;
@@ -38,6 +37,9 @@ abstract sealed class Fetch permits Lookup, Observation {
   /** Asks whoever should be asked now, and returns the result if there is nothing to wait for. */
   abstract Optional<Answer> advance(long now, Outbox<Query> queries);
 
+  /** How long it may take. */
+  abstract Duration timeout();
+
   /** The result when time has run out. */
   abstract Answer atTimeout();
 
@@ -61,7 +63,7 @@ abstract sealed class Fetch permits Lookup, Observation {
   }
 
   final boolean isOverdue(long now) {
-    return now - made > TIMEOUT.toNanos();
+    return now - made > timeout().toNanos();
   }
 
   final boolean awaitsAnyoneNotLate() {

@@ -5,6 +5,7 @@ import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A read: it takes the first answer of a home that has caught up, and moves on from a slow one. */
 final class Lookup extends Fetch {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
   private final @Nullable String replica;
   private @Nullable Answer result;
 
@@ -37,6 +40,11 @@ final class Lookup extends Fetch {
       }
     }
     return Optional.ofNullable(result);
+  }
+
+  @Override
+  Duration timeout() {
+    return TIMEOUT;
   }
 
   @Override

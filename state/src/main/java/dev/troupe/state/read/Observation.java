@@ -7,6 +7,7 @@ import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ import java.util.function.Consumer;
  * node however slow it is, and for anyone while an expected dot is missing.
  */
 final class Observation extends Fetch {
+  /** A write may go ahead with what it has by then, so this must leave it time to be delivered. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
   private final Disturbances disturbances;
   private Answer joined;
   private int homesCaughtUp;
@@ -73,6 +77,11 @@ final class Observation extends Fetch {
 
   private boolean missesDots() {
     return query.expected().length() > 0 && !joined.hasSeenAll();
+  }
+
+  @Override
+  Duration timeout() {
+    return TIMEOUT;
   }
 
   @Override

@@ -81,13 +81,14 @@ public final class StoreQueue {
   public void open() {
     boolean setAside = damaged && hasOtherCopies;
     damaged = false;
+    long random = host.random().nextLong();
     host.offload(
         () -> {
           if (setAside) {
             storage.setAside();
             LOG.error("The damaged store was set aside; its data is fetched from other nodes");
           }
-          return new Store(storage.open(), cells);
+          return new Store(storage.open(), cells, random);
         },
         this::opened,
         this::fail);

@@ -7,9 +7,12 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
+import dev.troupe.state.author.Author;
 import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of a real node. */
 record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
@@ -58,6 +61,11 @@ record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
   @Override
   public <M> void sendAll(List<Pid<M>> receivers, M message) {
     engine.sendAll(receivers, message);
+  }
+
+  @Override
+  public <T> T asCaller(Function<@Nullable Author, T> write) {
+    return Engine.actWith(Author.class, write);
   }
 
   @Override

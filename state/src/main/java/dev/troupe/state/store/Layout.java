@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,12 +19,15 @@ import java.nio.ByteBuffer;
  * k key                    types, counts   a key that has settled rows
  * </pre>
  *
- * A dot that was seen and has no row is removed, so a removed row needs no entry.
+ * A dot that was seen and has no row is removed, so a removed row needs no entry. If the top bit of
+ * a row's counter is set, a {@link Stamp} comes before its value.
  */
 final class Layout {
   static final byte[] ALL_DOTS = {'d'};
   static final byte[] ALL_PAGES = {'l'};
   static final byte[] ALL_SEEN = {'s'};
+
+  private static final int STAMPED = Integer.MIN_VALUE;
 
   private Layout() {}
 
@@ -53,9 +57,10 @@ final class Layout {
   }
 
   static byte[] rowValue(Row row) {
-    byte[] value = new byte[Integer.BYTES + row.value().length()];
-    ByteBuffer.wrap(value).putInt(row.counter());
-    row.value().copyTo(value, Integer.BYTES);
+    byte[] value = new byte[Integer.BYTES + row.stamp().length() + row.value().length()];
+    ByteBuffer.wrap(value).putInt(row.counter() | (row.isStamped() ? STAMPED : 0));
+    row.stamp().copyTo(value, Integer.BYTES);
+    row.value().copyTo(value, Integer.BYTES + row.stamp().length());
     return value;
   }
 
@@ -73,18 +78,21 @@ final class Layout {
   }
 
   static int counter(byte[] rowValue) {
-    return ByteBuffer.wrap(rowValue).getInt();
+    return ByteBuffer.wrap(rowValue).getInt() & ~STAMPED;
   }
 
   static Row decodeRow(byte[] entry, byte[] value) {
+    boolean stamped = (ByteBuffer.wrap(value).getInt() & STAMPED) != 0;
+    Bytes stamp = stamped ? Bytes.copyOf(value, Integer.BYTES, Stamp.BYTES) : Bytes.EMPTY;
+    int valueAt = Integer.BYTES + stamp.length();
     return decodeRow(
-        entry, counter(value), Bytes.copyOf(value, Integer.BYTES, value.length - Integer.BYTES));
+        entry, counter(value), Bytes.copyOf(value, valueAt, value.length - valueAt), stamp);
   }
 
-  static Row decodeRow(byte[] entry, int counter, Bytes value) {
+  static Row decodeRow(byte[] entry, int counter, Bytes value, Bytes stamp) {
     int placeAt = nul(entry, 1) + 1;
     Bytes place = Bytes.copyOf(entry, placeAt, entry.length - Long.BYTES - placeAt);
-    return new Row(keyOf(entry), place, writer(entry), counter, value);
+    return new Row(keyOf(entry), place, writer(entry), counter, value, stamp);
   }
 
   private static int nul(byte[] entry, int from) {

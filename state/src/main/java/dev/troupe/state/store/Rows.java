@@ -141,10 +141,22 @@ public final class Rows {
     BiPredicate<byte[], byte[]> visitor =
         (entry, value) ->
             !wanted.test(Trace.subject(Layout.keyOf(entry))) || found.test(entry, value);
-    byte[] from = Layout.rowsOfKeys(Trace.KEYS);
+    scanKeys(Trace.KEYS, visitor);
+    return List.copyOf(found.rows);
+  }
+
+  /** Whether any key with a prefix has a row. */
+  public boolean hasAny(String prefix) {
+    var found = new Gatherer(1, false);
+    scanKeys(prefix, found);
+    return !found.rows.isEmpty();
+  }
+
+  /** Visits the entries and values of the rows of all keys with a prefix, in no special order. */
+  void scanKeys(String prefix, BiPredicate<byte[], byte[]> visitor) {
+    byte[] from = Layout.rowsOfKeys(prefix);
     table.scan(from, Places.after(from), visitor);
     shards.values().forEach(shard -> shard.recent.scan(from, Places.after(from), visitor));
-    return List.copyOf(found.rows);
   }
 
   private void gather(Shard held, String key, Bytes scope, Bytes from, Gatherer found) {

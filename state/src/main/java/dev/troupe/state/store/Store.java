@@ -5,6 +5,7 @@ import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Outline;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -42,6 +43,7 @@ public final class Store {
   private final int stepBytes;
   private final Batch batch;
   private final Rows rows;
+  private final Fences fences;
   private final Watched watched = new Watched();
   private final Map<Integer, Shard> shards = new HashMap<>();
   private final SequencedSet<Shard> changed = new LinkedHashSet<>();
@@ -51,13 +53,15 @@ public final class Store {
    * over the logs.
    *
    * @param cells where recent rows go; whatever they held is dropped
+   * @param random a number that no store has been opened with before
    */
-  public Store(Table table, Cells cells) {
+  public Store(Table table, Cells cells, long random) {
     this.table = table;
     this.cells = cells;
     stepBytes = Math.clamp(cells.budget() / STEPS_PER_BUDGET, 1, MAX_STEP_BYTES);
     batch = new Batch(table);
     rows = new Rows(table, shards);
+    fences = new Fences(rows, new Mint(random, false));
     cells.clear();
     var settled = new TreeMap<Integer, Dots>();
     scan(
@@ -69,6 +73,7 @@ public final class Store {
         Layout.ALL_PAGES,
         (entry, page) -> shard(Layout.shard(entry)).replay(Layout.pageNumber(entry), page));
     scan(Layout.ALL_SEEN, (entry, seen) -> shard(Layout.shard(entry)).replaySeen(seen));
+    fences.recover();
   }
 
   /** What is committed. */
@@ -115,7 +120,10 @@ public final class Store {
     }
     int news = 0;
     for (Row row : delta.rows()) {
-      news += shard.add(row, displaced) ? row.bytes() : 0;
+      if (shard.add(row, displaced)) {
+        news += row.bytes();
+        fences.onAdded(delta.shard(), row);
+      }
     }
     return news;
   }
@@ -137,13 +145,36 @@ public final class Store {
         : new Supply(new Delta(facts.shard(), facts.rows(), doomed.encode()), false, supply.hash());
   }
 
-  /** Syncs all that was merged, and tells what that changed under the watched keys. */
+  /**
+   * Syncs all that was merged, and tells what that changed under the watched keys. In the rare case
+   * that a fence has met a row that it covers, the removal of that row is synced too.
+   */
   public List<KeyChange> commit() {
+    fences.takeSuperseded().forEach(this::merge);
+    sync();
+    List<Delta> removals = fences.enforce();
+    if (!removals.isEmpty()) {
+      removals.forEach(this::merge);
+      sync();
+    }
+    return watched.takeChanges(rows);
+  }
+
+  /** The dots of up to {@code limit} of a shard's fences. */
+  public Dots fences(int shard, int limit) {
+    return shards.containsKey(shard) ? fences.in(shard, ledger(shard), limit) : new Dots();
+  }
+
+  /** Whether no fence of a shard has anything left to remove here. */
+  public boolean hasEnforcedFences(int shard) {
+    return fences.areEnforced(shard);
+  }
+
+  private void sync() {
     while (!changed.isEmpty()) {
       changed.removeFirst().prepareCommit(stepBytes);
     }
     batch.commit();
-    return watched.takeChanges(rows);
   }
 
   /**

@@ -49,7 +49,7 @@ final class Watched {
   void onRemoved(byte[] entry, int counter) {
     String key = Layout.keyOf(entry);
     if (keys.get(key) != null) {
-      changeOf(key).removed().add(Layout.decodeRow(entry, counter, Bytes.EMPTY));
+      changeOf(key).removed().add(Layout.decodeRow(entry, counter, Bytes.EMPTY, Bytes.EMPTY));
     }
   }
 

@@ -1,29 +1,45 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome.Why;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.write.Attempt.Stage;
 import dev.troupe.state.write.Mutation.*;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets mutations start: in program order, and only so many at a time that the replicas' queues stay
  * short. A burst waits here, where it can still be refused, and not on other nodes.
+ *
+ * <p>Invariant: each mutation has its outcome within {@link State#WRITE_DEADLINE} of being made,
+ * wherever it spends that time. A delta that is under way by then keeps its turn and its place in
+ * the window until its delivery ends, so the deadline weakens neither the order nor the bound.
  */
 public final class Admission {
   private static final int WINDOW = 2048;
-  private static final Duration MAX_WAIT = Duration.ofSeconds(20);
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
-  private record Waiting(
-      Mutation mutation, ProgramOrder.@Nullable Turn turn, long since, Consumer<Ending> done) {}
+  /** One that started any later would probably end as unknown, and a refusal is more useful. */
+  private static final Duration TO_START = State.WRITE_DEADLINE.minusSeconds(1);
 
   private final Host<?> host;
   private final Mutator mutator;
   private final ProgramOrder order = new ProgramOrder();
-  private final Deque<Waiting> due = new ArrayDeque<>();
+  private final Attempt.Listener progress = new Progress();
+  private final Alarm check;
+
+  /** Those whose deadline has yet to come, the oldest first. */
+  private final SequencedSet<Attempt> open = new LinkedHashSet<>();
+
+  private final Deque<Attempt> due = new ArrayDeque<>();
   private int runningWeight;
   private boolean starting;
 
@@ -31,16 +47,43 @@ public final class Admission {
   public Admission(Host<?> host, Mutator mutator) {
     this.host = host;
     this.mutator = mutator;
+    check = new Alarm(host, BETWEEN_CHECKS, this::endOverdue);
   }
 
-  /** Carries out a mutation, and calls {@code done} once. */
-  public void submit(Mutation mutation, Consumer<Ending> done) {
-    ProgramOrder.Turn turn = enter(mutation);
-    var waiting = new Waiting(mutation, turn, host.nanoTime(), done);
-    if (turn == null) {
-      due.add(waiting);
+  private final class Progress implements Attempt.Listener {
+    @Override
+    public void onNextPart(Attempt attempt) {
+      attempt.madeAt = host.nanoTime();
+      open.addLast(attempt);
+    }
+
+    @Override
+    public void onFinished(Attempt attempt) {
+      open.remove(attempt);
+      runningWeight -= attempt.mutation.weight();
+      if (attempt.turn != null) {
+        order.leave(attempt.turn);
+      }
+      startDue();
+    }
+  }
+
+  /**
+   * Carries out a mutation, and calls {@code done} once.
+   *
+   * @param author the entity that made it, if one did
+   * @param madeAt by the host's clock
+   */
+  public void submit(
+      Mutation mutation, @Nullable Author author, long madeAt, Consumer<Ending> done) {
+    var attempt = new Attempt(mutation, author, madeAt, progress, done);
+    open.add(attempt);
+    check.set();
+    attempt.turn = enter(mutation);
+    if (attempt.turn == null) {
+      awaitToken(attempt);
     } else {
-      turn.whenDue(() -> due.add(waiting));
+      attempt.turn.whenDue(() -> awaitToken(attempt));
     }
     startDue();
   }
@@ -58,6 +101,24 @@ public final class Admission {
     };
   }
 
+  private void awaitToken(Attempt attempt) {
+    Author author = attempt.author;
+    if (author == null || author.token() != 0 || attempt.isTold() || !author.holdsName()) {
+      attempt.stage = Stage.DUE;
+      attempt.dueAt = host.nanoTime();
+      due.add(attempt);
+      return;
+    }
+    attempt.stage = Stage.AWAITING_TOKEN;
+    author.drawToken(
+        () ->
+            host.execute(
+                () -> {
+                  awaitToken(attempt);
+                  startDue();
+                }));
+  }
+
   private void startDue() {
     if (starting) {
       return;
@@ -69,24 +130,50 @@ public final class Admission {
     starting = false;
   }
 
-  private void start(Waiting waiting) {
-    int weight = waiting.mutation.weight();
-    runningWeight += weight;
-    Consumer<Ending> end =
-        ending -> {
-          runningWeight -= weight;
-          if (waiting.turn != null) {
-            order.leave(waiting.turn);
-          }
-          waiting.done.accept(ending);
-          startDue();
-        };
-    if (host.nanoTime() - waiting.since > MAX_WAIT.toNanos()) {
-      String detail =
-          "it waited over " + MAX_WAIT.toSeconds() + " s behind this node's other writes";
-      end.accept(Ending.declined(waiting.mutation, WriteOutcome.Why.OVERLOADED, detail));
-    } else {
-      mutator.apply(waiting.mutation, end);
+  private void start(Attempt attempt) {
+    if (!attempt.isTold() && host.nanoTime() - attempt.madeAt > TO_START.toNanos()) {
+      giveUp(attempt);
     }
+    attempt.stage = Stage.RUNNING;
+    runningWeight += attempt.mutation.weight();
+    if (attempt.mayWrite()) {
+      mutator.apply(attempt.mutation, attempt);
+    }
+  }
+
+  private void endOverdue() {
+    while (!open.isEmpty() && host.nanoTime() - open.getFirst().deadline() > 0) {
+      giveUp(open.removeFirst());
+    }
+    if (!open.isEmpty()) {
+      check.set();
+    }
+  }
+
+  /** Only a write that has spent most of its time waiting for the window blames the load. */
+  private void giveUp(Attempt attempt) {
+    boolean crowdedOut =
+        attempt.stage == Stage.DUE
+            && host.nanoTime() - attempt.dueAt > attempt.dueAt - attempt.madeAt;
+    if (crowdedOut) {
+      attempt.giveUp(
+          Why.OVERLOADED,
+          "it could not start in time behind this node's other writes. Make fewer at once");
+    } else {
+      attempt.giveUp(Why.UNAVAILABLE, delay(attempt));
+    }
+  }
+
+  private static String delay(Attempt attempt) {
+    return switch (attempt.stage) {
+      case BEHIND_EARLIER_WRITES, DUE ->
+          "this node's earlier writes to the same thing were not confirmed in time. Try again";
+      case AWAITING_TOKEN ->
+          "the replicas of its entity's name gave no fencing token in time. Try again";
+      case RUNNING ->
+          attempt.isSent()
+              ? "too few nodes confirmed it within %d s".formatted(State.WRITE_DEADLINE.toSeconds())
+              : "the homes of its key did not say in time what it replaces. Try again";
+    };
   }
 }

@@ -7,6 +7,7 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.index.Index;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
@@ -63,7 +64,7 @@ public final class Attendance {
     this.peers = peers;
     this.writer = writer;
     this.watch = watch;
-    mint = new Mint(host.random(), true);
+    mint = new Mint(host.random().nextLong(), true);
   }
 
   /** Removes the entries of a process. */

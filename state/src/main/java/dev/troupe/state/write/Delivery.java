@@ -46,11 +46,14 @@ final class Delivery {
   }
 
   final Delta delta;
-  final long started;
+  final long deadline;
   final BiConsumer<WriteOutcome, Dots> done;
   final List<Copy> copies = new ArrayList<>(Group.HOMES);
   boolean checked;
   boolean ended;
+
+  /** How many deliveries this node began before it. */
+  long number;
 
   /** Whether the copies that are sent now may linger. */
   boolean unhurried;
@@ -58,10 +61,10 @@ final class Delivery {
   /** Why it is refused, if every node declines it. */
   String clash = "";
 
-  Delivery(Delta delta, boolean checked, long started, BiConsumer<WriteOutcome, Dots> done) {
+  Delivery(Delta delta, boolean checked, long deadline, BiConsumer<WriteOutcome, Dots> done) {
     this.delta = delta;
     this.checked = checked;
-    this.started = started;
+    this.deadline = deadline;
     this.done = done;
   }
 

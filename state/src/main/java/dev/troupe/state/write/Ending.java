@@ -23,6 +23,15 @@ public record Ending(WriteOutcome outcome, @Nullable Mutation retry) {
         begun ? new WriteOutcome.Unknown(detail) : new WriteOutcome.Refused(why, detail), mutation);
   }
 
+  /** The run of an entity that made a mutation is over, so that can never be tried again. */
+  public static Ending superseded(Mutation mutation, String entity) {
+    String detail =
+        "the run of '%s' that made it has ended, and a later one may have written since. Only the"
+                .formatted(entity)
+            + " entity's current run can make it again";
+    return new Ending(declined(mutation, WriteOutcome.Why.SUPERSEDED, detail).outcome, null);
+  }
+
   static WriteOutcome.Refused wrongType(String key, Bytes place, String held) {
     return new WriteOutcome.Refused(
         WriteOutcome.Why.WRONG_TYPE, WrongTypeException.describe(key, Places.type(place), held));

@@ -7,7 +7,10 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query.Purpose;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a removal names each row that the nodes observed have ever had in its scope, unless
  * that is removed on three disks already. So every delta that takes a row away has a {@link Trace},
  * except those of {@link Attendance}, which are sent until they are acknowledged.
+ *
+ * <p>Invariant: the rows that an entity adds have its {@link Stamp}, and whatever it removes or
+ * replaces gets a {@link Fence}. So its earlier rows are removed even if they were not observed.
  */
 public final class Mutator {
   /** A larger removal is made in several deltas, so that no replica stalls on it. */
@@ -66,7 +72,7 @@ public final class Mutator {
     this.writer = writer;
     this.attendance = attendance;
     this.copies = copies;
-    mint = new Mint(host.random(), false);
+    mint = new Mint(host.random().nextLong(), false);
     traces = new Traces(host, writer, mint);
     tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
@@ -82,20 +88,20 @@ public final class Mutator {
     tallies.close(from, request.baselines());
   }
 
-  void apply(Mutation mutation, Consumer<Ending> done) {
+  void apply(Mutation mutation, Attempt attempt) {
     if (peers.membersInReach().size() < copies) {
-      done.accept(Ending.declined(mutation, WriteOutcome.Why.UNAVAILABLE, shortage()));
+      attempt.decline(WriteOutcome.Why.UNAVAILABLE, shortage());
       return;
     }
     int shard = peers.view().shardOf(mutation.key());
     switch (mutation) {
-      case Add add -> write(add, add(shard, add), !add.places().isEmpty(), done);
-      case Replace replace -> replace(shard, replace, done);
-      case Remove remove -> remove(shard, remove, done);
-      case Increment increment -> increment(shard, increment, done);
-      case Track track -> track(shard, track, done);
-      case Untrack untrack -> untrack(shard, untrack, done);
-      case Resend resend -> send(resend, done);
+      case Add add -> write(add(shard, add, attempt), !add.places().isEmpty(), attempt, _ -> {});
+      case Replace replace -> replace(shard, replace, attempt);
+      case Remove remove -> remove(shard, remove, attempt);
+      case Increment increment -> increment(shard, increment, attempt);
+      case Track track -> track(shard, track, attempt);
+      case Untrack untrack -> untrack(shard, untrack, attempt);
+      case Resend resend -> send(resend, attempt);
     }
   }
 
@@ -106,15 +112,17 @@ public final class Mutator {
         : "this node has not joined a cluster yet";
   }
 
-  private Delta add(int shard, Add add) {
+  private Delta add(int shard, Add add, Attempt attempt) {
+    Optional<Stamp> stamp = attempt.stamp();
     List<Row> rows =
         add.places().stream()
             .map(place -> mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY))
+            .map(row -> stamp.map(row::stamped).orElse(row))
             .toList();
     return new Delta(shard, rows, Bytes.EMPTY);
   }
 
-  private void replace(int shard, Replace replace, Consumer<Ending> done) {
+  private void replace(int shard, Replace replace, Attempt attempt) {
     Optional<Dots> own = ownValues.at(shard, new Spot(replace.key(), replace.place()));
     Row carrying = ownValues.carrying(new Spot(replace.key(), replace.place()));
     observe(
@@ -122,32 +130,32 @@ public final class Mutator {
         Scan.all(replace.key(), replace.place()),
         carrying == null ? Bytes.EMPTY : Dots.of(List.of(carrying)).encode(),
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
-        done,
+        attempt,
         seen -> {
           if (own.isPresent() || seen.hasSeenAll()) {
-            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, done);
+            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, attempt);
           } else {
-            done.accept(
-                Ending.declined(replace, WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen)));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));
           }
         });
   }
 
   private void replaceObserved(
-      int shard,
-      Replace replace,
-      Answer seen,
-      Dots own,
-      @Nullable Row carrying,
-      Consumer<Ending> done) {
+      int shard, Replace replace, Answer seen, Dots own, @Nullable Row carrying, Attempt attempt) {
     Bytes value;
     try {
       value = CarriedValue.of(replace, seen, carrying);
     } catch (DecodeException wouldErase) {
-      done.accept(new Ending(CarriedValue.refusal(replace, wouldErase), replace));
+      attempt.finish(CarriedValue.refusal(replace, wouldErase));
       return;
     }
-    Row row = mint.row(replace.key(), replace.place(), mint.next(shard), value);
+    Optional<Stamp> stamp = attempt.stamp();
+    long serial = mint.next(shard);
+    Row row = mint.row(replace.key(), replace.place(), serial, value);
+    List<Row> rows =
+        stamp
+            .map(by -> List.of(row.stamped(by), fence(shard, row.key(), row.place(), by, serial)))
+            .orElse(List.of(row));
     Dots replaced = Dots.of(seen.slice().rows());
     replaced.addAll(own);
     own.add(row.writer(), row.counter());
@@ -156,42 +164,52 @@ public final class Mutator {
         new Spot(replace.key(), replace.place()),
         own,
         value.equals(replace.value()) ? null : row);
-    Delta completing = traces.completing(shard, List.of(row), seen.traces());
+    Delta completing = traces.completing(shard, rows, seen.traces());
     write(
-        replace,
         traces.removing(completing, replace.key(), replace.place(), replaced),
         false,
-        ending -> {
-          if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
+        attempt,
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Acknowledged) {
             own.removeAll(replaced);
           }
-          done.accept(ending);
         });
   }
 
-  private void remove(int shard, Remove remove, Consumer<Ending> done) {
+  private void remove(int shard, Remove remove, Attempt attempt) {
     observe(
         remove,
         new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL),
         Bytes.EMPTY,
         ownWrites.in(shard),
-        done,
+        attempt,
         seen -> {
           if (seen.caughtUp() && seen.hasSeenAll()) {
-            removeObserved(shard, remove, seen, done);
+            removeObserved(shard, remove, seen, attempt);
           } else {
-            done.accept(Ending.declined(remove, WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen)));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen));
           }
         });
   }
 
-  private void removeObserved(int shard, Remove remove, Answer seen, Consumer<Ending> done) {
+  /** Only the last part has a fence, which then has few rows left to look at. */
+  private void removeObserved(int shard, Remove remove, Answer seen, Attempt attempt) {
     Slice slice = seen.slice();
-    Delta completing = traces.completing(shard, List.of(), seen.traces());
+    List<Row> fence =
+        attempt.stamp().filter(_ -> !slice.hasMore()).stream()
+            .map(by -> fence(shard, remove.key(), remove.scope(), by, mint.peek(shard)))
+            .toList();
+    Delta completing = traces.completing(shard, fence, seen.traces());
     Delta delta = traces.removingObserved(completing, remove.key(), remove.scope(), slice.rows());
     var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), slice.next());
     writtenBytes += delta.bytes();
-    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), done);
+    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), attempt);
+  }
+
+  /** The fence over all that an entity wrote within a scope before this node's {@code serial}. */
+  private Row fence(int shard, String key, Bytes scope, Stamp by, long serial) {
+    var before = new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
+    return new Fence(shard, key, scope, by.entity(), before).toRow(mint);
   }
 
   private static String doubt(Mutation mutation, Answer seen) {
@@ -204,60 +222,51 @@ public final class Mutator {
   }
 
   /** Only the first increment of a share observes anything, and only to check the key's type. */
-  private void increment(int shard, Increment increment, Consumer<Ending> done) {
+  private void increment(int shard, Increment increment, Attempt attempt) {
     if (tallies.isOpen(increment)) {
-      addToShare(shard, increment, done);
+      addToShare(shard, increment, attempt);
     } else {
       var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1);
       observe(
-          increment, scan, Bytes.EMPTY, Bytes.EMPTY, done, _ -> addToShare(shard, increment, done));
+          increment,
+          scan,
+          Bytes.EMPTY,
+          Bytes.EMPTY,
+          attempt,
+          _ -> addToShare(shard, increment, attempt));
     }
   }
 
-  private void addToShare(int shard, Increment increment, Consumer<Ending> done) {
+  private void addToShare(int shard, Increment increment, Attempt attempt) {
     Delta delta = tallies.add(shard, increment);
     write(
-        increment,
         delta,
         false,
-        ending -> {
-          if (ending.outcome() instanceof WriteOutcome.Acknowledged) {
+        attempt,
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Acknowledged) {
             tallies.onAcknowledged(increment, delta);
           }
-          done.accept(ending);
         });
   }
 
-  private void track(int shard, Track track, Consumer<Ending> done) {
+  private void track(int shard, Track track, Attempt attempt) {
     Delta delta = attendance.track(shard, track);
-    write(
-        track,
-        delta,
-        true,
-        ending -> {
-          attendance.onTracked(track, delta, ending.outcome());
-          done.accept(ending);
-        });
+    write(delta, true, attempt, outcome -> attendance.onTracked(track, delta, outcome));
   }
 
-  private void untrack(int shard, Untrack untrack, Consumer<Ending> done) {
+  private void untrack(int shard, Untrack untrack, Attempt attempt) {
     Delta delta = attendance.untrack(shard, untrack);
-    write(
-        untrack,
-        delta,
-        false,
-        ending -> {
-          attendance.onUntracked(delta, ending.outcome());
-          done.accept(ending);
-        });
+    write(delta, false, attempt, outcome -> attendance.onUntracked(delta, outcome));
   }
 
+  /** Runs {@code then} only if the attempt may still write once the observation is complete. */
   private void observe(
       Mutation mutation,
       Scan scan,
       Bytes probe,
       Bytes expected,
-      Consumer<Ending> done,
+      Attempt attempt,
       Consumer<Answer> then) {
     scan.observe(
         reader,
@@ -270,40 +279,38 @@ public final class Mutator {
         expected,
         seen -> {
           String held = seen.slice().otherType();
-          if (held.isEmpty() || scan.from().length() > 0) {
+          if (!held.isEmpty() && scan.from().length() == 0) {
+            attempt.finish(Ending.wrongType(scan.key(), scan.scope(), held));
+          } else if (attempt.mayWrite()) {
             then.accept(seen);
-          } else {
-            done.accept(new Ending(Ending.wrongType(scan.key(), scan.scope(), held), mutation));
           }
         });
   }
 
-  private void write(Mutation mutation, Delta delta, boolean checked, Consumer<Ending> done) {
+  /** {@code ended} hears how the delivery ended, which may be after the attempt's deadline. */
+  private void write(Delta delta, boolean checked, Attempt attempt, Consumer<WriteOutcome> ended) {
     writtenBytes += delta.bytes();
     deliver(
-        delta,
+        new Resend(attempt.mutation.key(), delta, Optional.empty()),
         checked,
-        (outcome, sent) ->
-            done.accept(
-                switch (outcome) {
-                  case WriteOutcome.Acknowledged _ -> Ending.ACKNOWLEDGED;
-                  case WriteOutcome.Refused _ -> new Ending(outcome, mutation);
-                  case WriteOutcome.Unknown _ ->
-                      new Ending(outcome, new Resend(mutation.key(), sent, Optional.empty()));
-                }));
+        attempt,
+        outcome -> {
+          ended.accept(outcome);
+          attempt.finish(outcome);
+        });
   }
 
-  private void send(Resend resend, Consumer<Ending> done) {
+  private void send(Resend resend, Attempt attempt) {
     deliver(
-        resend.delta(),
+        resend,
         false,
-        (outcome, sent) -> {
-          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
-            done.accept(new Ending(outcome, new Resend(resend.key(), sent, resend.rest())));
-          } else if (resend.rest().isPresent()) {
-            apply(resend.rest().get(), done);
+        attempt,
+        outcome -> {
+          if (outcome instanceof WriteOutcome.Acknowledged && resend.rest().isPresent()) {
+            attempt.continueWith(resend.rest().get());
+            apply(resend.rest().get(), attempt);
           } else {
-            done.accept(Ending.ACKNOWLEDGED);
+            attempt.finish(outcome);
           }
         });
   }
@@ -312,25 +319,28 @@ public final class Mutator {
    * The rows that a repeated add has displaced may go only once it is on three disks. When one node
    * has removed them no remove will observe them there, so that must get to three disks too.
    *
-   * @param done is also told the delta that a retry must send, which may remove more than this one
+   * @param sent the delta, in the form in which a retry must send it
    */
-  private void deliver(Delta delta, boolean checked, BiConsumer<WriteOutcome, Delta> done) {
+  private void deliver(Resend sent, boolean checked, Attempt attempt, Consumer<WriteOutcome> done) {
+    Delta delta = sent.delta();
+    attempt.onSent(sent);
     BiConsumer<WriteOutcome, Dots> ended =
         (outcome, displaced) -> {
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
-            done.accept(outcome, delta);
+            done.accept(outcome);
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
-            done.accept(outcome, delta);
+            done.accept(outcome);
           } else {
-            deliver(withoutDisplaced(delta, displaced), false, done);
+            var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());
+            deliver(more, false, attempt, done);
           }
         };
     if (!delta.rows().isEmpty() && Row.isEphemeral(delta.rows().getFirst().writer())) {
       writer.writeUnhurried(delta, checked, ended);
     } else {
-      writer.write(delta, checked, ended);
+      writer.write(delta, checked, attempt.deadline(), ended);
     }
   }
 

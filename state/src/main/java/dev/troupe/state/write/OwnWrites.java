@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Trace;
 import java.util.HashMap;

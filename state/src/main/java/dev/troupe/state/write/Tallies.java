@@ -7,6 +7,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;

@@ -7,6 +7,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
 import dev.troupe.state.fact.Trace;
@@ -66,9 +67,7 @@ final class Traces {
     }
     var rows = new ArrayList<>(delta.rows());
     rows.addAll(baselines);
-    long serial = mint.next(delta.shard());
-    Bytes value = Trace.value(dots, baselines);
-    rows.add(mint.row(Trace.keyFor(key), Trace.place(scope, serial), serial, value));
+    rows.add(Trace.of(mint, delta.shard(), key, scope, dots, baselines));
     Dots removed = Dots.decode(delta.removed());
     removed.addAll(dots);
     Dots erased = spent.remove(delta.shard());

@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
@@ -37,7 +38,7 @@ import java.util.function.BiConsumer;
  */
 public final class Writer {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(20);
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = State.WRITE_DEADLINE;
 
   /** How long a node that is silent like all the others, or busy but answering, is waited for. */
   private static final Duration LONG_PATIENCE = Duration.ofSeconds(1);
@@ -51,11 +52,38 @@ public final class Writer {
     final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
     long quietSince;
 
+    /** The newest batch that was forgotten unanswered, and the oldest delivery in any such. */
+    long forgottenBatch;
+
+    long forgottenDelivery = Long.MAX_VALUE;
+
     void forgetBefore(long time) {
-      var oldestFirst = batches.values().iterator();
-      while (oldestFirst.hasNext() && oldestFirst.next().getLast().sentAt - time < 0) {
+      for (var oldestFirst = batches.entrySet().iterator(); oldestFirst.hasNext(); ) {
+        var batch = oldestFirst.next();
+        if (batch.getValue().getLast().sentAt - time >= 0) {
+          return;
+        }
+        forgottenBatch = batch.getKey();
+        forgottenDelivery = Math.min(forgottenDelivery, oldestIn(batch.getValue()));
         oldestFirst.remove();
       }
+    }
+
+    /** A stream keeps its order, so an answer shows that all earlier batches have arrived too. */
+    void onAnswer(long batch) {
+      if (batch >= forgottenBatch) {
+        forgottenDelivery = Long.MAX_VALUE;
+      }
+    }
+
+    long oldestUnanswered() {
+      return batches.values().stream()
+          .mapToLong(Link::oldestIn)
+          .reduce(forgottenDelivery, Math::min);
+    }
+
+    private static long oldestIn(List<Copy> batch) {
+      return batch.stream().mapToLong(copy -> copy.delivery.number).min().orElseThrow();
     }
   }
 
@@ -67,6 +95,7 @@ public final class Writer {
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
   private final Map<NodeId, Link> links = new HashMap<>();
   private long lastBatch;
+  private long begun;
 
   /** A delta is acknowledged when it is on {@code copies} disks. */
   public Writer(Host<StateMessage> host, Peers peers, int copies) {
@@ -80,10 +109,13 @@ public final class Writer {
   /**
    * Starts a delivery, which ends in a later step. Callers bound their number.
    *
+   * @param deadline by the host's clock. It goes on for long enough to try other nodes even so
    * @param done is also told the earlier rows that the delta's have displaced
    */
-  void write(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
-    start(new Delivery(delta, checked, host.nanoTime(), done));
+  void write(Delta delta, boolean checked, long deadline, BiConsumer<WriteOutcome, Dots> done) {
+    long now = host.nanoTime();
+    long left = Math.max(deadline - now, 2 * LONG_PATIENCE.toNanos());
+    start(new Delivery(delta, checked, now + left, done));
   }
 
   /**
@@ -92,13 +124,26 @@ public final class Writer {
    * batches.
    */
   void writeUnhurried(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
-    var delivery = new Delivery(delta, checked, host.nanoTime(), done);
+    var delivery = new Delivery(delta, checked, host.nanoTime() + TIMEOUT.toNanos(), done);
     delivery.unhurried = !deliveries.isEmpty() && deliveries.size() < MANY;
     start(delivery);
     delivery.unhurried = false;
   }
 
+  /** How many deliveries have begun. */
+  public long begun() {
+    return begun;
+  }
+
+  /** So many of the first deliveries have ended, and have no copy that is still on its way. */
+  public long arrived() {
+    outbox.flush();
+    long firstOpen = deliveries.isEmpty() ? begun : deliveries.iterator().next().number;
+    return links.values().stream().mapToLong(Link::oldestUnanswered).reduce(firstOpen, Math::min);
+  }
+
   private void start(Delivery delivery) {
+    delivery.number = begun++;
     deliveries.add(delivery);
     spread(delivery);
     check.set();
@@ -145,8 +190,12 @@ public final class Writer {
 
   private List<Copy> answered(NodeId from, long batch) {
     Link link = links.get(from);
-    List<Copy> answered = link == null ? null : link.batches.remove(batch);
-    if (link == null || answered == null) {
+    if (link == null) {
+      return List.of();
+    }
+    link.onAnswer(batch);
+    List<Copy> answered = link.batches.remove(batch);
+    if (answered == null) {
       return List.of();
     }
     link.quietSince = host.nanoTime();
@@ -241,7 +290,7 @@ public final class Writer {
   private void check() {
     long now = host.nanoTime();
     for (Delivery delivery : List.copyOf(deliveries)) {
-      if (now - delivery.started > TIMEOUT.toNanos()) {
+      if (now - delivery.deadline > 0) {
         String detail = "only %d of %d nodes confirmed it within %d s";
         int stored = delivery.count(Status.STORED);
         end(

@@ -30,7 +30,7 @@ public final class SimulatedStorage extends MemoryStorage implements SimulatedSt
   /** What a node would find that started from this disk now. It changes nothing. */
   Rows recovered() {
     if (recovered == null || recoveredAt != version()) {
-      recovered = new Store(this, new Cells(memoryBytes)).rows();
+      recovered = new Store(this, new Cells(memoryBytes), 0).rows();
       recoveredAt = version();
     }
     return recovered;
@@ -54,5 +54,10 @@ public final class SimulatedStorage extends MemoryStorage implements SimulatedSt
     var copy = new SimulatedStorage(memoryBytes);
     copy.copyFrom(this);
     return copy;
+  }
+
+  /** Whether a restart would find a row of any key with that prefix, even a reserved one. */
+  public boolean hasRowsUnder(String prefix) {
+    return recovered().hasAny(prefix);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Opaque;
+import dev.troupe.state.author.Author;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.gateway.ProcessPort;
 import java.time.Duration;
@@ -124,6 +125,11 @@ final class StandIns implements ProcessPort {
   @Override
   public <M> void sendAll(List<Pid<M>> receivers, M message) {
     receivers.forEach(receiver -> receiver.send(message));
+  }
+
+  @Override
+  public <T> T asCaller(Function<@Nullable Author, T> write) {
+    return write.apply(null);
   }
 
   @Override

@@ -97,7 +97,7 @@ class StoreTest {
   void answersDoNotDependOnHowMuchIsInMemory(
       @ForAll("steps") List<Step> steps, @ForAll @IntRange(max = 20_000) int memory) {
     var storage = new MemoryStorage();
-    var store = new Store(storage.open(), new Cells(memory));
+    var store = new Store(storage.open(), new Cells(memory), 0);
     List<Delta> deltas = deltas(steps);
     for (int i = 0; i < deltas.size(); i++) {
       store.merge(deltas.get(i));
@@ -106,7 +106,7 @@ class StoreTest {
         store.commit();
       }
       if (i % 99 == 0) {
-        store = new Store(storage.open(), new Cells(memory));
+        store = new Store(storage.open(), new Cells(memory), 0);
       }
     }
     store.commit();
@@ -122,7 +122,7 @@ class StoreTest {
   void displacedRowsOutliveARestart(@ForAll long seed, @ForAll @IntRange(max = 5_000) int memory) {
     var random = new Random(seed);
     var storage = new MemoryStorage();
-    var store = new Store(storage.open(), new Cells(memory));
+    var store = new Store(storage.open(), new Cells(memory), 0);
     var live = new ArrayList<Row>();
     for (int i = 0; i < 300; i++) {
       boolean removes = random.nextInt(5) < 2 && !live.isEmpty();
@@ -136,7 +136,7 @@ class StoreTest {
       store.commit();
       if (random.nextInt(20) == 0) {
         List<Row> before = rows(store);
-        store = new Store(storage.open(), new Cells(memory));
+        store = new Store(storage.open(), new Cells(memory), 0);
         assertThat(rows(store)).isEqualTo(before).hasSameSizeAs(live);
         assertThat(Dots.of(before).encode()).isEqualTo(Dots.of(live).encode());
       }
@@ -145,7 +145,7 @@ class StoreTest {
 
   @Property(tries = 50)
   void keysAreListedInOrderWhereverTheirRowsAre(@ForAll @IntRange(max = 20_000) int memory) {
-    var store = new Store(new MemoryStorage().open(), new Cells(memory));
+    var store = new Store(new MemoryStorage().open(), new Cells(memory), 0);
     var keys = new TreeSet<String>();
     for (int i = 0; i < 300; i++) {
       int number = i * 37 % 120;
@@ -220,7 +220,7 @@ class StoreTest {
 
   @Test
   void rowsThatStayOutliveTheShorteningOfALongLog() {
-    var store = new Store(disk.open(), new Cells(64 << 20));
+    var store = new Store(disk.open(), new Cells(64 << 20), 0);
     List<Row> staying = IntStream.range(0, 5_000).mapToObj(i -> row(1, i, i)).toList();
     store.merge(new Delta(SHARD, staying, Bytes.EMPTY));
     store.commit();
@@ -327,7 +327,7 @@ class StoreTest {
   }
 
   private static Store open(MemoryStorage storage) {
-    return new Store(storage.open(), new Cells(storage.memoryBytes()));
+    return new Store(storage.open(), new Cells(storage.memoryBytes()), 0);
   }
 
   private static Store storeOf(MemoryStorage storage, List<Delta> deltas) {

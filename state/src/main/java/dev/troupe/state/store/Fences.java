@@ -1,0 +1,166 @@
+package dev.troupe.state.store;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.fact.Mint;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
+import dev.troupe.state.fact.Trace;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Works out which rows the {@linkplain Fence fences} in a store remove, whichever arrives first.
+ *
+ * <p>Invariant: a row that a stored fence covers is removed before the commit that brought either
+ * of them returns, so no reader or subscriber sees it. The exception is a new fence over more than
+ * {@value #ROWS_PER_STEP} rows, which removes that many more at each later commit.
+ */
+final class Fences {
+  private static final int ROWS_PER_STEP = 4096;
+
+  private record Arrival(int shard, Row row) {}
+
+  /** A fence, and the position from which its scope has yet to be checked. */
+  private record Sweep(Fence fence, Bytes from) {}
+
+  private final Rows rows;
+  private final Mint mint;
+
+  /** The dots of each shard's fences, and of those removed since it was last asked for them. */
+  private final Map<Integer, Dots> stored = new HashMap<>();
+
+  private final List<Arrival> arrivals = new ArrayList<>();
+  private final Deque<Sweep> unfinished = new ArrayDeque<>();
+  private final List<Delta> superseded = new ArrayList<>();
+
+  /** {@code mint} numbers the traces of the removals. */
+  Fences(Rows rows, Mint mint) {
+    this.rows = rows;
+    this.mint = mint;
+  }
+
+  /** A row is new to the store. */
+  void onAdded(int shard, Row row) {
+    if (Fence.is(row)) {
+      stored.computeIfAbsent(shard, _ -> new Dots()).add(row.writer(), row.counter());
+      arrivals.add(new Arrival(shard, row));
+    } else if (row.isStamped()) {
+      arrivals.add(new Arrival(shard, row));
+    }
+  }
+
+  /**
+   * Takes up the fences of a store that has just opened, and may have crashed before it was done.
+   */
+  void recover() {
+    rows.scanKeys(
+        Fence.KEYS,
+        (entry, value) -> {
+          Row row = Layout.decodeRow(entry, value);
+          onAdded(Fence.of(row).shard(), row);
+          return true;
+        });
+  }
+
+  /** The dots of up to {@code limit} of a shard's fences. */
+  Dots in(int shard, Ledger ledger, int limit) {
+    Dots live = ledger.liveAmong(stored.getOrDefault(shard, new Dots()), Integer.MAX_VALUE);
+    stored.compute(shard, (_, _) -> live.isEmpty() ? null : live);
+    return ledger.liveAmong(live, limit);
+  }
+
+  /** Whether all that has arrived in a shard has been checked. */
+  boolean areEnforced(int shard) {
+    return arrivals.stream().noneMatch(arrival -> arrival.shard == shard)
+        && unfinished.stream().noneMatch(sweep -> sweep.fence.shard() == shard);
+  }
+
+  /** The removals that the latest arrivals call for. Nothing may be uncommitted. */
+  List<Delta> enforce() {
+    if (arrivals.isEmpty() && unfinished.isEmpty()) {
+      return List.of();
+    }
+    var removals = new ArrayList<Delta>();
+    if (!unfinished.isEmpty()) {
+      sweep(unfinished.remove(), removals);
+    }
+    for (Arrival arrival : arrivals) {
+      Row row = arrival.row;
+      if (Fence.is(row)) {
+        Fence fence = Fence.of(row);
+        sweep(new Sweep(fence, Bytes.EMPTY), removals);
+        noteSuperseded(fence);
+      } else {
+        check(arrival.shard, row.asWritten(), removals);
+      }
+    }
+    arrivals.clear();
+    return removals;
+  }
+
+  /** The removals of fences that a later one has made needless. These are not worth a sync. */
+  List<Delta> takeSuperseded() {
+    List<Delta> taken = List.copyOf(superseded);
+    superseded.clear();
+    return taken;
+  }
+
+  private void sweep(Sweep sweep, List<Delta> removals) {
+    Fence fence = sweep.fence;
+    Slice slice =
+        rows.within(fence.shard(), fence.key(), fence.scope(), sweep.from, ROWS_PER_STEP, false);
+    List<Row> covered = slice.rows().stream().filter(fence::covers).toList();
+    if (!covered.isEmpty()) {
+      removals.add(removal(fence, covered));
+    }
+    if (slice.hasMore()) {
+      unfinished.add(new Sweep(fence, slice.next()));
+    }
+  }
+
+  private void check(int shard, Row row, List<Delta> removals) {
+    String key = Fence.keyFor(Stamp.of(row).entity(), row.key());
+    if (rows.within(shard, key, Bytes.EMPTY, Bytes.EMPTY, 1, false).rows().isEmpty()) {
+      return;
+    }
+    Trace.around(row.place()).stream()
+        .flatMap(place -> all(shard, key, place).stream())
+        .map(Fence::of)
+        .filter(fence -> fence.covers(row))
+        .findFirst()
+        .ifPresent(fence -> removals.add(removal(fence, List.of(row))));
+  }
+
+  /** One fence for each scope is enough, however often an entity sets a register. */
+  private void noteSuperseded(Fence fence) {
+    int shard = fence.shard();
+    String key = Fence.keyFor(fence.entity(), fence.key());
+    List<Row> older =
+        all(shard, key, Trace.exactly(fence.scope())).stream()
+            .filter(row -> Fence.of(row).before().compareTo(fence.before()) < 0)
+            .toList();
+    if (!older.isEmpty()) {
+      superseded.add(new Delta(shard, List.of(), Dots.of(older).encode()));
+    }
+  }
+
+  private List<Row> all(int shard, String key, Bytes place) {
+    return rows.within(shard, key, place, Bytes.EMPTY, Integer.MAX_VALUE, true).rows();
+  }
+
+  /** Like every removal it leaves a trace, since the fence may be on this disk alone. */
+  private Delta removal(Fence fence, List<Row> covered) {
+    int shard = fence.shard();
+    Dots dots = Dots.of(covered);
+    Row trace = Trace.of(mint, shard, fence.key(), fence.scope(), dots, List.of());
+    return new Delta(shard, List.of(trace), dots.encode());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.troupe.state.write;
+
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.WriteOutcome.Why;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.fact.Stamp;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a mutation, from the moment that it is made until the work on it is over. Its caller
+ * is told the outcome once: when the work is over, or at the deadline if that comes first.
+ *
+ * <p>Invariant: no delta is made after the caller has been told, so a refusal is always true.
+ *
+ * <p>Invariant: an entity's delta is made, and sent for a retry, only while its node holds the
+ * entity's name. So nothing that a removal has observed can have been written by a later run of
+ * that entity on another node.
+ */
+final class Attempt {
+  /** A little early, since the outcome has yet to reach its caller. */
+  private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
+
+  /** How far it has come. */
+  enum Stage {
+    /** It waits for this node's earlier writes to the same thing. */
+    BEHIND_EARLIER_WRITES,
+    AWAITING_TOKEN,
+    /** It waits for room among the writes that are running. */
+    DUE,
+    RUNNING
+  }
+
+  /** What {@link Admission} does when an attempt moves on. */
+  interface Listener {
+    /** One part of a large removal is acknowledged, and the next begins. */
+    void onNextPart(Attempt attempt);
+
+    /** The work on it is over. */
+    void onFinished(Attempt attempt);
+  }
+
+  final Mutation mutation;
+  final @Nullable Author author;
+  ProgramOrder.@Nullable Turn turn;
+  Stage stage = Stage.BEHIND_EARLIER_WRITES;
+
+  /** The time from which its deadline runs. */
+  long madeAt;
+
+  long dueAt;
+
+  private final Listener listener;
+  private final Consumer<Ending> caller;
+
+  /** What a retry must submit. */
+  private Mutation remaining;
+
+  private long token;
+  private boolean told;
+
+  Attempt(
+      Mutation mutation,
+      @Nullable Author author,
+      long madeAt,
+      Listener listener,
+      Consumer<Ending> caller) {
+    this.mutation = mutation;
+    this.author = author;
+    this.madeAt = madeAt;
+    this.listener = listener;
+    this.caller = caller;
+    remaining = mutation;
+  }
+
+  /** When the caller is told the outcome at the latest. */
+  long deadline() {
+    return madeAt + TO_END.toNanos();
+  }
+
+  /** Whether the caller has been told the outcome. */
+  boolean isTold() {
+    return told;
+  }
+
+  /** The stamp for its rows as of the last {@link #mayWrite}, if an entity made it. */
+  Optional<Stamp> stamp() {
+    return Optional.ofNullable(author).map(entity -> Stamp.of(entity.name(), token));
+  }
+
+  /** Whether a delta may be made now. If not, this attempt is finished. */
+  boolean mayWrite() {
+    if (author != null) {
+      token = author.token(); // First, since it counts only if the name is held afterwards.
+      if (token == 0 || !author.holdsName()) {
+        finish(Ending.superseded(remaining, author.name()));
+        return false;
+      }
+    }
+    if (told) {
+      listener.onFinished(this);
+    }
+    return !told;
+  }
+
+  /** A delta is on its way, so from now on only that same delta may be retried. */
+  void onSent(Mutation.Resend retry) {
+    remaining = retry;
+  }
+
+  /** All that was sent is acknowledged, and {@code rest} remains to be done. */
+  void continueWith(Mutation.Remove rest) {
+    remaining = rest;
+    if (!told) {
+      listener.onNextPart(this);
+    }
+  }
+
+  /** Finishes without doing any more. */
+  void decline(Why why, String detail) {
+    finish(Ending.declined(remaining, why, detail));
+  }
+
+  /** Tells the caller that time is up. A delta that is on its way goes on. */
+  void giveUp(Why why, String detail) {
+    tell(Ending.declined(remaining, why, detail));
+  }
+
+  /** Whether some of it may be on a disk, but has not been acknowledged. */
+  boolean isSent() {
+    return remaining instanceof Mutation.Resend;
+  }
+
+  /** The work on it is over. */
+  void finish(Ending ending) {
+    tell(ending);
+    listener.onFinished(this);
+  }
+
+  /** Its delta has been delivered, or could not be. */
+  void finish(WriteOutcome outcome) {
+    finish(
+        switch (outcome) {
+          case WriteOutcome.Acknowledged _ -> Ending.ACKNOWLEDGED;
+          case WriteOutcome.Refused _ -> new Ending(outcome, mutation);
+          case WriteOutcome.Unknown _ -> new Ending(outcome, remaining);
+        });
+  }
+
+  private void tell(Ending ending) {
+    if (!told) {
+      told = true;
+      caller.accept(ending);
+    }
+  }
+}
