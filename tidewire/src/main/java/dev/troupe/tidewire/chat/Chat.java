@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
@@ -46,6 +48,7 @@ public final class Chat {
 
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
+  private static final Duration TO_CHECK_MEMBERSHIP = Duration.ofSeconds(1);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
@@ -107,7 +110,7 @@ public final class Chat {
 
   /** The rooms that a user is a member of. The user follows whatever is written here. */
   public SharedSet<String> roomsOf(String user) {
-    return state.set("rooms/" + user, String.class);
+    return state.set(roomsKey(user), String.class);
   }
 
   /** The sessions that a user has. */
@@ -128,6 +131,37 @@ public final class Chat {
       }
     }
     return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
+  }
+
+  /**
+   * Whether every replica of a user's rooms says that {@code room} is not among them. One would not
+   * do, since it may lack a join that has just been acknowledged, or was made beyond a cut.
+   */
+  CompletableFuture<Boolean> isSurelyOutside(String user, String room) {
+    String key = roomsKey(user);
+    List<String> homes = state.homes(key);
+    var outside = new CompletableFuture<Boolean>();
+    var awaited = new AtomicInteger(homes.size());
+    for (String home : homes) {
+      var _ =
+          state
+              .replica(home)
+              .set(key, String.class)
+              .contains(room)
+              .whenComplete(
+                  (member, failure) -> {
+                    if (failure != null || member) {
+                      outside.complete(false);
+                    } else if (awaited.decrementAndGet() == 0) {
+                      outside.complete(true);
+                    }
+                  });
+    }
+    return outside.completeOnTimeout(false, TO_CHECK_MEMBERSHIP.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private static String roomsKey(String user) {
+    return "rooms/" + user;
   }
 
   Admission admission() {

@@ -57,9 +57,9 @@ public sealed interface Notice extends SessionMessage {
   enum Refusal {
     /** The room, the session or the store is too far behind. */
     OVERLOADED,
-    /** The user is not a member, or the room is not live. */
+    /** The user is not a member. */
     NOT_IN_ROOM,
-    /** The session is not signed in, or too few nodes are in reach. */
+    /** The session is not signed in, the room is not live, or too few nodes are in reach. */
     UNAVAILABLE,
     /** The room's name is empty, too long or holds control characters. */
     BAD_NAME,

@@ -105,7 +105,8 @@ final class Room implements Behavior<RoomMessage> {
   private Answer post(Context<RoomMessage> self, Say say) {
     String author = nameOf(say.user());
     if (author == null) {
-      return new Refused(say.tag(), Refusal.NOT_IN_ROOM);
+      return new Refused(
+          say.tag(), Refusal.UNAVAILABLE); // It may be a member that has yet to attach.
     }
     if (self.backlog() > MAX_BACKLOG || !mayPost(self.processes().nanoTime())) {
       return new Refused(say.tag(), Refusal.OVERLOADED);

@@ -173,8 +173,21 @@ final class Session implements Behavior<SessionMessage> {
         ANSWER_WITHIN,
         outcome -> {
           answered.run();
-          report(tag, outcome);
+          if (outcome instanceof Outcome.Replied<Answer>(Refused refused)
+              && refused.why() == Refusal.UNAVAILABLE) {
+            explainRefusal(self, refused, post.room());
+          } else {
+            report(tag, outcome);
+          }
         });
+  }
+
+  /** A room knows only who has attached so far. Who is a member, only shared state can say. */
+  private void explainRefusal(Context<SessionMessage> self, Refused refused, String room) {
+    self.onComplete(
+        chat.isSurelyOutside(client.user(), room),
+        outside ->
+            client.onNotice(outside ? new Refused(refused.tag(), Refusal.NOT_IN_ROOM) : refused));
   }
 
   private void change(Context<SessionMessage> self, long tag, String room, boolean join)

@@ -137,6 +137,18 @@ class ChatTest {
   }
 
   @Test
+  void aMemberWhomARestartedRoomDoesNotKnowYetIsNotToldThatItIsNotInTheRoom() {
+    Person lu = new Person("lu", "study");
+    Pid<UserMessage> user = chat.users().get("lu").reach().join();
+    // The room forgets the user, as it does when it restarts, and the user has yet to notice.
+    chat.rooms().get("study").reach().join().send(new RoomMessage.Detach(user));
+
+    lu.post("study", "hello");
+
+    assertThat(lu.next(Refused.class).why()).isEqualTo(Refusal.UNAVAILABLE);
+  }
+
+  @Test
   void aRoomsCrashIsAGapAfterWhichNumbersGoOnRising() {
     Person di = new Person("di", "attic");
     di.post("attic", "before");
