@@ -103,9 +103,10 @@ public final class Audit {
     AcceptedPosts accepted =
         new AcceptedPosts(
             history.posts.stream().filter(post -> post.answer() == Answer.ACCEPTED).toList());
-    new PostAudit(explanations, findings).check(history, accepted);
+    var members = new MembershipAudit(world, hosting, circumstances, findings, room, history);
+    new PostAudit(explanations, members, findings).check(history, accepted);
     new DeliveryAudit(circumstances.skewMicros(), explanations, findings).check(history, accepted);
-    new MembershipAudit(world, hosting, circumstances, findings).check(room, history);
+    members.check();
     new FaultTimes(world, hosting, circumstances.skewMicros(), explanations, findings)
         .measure(room, history);
   }

@@ -3,23 +3,77 @@ package dev.troupe.tidewire.audit;
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
-import dev.troupe.tidewire.ledger.Entry.Change;
+import dev.troupe.tidewire.ledger.Entry.Post;
+import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Comparator;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Who is in a room at the end, by what sessions were told, against the world and the acknowledged
- * joins and leaves. Without this, a session that never heard of a room would be owed nothing.
+ * Compares what one room's sessions were told with each user's {@link Membership}: who is in the
+ * room at the end, who was told that it had left, and whose post was refused as a stranger's.
+ * Without this, a session that never heard of a room would be owed nothing.
  */
-record MembershipAudit(
-    World world, Hosting hosting, Circumstances circumstances, Findings findings) {
-  void check(int room, History history) {
+final class MembershipAudit {
+  /** A session may hear of a leave so long after another session has joined again. */
+  private static final long NOTICE_MICROS = 5_000_000;
+
+  private final World world;
+  private final Hosting hosting;
+  private final Circumstances circumstances;
+  private final Findings findings;
+  private final int room;
+  private final History history;
+  private final IntSet founders;
+  private final Int2ObjectMap<Membership> memberships = new Int2ObjectOpenHashMap<>();
+
+  MembershipAudit(
+      World world,
+      Hosting hosting,
+      Circumstances circumstances,
+      Findings findings,
+      int room,
+      History history) {
+    this.world = world;
+    this.hosting = hosting;
+    this.circumstances = circumstances;
+    this.findings = findings;
+    this.room = room;
+    this.history = history;
+    founders = world.isHot(room) ? IntSet.of() : new IntOpenHashSet(world.members(room));
+  }
+
+  void check() {
+    checkEnd();
+    for (Stretch stretch : history.stretches) {
+      if (stretch.ended() == Cause.LEFT
+          && !stretch.seat().slow()
+          && isSurelyInside(stretch.user(), stretch.to() - NOTICE_MICROS, stretch.to())) {
+        findings.violation("P4: a member was told that it had left", stretch);
+      }
+    }
+    for (Post post : history.posts) {
+      if (post.answer() == Answer.NOT_IN_ROOM && !mayBeAStrangers(post)) {
+        findings.violation("A member was told not_in_room", post);
+      }
+    }
+  }
+
+  /** Whether the poster may have been outside the room at some time before it had its answer. */
+  boolean mayBeAStrangers(Post post) {
+    return !isSurelyInside(post.user(), post.due(), post.answered());
+  }
+
+  private boolean isSurelyInside(int user, long from, long to) {
+    return hasAllChanges(user) && membership(user).isSurelyInside(from, to);
+  }
+
+  private void checkEnd() {
     Int2IntOpenHashMap sessions = new Int2IntOpenHashMap();
     history.stretches.stream()
         .filter(stretch -> stretch.ended() == Cause.FINISHED)
@@ -27,27 +81,20 @@ record MembershipAudit(
     history.outages.stream()
         .filter(outage -> outage.ended() == Cause.FINISHED)
         .forEach(outage -> sessions.addTo(outage.user(), 1));
-    IntSet founders = world.isHot(room) ? IntSet.of() : new IntOpenHashSet(world.members(room));
     IntSet users = new IntOpenHashSet(founders);
     users.addAll(sessions.keySet());
     users.addAll(history.changesByUser.keySet());
     for (int user : users) {
-      List<Change> changes = history.changes(user);
-      List<Change> done =
-          changes.stream().filter(each -> each.answer() == Answer.ACCEPTED).toList();
-      findings.add(Count.CHANGES, done.size());
-      if (isKnown(room, user, changes)) {
-        boolean member =
-            done.stream()
-                .max(Comparator.comparingLong(Change::asked))
-                .map(Change::join)
-                .orElse(founders.contains(user));
-        compare(room, user, member, sessions.get(user));
+      Membership membership = membership(user);
+      findings.add(Count.CHANGES, membership.acknowledged());
+      int lastHost = hosting.host(user, hosting.moves().size());
+      if (circumstances.finished().contains(lastHost) && hasAllChanges(user)) {
+        membership.inTheEnd().ifPresent(member -> compare(user, member, sessions.get(user)));
       }
     }
   }
 
-  private void compare(int room, int user, boolean member, int sessions) {
+  private void compare(int user, boolean member, int sessions) {
     if (sessions != (member ? world.sessions(user) : 0)) {
       findings.violation(
           member
@@ -58,19 +105,19 @@ record MembershipAudit(
     }
   }
 
-  /** A change without a definite answer may take effect at any later time. */
-  private boolean isKnown(int room, int user, List<Change> changes) {
-    long asked = changes.stream().filter(change -> change.answer() == Answer.NONE).count();
-    long settled =
-        changes.stream()
-            .filter(change -> change.answer() == Answer.ACCEPTED || change.answer().isRefusal())
-            .count();
-    int moves = hosting.moves().size();
+  private Membership membership(int user) {
+    return memberships.computeIfAbsent(
+        user,
+        _ ->
+            new Membership(
+                founders.contains(user), history.changes(user), circumstances.skewMicros()));
+  }
+
+  /** A node whose ledger is missing may have asked for anything. */
+  private boolean hasAllChanges(int user) {
     boolean mayHaveChanged = world.isHot(room) || world.workload().membershipChurn() > 0;
-    return asked == settled
-        && circumstances.finished().contains(hosting.host(user, moves))
-        && (!mayHaveChanged
-            || IntStream.range(0, moves)
-                .allMatch(move -> circumstances.recorded().contains(hosting.host(user, move))));
+    return !mayHaveChanged
+        || IntStream.range(0, hosting.moves().size())
+            .allMatch(move -> circumstances.recorded().contains(hosting.host(user, move)));
   }
 }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The hop from session to room: each post is taken once and in order, or its poster is told. */
-record PostAudit(Explanations explanations, Findings findings) {
+record PostAudit(Explanations explanations, MembershipAudit members, Findings findings) {
   /** The longest that a poster waits for an answer. A fault in that time may spoil it. */
   private static final double ANSWERED_WITHIN = 4;
 
@@ -19,15 +19,16 @@ record PostAudit(Explanations explanations, Findings findings) {
         Count.ACCEPTED, accepted.inOrder().stream().filter(post -> post.due() >= 0).count());
     room.posts.stream()
         .filter(post -> post.answer() != Answer.ACCEPTED)
-        .forEach(post -> checkFailure(room, post));
+        .forEach(post -> checkFailure(post));
     checkOrder(accepted.inOrder());
     if (explanations.ledgersAreWhole()) {
       checkEveryNumberHasAPost(room, accepted);
     }
   }
 
-  private void checkFailure(History room, Post post) {
-    if (post.answer() == Answer.NOT_IN_ROOM && !room.changes(post.user()).isEmpty()) {
+  private void checkFailure(Post post) {
+    boolean turnedAway = post.answer() == Answer.NOT_IN_ROOM || post.answer() == Answer.UNAVAILABLE;
+    if (turnedAway && members.mayBeAStrangers(post)) {
       return; // It raced with the poster's own leave.
     }
     if (post.due() >= 0) {

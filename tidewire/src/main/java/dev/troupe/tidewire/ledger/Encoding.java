@@ -29,6 +29,7 @@ final class Encoding {
               var seat,
               int session,
               long due,
+              long answered,
               var answer,
               var cause,
               long number) ->
@@ -40,6 +41,7 @@ final class Encoding {
               pack(seat),
               session,
               due,
+              answered - due,
               answer.ordinal(),
               cause.ordinal(),
               number);
@@ -56,8 +58,8 @@ final class Encoding {
       case Outage(int room, int user, var seat, long from, long to, var cause, var ended) ->
           write(out, 'O', room, user, pack(seat), from, to, cause.ordinal(), ended.ordinal());
       case Stray(int room, int user, long at) -> write(out, 'Y', room, user, at);
-      case Change(int room, int user, boolean join, long asked, var answer) ->
-          write(out, 'C', room, user, join ? 1 : 0, asked, answer.ordinal());
+      case Change(int room, int user, boolean join, long asked, long answered, var answer) ->
+          write(out, 'C', room, user, join ? 1 : 0, asked, answered - asked, answer.ordinal());
       case Hold(int key, int node, long from, long to) -> write(out, 'H', key, node, from, to);
       case Probe(int key, int node, long at, boolean acknowledged) ->
           write(out, 'B', key, node, at, acknowledged ? 1 : 0);
@@ -69,17 +71,29 @@ final class Encoding {
     int key = (int) number(in);
     int who = (int) number(in);
     return switch (letter) {
-      case 'P' ->
-          new Post(
-              key, who, seat(in), (int) number(in), number(in), answer(in), cause(in), number(in));
+      case 'P' -> post(key, who, in);
       case 'S' -> stretch(key, who, in);
       case 'O' -> new Outage(key, who, seat(in), number(in), number(in), cause(in), cause(in));
       case 'Y' -> new Stray(key, who, number(in));
-      case 'C' -> new Change(key, who, number(in) == 1, number(in), answer(in));
+      case 'C' -> change(key, who, in);
       case 'H' -> new Hold(key, who, number(in), number(in));
       case 'B' -> new Probe(key, who, number(in), number(in) == 1);
       default -> throw new IOException("No entry begins with the byte " + letter);
     };
+  }
+
+  private static Post post(int room, int user, InputStream in) throws IOException {
+    Seat seat = seat(in);
+    int session = (int) number(in);
+    long due = number(in);
+    return new Post(
+        room, user, seat, session, due, due + number(in), answer(in), cause(in), number(in));
+  }
+
+  private static Change change(int room, int user, InputStream in) throws IOException {
+    boolean join = number(in) == 1;
+    long asked = number(in);
+    return new Change(room, user, join, asked, asked + number(in), answer(in));
   }
 
   private static Stretch stretch(int room, int user, InputStream in) throws IOException {

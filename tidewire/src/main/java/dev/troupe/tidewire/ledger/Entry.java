@@ -42,10 +42,19 @@ public sealed interface Entry {
    * A post and its answer.
    *
    * @param session tells the sessions of one start of a node apart
+   * @param answered when the answer came, or the run ended without one
    * @param number the room's, if it was accepted
    */
   record Post(
-      int room, int user, Seat seat, int session, long due, Answer answer, Cause cause, long number)
+      int room,
+      int user,
+      Seat seat,
+      int session,
+      long due,
+      long answered,
+      Answer answer,
+      Cause cause,
+      long number)
       implements InRoom {}
 
   /**
@@ -68,8 +77,13 @@ public sealed interface Entry {
   /** A session got a post of a room that it did not know. */
   record Stray(int room, int user, long at) implements InRoom {}
 
-  /** A join or a leave: entered before it is asked for, and again with its answer. */
-  record Change(int room, int user, boolean join, long asked, Answer answer) implements InRoom {}
+  /**
+   * A join or a leave: entered before it is asked for, and again with its answer.
+   *
+   * @param answered when the answer came; the same as {@code asked} while there is none
+   */
+  record Change(int room, int user, boolean join, long asked, long answered, Answer answer)
+      implements InRoom {}
 
   /** A process held the name numbered {@code key} for at least this time. */
   record Hold(int key, int node, long from, long to) implements Entry {}

@@ -46,7 +46,7 @@ final class Requests {
     long asked = stage.clock().micros();
     int user = member.userNumber();
     // If this node is killed, the audit must know that it may have asked.
-    stage.ledger().acceptNow(new Entry.Change(room, user, join, asked, Answer.NONE));
+    stage.ledger().acceptNow(new Entry.Change(room, user, join, asked, asked, Answer.NONE));
     long tag = changeTags.incrementAndGet();
     CompletableFuture<Answer> answered = new CompletableFuture<>();
     changes.put(tag, answered);
@@ -57,9 +57,10 @@ final class Requests {
         .whenComplete(
             (answer, _) -> {
               changes.remove(tag);
-              stage.ledger().accept(new Entry.Change(room, user, join, asked, answer));
+              long now = stage.clock().micros();
+              stage.ledger().accept(new Entry.Change(room, user, join, asked, now, answer));
               if (answer == Answer.ACCEPTED && asked >= 0 && !member.isSlow()) {
-                stage.witness().latencies().record(Series.WRITE, stage.clock().micros() - asked);
+                stage.witness().latencies().record(Series.WRITE, now - asked);
               }
             });
   }
@@ -109,6 +110,7 @@ final class Requests {
                 poster.seat(),
                 session,
                 post.due,
+                stage.clock().micros(),
                 answer,
                 cause,
                 number));

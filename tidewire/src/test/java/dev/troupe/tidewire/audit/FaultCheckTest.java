@@ -97,12 +97,15 @@ class FaultCheckTest {
   void aLeaveTakesEffectAsItsAnswerSays(Answer answer, boolean left, String complaint)
       throws IOException {
     Story story = served("");
-    story.ledger.add(new Entry.Change(0, 0, false, story.now(), Answer.NONE));
-    story.ledger.add(new Entry.Change(0, 0, false, story.now(), answer));
+    story.change(false, answer);
     if (left) {
       story.session.left(0);
     }
-    assertOnlyComplaint(story, complaint);
+    assertThat(story.verdict(folder).complaints())
+        .matches(all -> all.isEmpty() == complaint.isEmpty())
+        .filteredOn(each -> !each.contains("told that it had left"))
+        .hasSize(complaint.isEmpty() ? 0 : 1)
+        .allSatisfy(each -> assertThat(each).contains(complaint));
   }
 
   @Test

@@ -82,8 +82,26 @@ final class Story {
     String text = "text " + ++number;
     ledger.add(
         new Entry.Post(
-            0, 0, session.seat(), 1, now, answer, cause, answer == Answer.ACCEPTED ? number : 0));
+            0,
+            0,
+            session.seat(),
+            1,
+            now,
+            now,
+            answer,
+            cause,
+            answer == Answer.ACCEPTED ? number : 0));
     return new Posted(number, text, witness.stamp(now, false, 0, "ada", text));
+  }
+
+  /** A join or a leave of room 0, which is answered a tenth of a second later, if ever. */
+  void change(boolean join, Answer answer) {
+    long asked = now;
+    ledger.add(new Entry.Change(0, 0, join, asked, asked, Answer.NONE));
+    now += 100_000;
+    if (answer != Answer.NONE) {
+      ledger.add(new Entry.Change(0, 0, join, asked, now, answer));
+    }
   }
 
   void deliver(Posted... posts) {
