@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.names.simulation.Cycles;
 import dev.troupe.names.simulation.NamesScenario;
+import dev.troupe.names.simulation.node.EntityWritesScenario;
 import dev.troupe.names.simulation.node.NodeScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.state.simulation.SiegeScenario;
@@ -34,6 +35,7 @@ final class Scenarios {
     all.put(
         "keeping", simulation -> new StackScenario(simulation, List.of(new Cycles(simulation))));
     all.put("node", NodeScenario::new);
+    all.put("entity-writes", EntityWritesScenario::new);
     return all;
   }
 }

@@ -49,6 +49,9 @@ final class ChatCheck {
       Entry<Fact.Answered> earlier = answers.put(answer.fact().post(), answer);
       verdict.count("posts " + answer.fact().answer());
       verdict.demand(earlier == null, "a request was answered twice", answer);
+      // A client posts only once its join is confirmed, and never leaves.
+      verdict.demand(
+          !answer.fact().answer().equals("not_in_room"), "a member was told not_in_room", answer);
     }
     history.all(Fact.Chat.class).stream()
         .collect(groupingBy(entry -> entry.fact().connection()))

@@ -27,6 +27,8 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new NameCheck(history, circumstances).judge(),
             new StateCheck(history, circumstances, weather).judge(),
             new ValueCheck(history, circumstances, weather).judge(),
+            new EntityWriteCheck(history, circumstances, weather).judge(),
+            new WriteDeadlineCheck().judge(history),
             new LimitCheck().judge(history),
             disasters.judgeCrowds(),
             disasters.judgeFloods(),

@@ -189,6 +189,15 @@ public sealed interface Fact {
   /** A read of a counter. */
   record ReadCounter(String key, String source, long began, long value) implements Fact {}
 
+  /** The one entity that writes to a key is about to give an element a value; 0 removes it. */
+  record EntityWriting(long write, String key, long element, long value) implements Fact {}
+
+  /** Such a write was {@code Acknowledged}, is {@code Unknown}, or was refused for this reason. */
+  record EntityWritten(long write, String outcome) implements Fact {}
+
+  /** A read of an entity's key, as a list of {@code element=value}. */
+  record EntityRead(String key, long began, String values) implements Fact {}
+
   /** A supervisor is about to start, whose child will fail {@code crashes} times. */
   record Supervising(long trial, String style, int limit, int crashes) implements Fact {}
 
@@ -218,7 +227,10 @@ public sealed interface Fact {
   /** A post is about to be sent, once. */
   record Posting(long connection, long post, String room) implements Chat {}
 
-  /** The answer to a post. Only {@code accepted} has a number. */
+  /**
+   * The answer to a post. Only {@code accepted} has a number. A refusal as a stranger is {@code
+   * not_in_room}.
+   */
   record Answered(long connection, long post, String answer, long number) implements Chat {}
 
   /** A post arrived. */

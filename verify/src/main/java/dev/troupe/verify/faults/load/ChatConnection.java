@@ -126,7 +126,8 @@ final class ChatConnection implements WebSocket.Listener {
       }
       default -> {
         if (ANSWERS.contains(type)) {
-          answered(frame.path("id").asLong(0), type, number);
+          boolean asStranger = frame.path("reason").asString("").equals("not_in_room");
+          answered(frame.path("id").asLong(0), asStranger ? "not_in_room" : type, number);
         }
       }
     }

@@ -78,6 +78,7 @@ public final class LoadedNode {
     if (!load.basic()) {
       new Values(node, recorder).start(working, watching);
       new Jobs(node, recorder).start(working);
+      new EntityWrites(node, recorder).start(working, watching);
       Moves.watch(node, server.chat(), recorder, watching);
     }
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
