@@ -49,6 +49,9 @@ public final class NodeScenario implements Scenario, World {
   /** The time that a side has to recover from a change, as the promise of progress gives it. */
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
+  /** A stop is tried for 10 s, and its last try may take as long again. */
+  private static final long STOP_LASTS = Duration.ofSeconds(20).toNanos();
+
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final History history;
@@ -57,6 +60,7 @@ public final class NodeScenario implements Scenario, World {
   private final Duration idleTimeout;
   private final @Nullable LastingFaults lastingFaults;
   private final Map<String, Long> killedAt = new HashMap<>();
+  private final Map<String, Long> stopAskedAt = new HashMap<>();
   private @Nullable SimulatedNode draining;
   private boolean healed;
   private boolean recovered;
@@ -192,7 +196,11 @@ public final class NodeScenario implements Scenario, World {
     }
     if (KEPT.contains(name)) {
       boolean hasHost = side.size() > 1 || sender != draining;
-      return hasHost && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
+      // A stop keeps the name until it is on three disks, so that it outranks any earlier start.
+      boolean stopWaitsForDisks =
+          stopAskedAt.getOrDefault(name, Long.MIN_VALUE) > sentAt - STOP_LASTS
+              && !sides.hasTakenWritesSince(side, sentAt - STOP_LASTS);
+      return hasHost && !stopWaitsForDisks && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
     }
     Participant holder = history.holder(name);
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
@@ -232,6 +240,7 @@ public final class NodeScenario implements Scenario, World {
   }
 
   private void stop(WholeNode from, String name) {
+    stopAskedAt.put(name, simulation.now());
     var _ = from.kept(Keys.kind(name), Keys.id(name)).stop();
   }
 

@@ -3,6 +3,8 @@ package dev.troupe.names.simulation.node;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.processes.Reachability;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.view.Group;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +23,7 @@ final class SteadySides {
   private final Simulation simulation;
   private final Reachability reachability;
   private Map<SimulatedNode, Side> sides = Map.of();
+  private long slowDiskAt = Long.MIN_VALUE;
 
   SteadySides(Simulation simulation, Reachability reachability) {
     this.simulation = simulation;
@@ -38,8 +41,16 @@ final class SteadySides {
     return steady ? side.nodes : List.of();
   }
 
+  /** Whether a side has enough disks for a write, and none of them has been slow since then. */
+  boolean hasTakenWritesSince(List<SimulatedNode> side, long time) {
+    return side.size() >= Group.HOMES && slowDiskAt < time;
+  }
+
   private void look() {
     simulation.after(BETWEEN_LOOKS, this::look);
+    if (simulation.machines().stream().anyMatch(Machine::hasSlowDisk)) {
+      slowDiskAt = simulation.now();
+    }
     List<SimulatedNode> all = simulation.nodes();
     Map<SimulatedNode, Side> next = new HashMap<>();
     for (SimulatedNode node : all) {
