@@ -3,6 +3,7 @@ package dev.troupe.cluster.simulation.processes;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -94,6 +95,9 @@ public class Correspondent implements Behavior<Message> {
   public final void onStart(Context<Message> self) {
     participant = history.add(node, self.pid());
     self.trapExits(true);
+    Participant me = participant;
+    var engine = node.part(SimulatedProcesses.class).engine();
+    engine.attach(self.pid(), (_, reason) -> me.wasKilled = !reason.equals(me.stoppedWith));
     handle(
         () -> {
           onStarted(self);

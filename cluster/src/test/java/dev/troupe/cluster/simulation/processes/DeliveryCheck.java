@@ -138,14 +138,13 @@ final class DeliveryCheck {
   }
 
   private void checkProgress(Send send) {
-    boolean wasKilled = !send.sender.isAlive() && send.sender.stoppedWith == null;
-    if (!wasKilled && isInexcusable(send)) {
+    if (!send.sender.wasKilled && isInexcusable(send)) {
       simulation.count(
           (send.target instanceof Target.ByName ? "due by name" : "due by pid")
               + (history.isAnyFaultOn() ? ", during a fault" : ""));
       check(send.handled, "progress: no fault excuses that %s was not handled", send);
       check(
-          !send.unanswered || !send.sender.isAlive(),
+          !send.unanswered || !send.sender.takesMessages(),
           "progress: no fault excuses that the call %s failed",
           send);
     }
@@ -154,7 +153,7 @@ final class DeliveryCheck {
   private boolean isInexcusable(Send send) {
     return switch (send.target) {
       case Target.ByPid(Participant receiver) ->
-          receiver.isAlive()
+          receiver.takesMessages()
               && history
                   .reachability()
                   .hasBeenSoundSince(send.sender.node, receiver.node, send.sentAt)

@@ -32,6 +32,9 @@ public final class Participant {
   /** Why it stopped, if it ran its stop hook. */
   @Nullable Reason stoppedWith;
 
+  /** Whether a kill or the loss of its name ended it, even one that came after its stop hook. */
+  boolean wasKilled;
+
   /** While a handler blocks, the process cannot look at its mailbox. */
   long blockedUntil;
 
@@ -52,9 +55,14 @@ public final class Participant {
     return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
   }
 
+  /** Whether it lives, and has not run its stop hook. */
+  boolean takesMessages() {
+    return stoppedWith == null && isAlive();
+  }
+
   /** Whether it lives, and has known since before {@code time} that it holds a name. */
   public boolean hasHeldItsNameSince(long time) {
-    return namedAt < time && stoppedWith == null && isAlive();
+    return namedAt < time && takesMessages();
   }
 
   /** Its pid as the processes of some node hold it. */
