@@ -12,7 +12,7 @@ These were weighed by reasoning; there was nothing to measure.
 | A mark in the data folder, removed once the node is a member | The folder must be prepared before the first start |
 
 `bin/troupe init` writes the mark: the right to found is lost with the disk, which is exactly when it becomes dangerous. The
-setting `founders` remains for places where nobody can prepare a volume, with a warning. Copying a node's folder from `init`'s
+setting `founders` remained at first for places where nobody can prepare a volume, with a warning. Copying a node's folder from `init`'s
 output a second time brings the mark back; the documentation says so, and nothing prevents it.
 
 Two more mistakes are refused at start, since both would look like lost data: `seeds` without an `address` (the node would run
@@ -27,6 +27,18 @@ each other under the addresses that they announce, so one DNS name for all will 
 
 The opposite failure came once in 36,000 runs: a wiped seed, removed while cut off, whose two fellow seeds had left meanwhile. It knew
 nobody, and nobody looked for it. The leader now dials the seeds every 10 s.
+
+## Without the setting
+A warning is not a mechanism: the setting stayed in manifests, since taking it out needed a second deploy, and three blank seeds behind a cut founded a
+second cluster. No rule can mend that while the nodes see the same at both starts, so something outside them has to differ.
+
+| Option | Against it |
+| --- | --- |
+| A deadline in the setting | It is unsafe until then, and a template that computes it renews it at every deploy |
+| An order to one running node | It needs the admin endpoint and a one-off job, as CockroachDB's `init` does |
+
+We took the order, `bin/troupe found`, and removed the setting. It lives in the memory of one start, so nothing of it is left when the disks are lost.
+Whoever repeats it is still stopped by any seed that has kept its disk. The builder keeps `founders` for tests, and refuses it beyond loopback.
 
 ## Stopping
 A node may be told to stop by one of its own processes or protocols, which stopping must wait for. So a thread of its own does

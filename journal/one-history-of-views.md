@@ -28,7 +28,7 @@ Rejected on reasoning, and not built:
 | Take a removed node back as it is | Others have cleared its presence. It stops, and a new start joins |
 | The leader's own streams decide who is silent | One bad link would remove a healthy node. Reports are relayed, and silence counts only while most members are heard |
 
-View numbers leap by 1,000 at a restart. Safety does not rest on that; it keeps numbers unique even when more disks are lost than we allow for.
+View numbers leap at a restart (by 1,000 at first; now [to the time of day](replacing-a-machine.md#fencing-tokens)). Safety does not rest on that; it keeps numbers unique even when more disks are lost than we allow for.
 
 ## What the simulator found
 

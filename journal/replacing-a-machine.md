@@ -52,7 +52,8 @@ A token begins with a view's number. It fell in two ways.
   token. Now the holder's view counts too.
 - A restore of all disks brings back an old view, and only the time of day knows better. So a restart of the cluster now jumps to a count of quarters
   of a second, which is ahead of every view since a leader makes at most one in that time. The first idea, the larger of that count and the old leap of
-  1,000, fails: restarts in quick succession leap ahead of the clock. The leap is now only for a clock that is behind.
+  1,000, fails: restarts in quick succession leap ahead of the clock. The second, to leap only when the clock is behind, fails when two
+  machines' clocks differ by more than a restart takes. So the leap is now 5, which a restart outlasts.
 
 Views thus take 33 bits, which leaves 30 for tokens within a view. Each shard now counts by itself, and refuses once it has used them up; before,
 the count would have run silently into the next view's range.

@@ -12,6 +12,9 @@
  * until a replica has waited it out, and a release arrives at once. A late claim is the same as one
  * sent late, so only the answers to claims travel. Sets of replicas are bit masks.
  *
+ * With -DNAMESAKE, 3 is instead a new start of 2, which runs on. View 1 gives 3 the seat, as an
+ * unconfirmed member, and view 2 confirms it.
+ *
  * With -DSLOW_ANSWERS the group never changes; without, answers arrive at once. Both together
  * would take too long for every build. Each -DWITHOUT_... removes one rule, and must break the
  * invariant.
@@ -20,7 +23,9 @@
 #define VIEWS 3
 #define NOBODY 2
 
-#ifdef WITHOUT_SINGLE_STEPS
+#ifdef NAMESAKE
+#define GROUP(v) (v == 0 -> 7 : 11)
+#elif defined WITHOUT_SINGLE_STEPS
 #define GROUP(v) (v == 0 -> 7 : 14)
 #else
 #define GROUP(v) (v == 0 -> 7 : (v == 1 -> 15 : 14))
@@ -55,6 +60,12 @@ byte outdated[2];        /* leases last renewed before their replica got its pre
 #define MAY_COUNT(h, r) true
 #else
 #define MAY_COUNT(h, r) (view[h] >= known[r])
+#endif
+
+#if defined NAMESAKE && !defined WITHOUT_CONFIRMATION
+#define IS_CONFIRMED(r) (r != 3 || known[r] == 2)
+#else
+#define IS_CONFIRMED(r) true
 #endif
 
 hidden byte i, j;
@@ -100,7 +111,7 @@ end:
   do
   /* Grants.claim. */
   :: d_step {
-       owner[r] == NOBODY && !HAS(waking, r) && HAS(GROUP(view[h]), r) ->
+       owner[r] == NOBODY && !HAS(waking, r) && IS_CONFIRMED(r) && HAS(GROUP(view[h]), r) ->
        owner[r] = h;
 #ifdef SLOW_ANSWERS
        add(travelling[h], r)
@@ -169,6 +180,8 @@ end:
 
 #ifdef WITHOUT_SETTLING
 #define MAY_CHANGE_AGAIN true
+#elif defined NAMESAKE && !defined WITHOUT_OTHER_SEATS
+#define MAY_CHANGE_AGAIN IS_MAJORITY(settled & ~BIT(3), 1)
 #else
 #define MAY_CHANGE_AGAIN IS_MAJORITY(settled, 1)
 #endif

@@ -34,6 +34,7 @@ final class Admission {
 
   final Membership membership;
   private final String name;
+  private final Settings settings;
   private final Hosts hosts;
   private final DataFolder folder;
   private final Lifetime lifetime;
@@ -49,6 +50,7 @@ final class Admission {
       CompletableFuture<?> serving,
       Lifetime lifetime)
       throws IOException {
+    this.settings = settings;
     this.hosts = hosts;
     this.folder = folder;
     this.lifetime = lifetime;
@@ -69,12 +71,22 @@ final class Admission {
                     this::onView,
                     settledView,
                     why -> lifetime.fail(why, null)));
-    Optional<Integer> marked = folder.founders();
-    settings
-        .network()
-        .map(network -> network.founders().or(() -> marked))
-        .orElse(Optional.of(1))
+    (settings.network().isPresent() ? folder.founders() : Optional.of(1))
         .ifPresent(membership::init);
+  }
+
+  /** Completes once this node is a member, of the new cluster or of one that was there. */
+  CompletableFuture<Void> found(int nodes) {
+    Founding.requireEnoughSeeds(settings, nodes);
+    membership.init(nodes);
+    return admitted.applyToEither(
+        lifetime
+            .whenStopped()
+            .thenRun(
+                () -> {
+                  throw new IllegalStateException("Node " + name + " has stopped");
+                }),
+        done -> done);
   }
 
   Optional<View> view() {

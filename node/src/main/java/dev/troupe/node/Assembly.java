@@ -72,7 +72,7 @@ final class Assembly {
     stalls = new StallWatch(settings.name());
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
-    var commands = lifetime.own(new Commands(subject, hosts, departure::retire));
+    var commands = lifetime.own(new Commands(subject, hosts, departure::retire, admission::found));
 
     // Owned again, to close sooner: protocols before their storage, and before them processes,
     // whose signals must still be able to leave the node.

@@ -85,6 +85,17 @@ public interface Node extends Processes, Names, AutoCloseable {
   Node awaitReady(Duration timeout);
 
   /**
+   * Founds a new cluster once so many nodes are in touch, every seed among them, and none of them
+   * knows of one. If any does, this node joins that instead. Call it on one node, on an operator's
+   * order, and not at every start: once all seeds had lost their disks, that would found a second
+   * cluster. A cluster from {@link ClusterFolder#init} does not need it.
+   *
+   * @return completes once this node is a member, and fails if it stops first
+   * @throws IllegalArgumentException if fewer than three of those nodes are seeds
+   */
+  CompletableFuture<Void> found(int nodes);
+
+  /**
    * Prepares for a restart: hands its kept-alive processes to other nodes, and takes no new ones.
    * It keeps its seats and its data. Close it afterwards.
    */

@@ -17,6 +17,7 @@ public final class NodeBuilder {
 
   private final SettingsSheet sheet = new SettingsSheet();
   private final List<Class<?>> messages = new ArrayList<>();
+  private int founders;
   private Consumer<NodeFailedException> onFailure = NodeBuilder::exit;
 
   NodeBuilder() {}
@@ -87,12 +88,12 @@ public final class NodeBuilder {
   }
 
   /**
-   * Founds a new cluster once so many nodes are in touch, every {@linkplain #seeds seed} among
-   * them, and none knows of one. Give it only at the first start: if all the seeds lose their
-   * disks, it would found another. {@link ClusterFolder} sees to that.
+   * For tests and demos whose nodes all listen on loopback: calls {@link Node#found} at the start.
+   * Any other cluster refuses this, since after a loss of disks it would be founded a second time.
    */
   public NodeBuilder founders(int count) {
-    return set(Setting.FOUNDERS, count);
+    founders = count;
+    return this;
   }
 
   /**
@@ -117,7 +118,16 @@ public final class NodeBuilder {
    * @throws NodeFailedException if the port, the data folder or a certificate cannot be used
    */
   public Node start() {
-    return RunningNode.start(Settings.from(sheet), messages, onFailure);
+    Settings settings = Settings.from(sheet);
+    if (founders != 0) {
+      Founding.requireLoopback(settings);
+      Founding.requireEnoughSeeds(settings, founders);
+    }
+    Node node = RunningNode.start(settings, messages, onFailure);
+    if (founders != 0) {
+      node.found(founders);
+    }
+    return node;
   }
 
   /** Prints as well, since an application may have no logger. */

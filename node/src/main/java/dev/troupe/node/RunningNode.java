@@ -111,6 +111,11 @@ final class RunningNode implements Node {
   }
 
   @Override
+  public CompletableFuture<Void> found(int nodes) {
+    return parts.admission.found(nodes);
+  }
+
+  @Override
   public void confirmReplacement() {
     parts.admission.membership.confirm();
   }

@@ -12,7 +12,7 @@ package dev.troupe.cluster.membership;
  */
 public record Location(long boot, long port, long folder, long hardware) {
   /** Whether a node that runs here proves, by running, that the node which ran there has ended. */
-  boolean excludes(Location there) {
+  public boolean excludes(Location there) {
     return boot == there.boot
         ? port == there.port || folder == there.folder
         : hardware == there.hardware;

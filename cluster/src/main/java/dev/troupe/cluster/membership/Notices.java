@@ -76,7 +76,7 @@ final class Notices {
 
   private String whyNotJoined(boolean hasLeader) {
     if (!agreements.known().exists()) {
-      return "a cluster to join; check the seeds, or found one by saying how many nodes to expect";
+      return "a cluster to join; check the seeds, or, if there has never been one, run 'bin/troupe found'";
     }
     if (!hasLeader) {
       return whyNoLeader();

@@ -19,13 +19,16 @@ final class ViewNumbers {
   /** A count beyond this, from the year 2085 on, would leave too few numbers to go on with. */
   private static final long HIGHEST_COUNT = (1L << View.NUMBER_BITS) / 8 * 7;
 
-  /** The jump if the clock is of no use. It covers the last few views, which may have been lost. */
-  private static final long LEAP = 1_000;
+  /**
+   * The least jump, for a clock that is behind. It covers the last few views, which may have been
+   * lost. It is shorter than a restart takes, or a series of restarts would run ahead of the clock.
+   */
+  private static final long LEAP = 5;
 
   private ViewNumbers() {}
 
   static long afterRestart(long newestFound, Instant now) {
     long count = Duration.between(ORIGIN, now).dividedBy(UNIT);
-    return count > newestFound && count <= HIGHEST_COUNT ? count : newestFound + LEAP;
+    return Math.max(newestFound + LEAP, count <= HIGHEST_COUNT ? count : 0);
   }
 }

@@ -44,8 +44,9 @@ final class Namesakes {
 
   private void replace(Machine original, List<Machine> originals) {
     if (original.isRetired()
-        || !original.isRunning()
-        || original.node().view().isEmpty()
+        || !isMember(original)
+        // With every disk gone there would be no cluster left to recover.
+        || simulation.machines().stream().filter(Namesakes::isMember).count() < 2
         || !simulation.scenario().mayReplace(original)) {
       return;
     }
@@ -62,5 +63,9 @@ final class Namesakes {
       successor.changeAddress();
     }
     successor.start();
+  }
+
+  private static boolean isMember(Machine machine) {
+    return machine.isRunning() && machine.node().view().isPresent();
   }
 }

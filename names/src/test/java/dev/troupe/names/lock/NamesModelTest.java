@@ -16,7 +16,7 @@ class NamesModelTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "-DSLOW_ANSWERS"})
+  @ValueSource(strings = {"", "-DSLOW_ANSWERS", "-DNAMESAKE"})
   void noStateHasTwoHolders(String variant) throws Exception {
     assertThat(search(variant))
         .contains("errors: 0")
@@ -31,7 +31,9 @@ class NamesModelTest {
         "-DWITHOUT_WAITING_OUT -DSLOW_ANSWERS",
         "-DWITHOUT_VIEW_IN_RENEWALS",
         "-DWITHOUT_SETTLING",
-        "-DWITHOUT_SINGLE_STEPS"
+        "-DWITHOUT_SINGLE_STEPS",
+        "-DWITHOUT_CONFIRMATION -DNAMESAKE",
+        "-DWITHOUT_OTHER_SEATS -DNAMESAKE"
       })
   void withoutAnyOneRuleThereAreTwoHolders(String variant) throws Exception {
     assertThat(search(variant)).contains("pan:1: assertion violated");

@@ -14,14 +14,14 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 
 /** One ledger for the whole cluster. It is slow, and sometimes fails, with or without an effect. */
-final class FlakyLedger implements Ledger {
+public final class FlakyLedger implements Ledger {
   private static final int FAILS_ONE_IN = 30;
 
   private final Simulation simulation;
   private final Map<Integer, Map<String, Set<Long>>> shards = new HashMap<>();
   private final Map<String, Long> stops = new HashMap<>();
 
-  FlakyLedger(Simulation simulation) {
+  public FlakyLedger(Simulation simulation) {
     this.simulation = simulation;
   }
 

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
 /** Carries out operators' requests, from this node's endpoint or through another node. */
 public final class Commands implements AutoCloseable {
   /** Those that change something. */
-  static final Set<String> ORDERS = Set.of("drain", "down", "confirm", "revive", "revive-here");
+  static final Set<String> ORDERS =
+      Set.of("drain", "down", "confirm", "found", "revive", "revive-here");
 
   private static final Logger LOG = LoggerFactory.getLogger(Commands.class);
   private static final Duration FOR_EVERYONE = Duration.ofSeconds(3);
@@ -44,6 +46,7 @@ public final class Commands implements AutoCloseable {
 
   private final Subject subject;
   private final Supplier<CompletableFuture<Void>> retirement;
+  private final IntFunction<CompletableFuture<Void>> founding;
   private final Census census;
   private final Relay relay;
   private final ExecutorService threads = Threads.upTo(MOST_AT_ONCE, "troupe-admin-relay");
@@ -52,10 +55,16 @@ public final class Commands implements AutoCloseable {
    * Installs the protocol.
    *
    * @param retirement has the node leave, and stop a little after the result has completed
+   * @param founding has it found a cluster of so many nodes, and completes once it is a member
    */
-  public Commands(Subject subject, Hosts hosts, Supplier<CompletableFuture<Void>> retirement) {
+  public Commands(
+      Subject subject,
+      Hosts hosts,
+      Supplier<CompletableFuture<Void>> retirement,
+      IntFunction<CompletableFuture<Void>> founding) {
     this.subject = subject;
     this.retirement = retirement;
+    this.founding = founding;
     census = new Census(subject.engine());
     relay = hosts.install(Relay.NAME, Relay.Message.class, host -> new Relay(host, this::serve));
   }
@@ -114,6 +123,7 @@ public final class Commands implements AutoCloseable {
       case "revive-here" -> reviveHere(request.required("name"));
       case "down" -> down(request);
       case "confirm" -> confirm();
+      case "found" -> found(request.required("nodes"));
       case "drain" -> drain(request.required("node"));
       default -> throw Refusal.unknown("There is no command '" + request.command() + "'");
     };
@@ -152,6 +162,19 @@ public final class Commands implements AutoCloseable {
     LOG.warn("An operator has told node {} to leave the cluster", self);
     Refusal.await(retirement.get(), FOR_AN_ORDER, self + " is still leaving. See 'status'");
     return Map.of("left", self);
+  }
+
+  private Object found(String nodes) {
+    CompletableFuture<Void> admitted;
+    try {
+      admitted = founding.apply(Integer.parseInt(nodes));
+    } catch (IllegalArgumentException mistake) {
+      throw Refusal.invalid("Cannot found a cluster: " + mistake.getMessage());
+    }
+    LOG.warn(
+        "An operator has told node {} to found a cluster, unless there is one", subject.name());
+    Refusal.await(admitted, FOR_AN_ORDER, "It is still waiting for other nodes. See 'status'");
+    return Map.of("member", subject.name());
   }
 
   private Object confirm() {

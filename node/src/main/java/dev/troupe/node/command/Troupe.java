@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Init.class,
       Add.class,
+      Found.class,
       ShowStatus.class,
       ShowTop.class,
       ShowTree.class,

@@ -18,7 +18,6 @@ public enum Setting {
   ADMIN_TOKEN("admin.token"),
   METRICS_TOKEN("metrics.token"),
   MACHINE("machine"),
-  FOUNDERS("founders"),
   SHARDS("shards"),
   REPAIR_AFTER_S("repair-after-s"),
   WORKERS("workers"),

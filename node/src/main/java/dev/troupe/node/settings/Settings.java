@@ -1,7 +1,6 @@
 package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.cluster.view.Group;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -40,8 +39,7 @@ public record Settings(
       Address bind,
       List<Address> seeds,
       Optional<Tls> tls,
-      Optional<String> machine,
-      Optional<Integer> founders) {}
+      Optional<String> machine) {}
 
   /** Where the admin endpoint listens, and the files of its tokens. */
   public record Admin(Address address, Path token, Optional<Path> metricsToken) {}
@@ -68,19 +66,14 @@ public record Settings(
     Optional<Address> given = sheet.get(Setting.ADDRESS, Settings::reachable);
     if (given.isEmpty()) {
       // Running alone by mistake would look like a cluster that has lost all its data.
-      Stream.of(Setting.CLUSTER, Setting.BIND, Setting.SEEDS, Setting.FOUNDERS, Setting.TLS_KEY)
+      Stream.of(Setting.CLUSTER, Setting.BIND, Setting.SEEDS, Setting.TLS_KEY)
           .filter(sheet::has)
           .forEach(setting -> require(sheet, Setting.ADDRESS, "'" + setting.key() + "' is set"));
       return Optional.empty();
     }
-    Stream.of(Setting.NAME, Setting.DATA)
+    Stream.of(Setting.NAME, Setting.DATA, Setting.SEEDS)
         .forEach(setting -> require(sheet, setting, "the node has an address"));
-    Optional<Integer> founders = sheet.get(Setting.FOUNDERS, text -> number(text, 1_000));
-    if (founders.isEmpty()) {
-      require(sheet, Setting.SEEDS, "the node has an address, and founds no cluster");
-    }
     List<Address> seeds = sheet.get(Setting.SEEDS, Settings::addresses).orElse(List.of());
-    founders.ifPresent(count -> requireWitnesses(count, seeds));
     return Optional.of(
         new Network(
             sheet.get(Setting.CLUSTER, Settings::word).orElse("troupe"),
@@ -88,19 +81,7 @@ public record Settings(
             sheet.get(Setting.BIND, Address::parse).orElse(given.get()),
             seeds,
             tls(sheet),
-            sheet.get(Setting.MACHINE, String::strip),
-            founders));
-  }
-
-  /** Only a seed that has kept its disk stops a second founding, and any two disks may be lost. */
-  private static void requireWitnesses(int founders, List<Address> seeds) {
-    int needed = Math.min(founders, Group.HOMES);
-    if (founders > 1 && seeds.stream().distinct().count() < needed) {
-      throw new IllegalArgumentException(
-          ("With 'founders = %d', 'seeds' must list at least %d of those nodes, under the addresses"
-                  + " that they announce. Otherwise a lost disk could found a second cluster.")
-              .formatted(founders, needed));
-    }
+            sheet.get(Setting.MACHINE, String::strip)));
   }
 
   private static Optional<Admin> admin(SettingsSheet sheet) {

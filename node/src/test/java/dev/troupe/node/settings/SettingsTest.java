@@ -74,7 +74,6 @@ class SettingsTest {
           address            | ""           | 'address' is missing
           data               | ""           | 'data' is missing
           seeds              | ""           | 'seeds' is missing
-          founders           | 5            | must list at least 3
           tls.key            | ""           | bin/troupe init
           insecure-plaintext | true         | Remove one or the other
           """)

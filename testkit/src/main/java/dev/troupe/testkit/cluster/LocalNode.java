@@ -175,6 +175,13 @@ public final class LocalNode {
     }
   }
 
+  /** Gives this stopped node a copy of another's data folder. That also backs the other's up. */
+  public synchronized void restoreSnapshotOf(LocalNode other) {
+    requireStopped();
+    other.backUpDisk();
+    Folders.replace(dataFolder(), other.backup());
+  }
+
   /** Frees the space of its data folder and the backup, after the JVM has ended. The log stays. */
   public synchronized void deleteDisks() {
     requireStopped();

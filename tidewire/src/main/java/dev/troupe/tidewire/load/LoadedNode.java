@@ -71,11 +71,15 @@ public final class LoadedNode {
     }
     ResultFiles files = new ResultFiles(plan.results(), plan.index(), out);
     files.accept(new Result.Started(plan.index(), plan.file().text(), !plan.oneClock()));
-    Node node = builder(plan, late).start().awaitReady(SET_UP_PATIENCE);
+    Node node = builder(plan).start();
+    if (!late) {
+      node.found(plan.file().workload().nodes());
+    }
+    node.awaitReady(SET_UP_PATIENCE);
     new LoadedNode(plan, node, clock, files).live(late);
   }
 
-  private static NodeBuilder builder(NodePlan plan, boolean late) {
+  private static NodeBuilder builder(NodePlan plan) {
     Workload workload = plan.file().workload();
     NodeBuilder builder =
         Certificates.builder(plan.certificates())
@@ -89,7 +93,7 @@ public final class LoadedNode {
     if (workload.nodes() < COPIES) {
       builder.unsafeSingleCopy();
     }
-    return (late ? builder : builder.founders(workload.nodes())).environment();
+    return builder.environment();
   }
 
   private void live(boolean late) throws IOException, InterruptedException {

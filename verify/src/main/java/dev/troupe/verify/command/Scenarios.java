@@ -10,6 +10,8 @@ import dev.troupe.names.simulation.NamesScenario;
 import dev.troupe.names.simulation.node.EntityWritesScenario;
 import dev.troupe.names.simulation.node.NodeScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
+import dev.troupe.names.simulation.tokens.RestoreScenario;
+import dev.troupe.names.simulation.tokens.TokenScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
@@ -31,6 +33,8 @@ final class Scenarios {
     all.put("siege", SiegeScenario::new);
     all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);
+    all.put("tokens", TokenScenario::new);
+    all.put("restore", RestoreScenario::new);
     all.put("stack", StackScenario::new);
     all.put(
         "keeping", simulation -> new StackScenario(simulation, List.of(new Cycles(simulation))));

@@ -234,7 +234,7 @@ public final class MembershipScenario implements Scenario {
     String name = node.machine().name();
     long newest = history.newest().map(View::number).orElse(0L);
     if (view.number() > newest) {
-      simulation.count(view.number() - newest < 500 ? "views" : "restarts of the cluster");
+      simulation.count(view.number() - newest < 5 ? "views" : "restarts of the cluster");
       destroyed.retainAll(view.members().keySet());
       ambush.onNewView(node.machine());
     }

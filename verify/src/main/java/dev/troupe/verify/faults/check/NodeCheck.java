@@ -3,6 +3,7 @@ package dev.troupe.verify.faults.check;
 import dev.troupe.verify.faults.history.Entry;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.History;
+import dev.troupe.verify.faults.history.Life;
 import dev.troupe.verify.faults.history.RunClock;
 import dev.troupe.verify.faults.history.Span;
 import java.util.HashMap;
@@ -38,8 +39,12 @@ final class NodeCheck {
   private void checkFailure(Entry<Fact.NodeFailed> failure) {
     boolean removed = failure.fact().why().contains("removed");
     verdict.countIf(removed, "stopped on being removed");
+    boolean replaced = failure.fact().why().contains("replaced") && wasReplaced(failure.life());
+    verdict.countIf(replaced, "stopped on being replaced");
     verdict.demand(
-        removed || hadFullDisk(failure.life().machine(), failure.time()), "a node failed", failure);
+        removed || replaced || hadFullDisk(failure.life().machine(), failure.time()),
+        "a node failed",
+        failure);
   }
 
   private void checkExit(Entry<Fact.Exited> exit) {
@@ -49,6 +54,12 @@ final class NodeCheck {
             .anyMatch(failure -> Math.abs(exit.time() - failure.time()) < 60 * RunClock.SECOND),
         "a node's JVM ended for no reason",
         exit);
+  }
+
+  private boolean wasReplaced(Life life) {
+    return history
+        .during(Circumstances.presence(life), Fact.Replaced.class)
+        .anyMatch(entry -> entry.fact().machine().equals(life.machine()));
   }
 
   private boolean hadFullDisk(String machine, long time) {

@@ -40,6 +40,9 @@ public sealed interface Fact {
   /** A machine starts with an old or empty disk. */
   record DiskLost(String machine) implements Fact {}
 
+  /** A node is about to be started on another machine, while it still runs on the first. */
+  record Replaced(String machine) implements Fact {}
+
   /** A machine's last start is its last for good. */
   record Retired(String machine) implements Fact {}
 

@@ -109,9 +109,11 @@ public final class LoadedNode {
     int owed = state.shardsCatchingUp() + state.shardsShortOfCopies() + state.shardsToHandOver();
     int members = node.cluster().view().map(view -> view.members().size()).orElse(0);
     int reachable = node.cluster().reachable().size() + 1;
-    return node.isReady() && state.diskHealthy() && owed == 0 && reachable == members
+    boolean confirmed = node.cluster().view().filter(it -> it.unconfirmed().isEmpty()).isPresent();
+    return node.isReady() && confirmed && state.diskHealthy() && owed == 0 && reachable == members
         ? "whole " + members
-        : "ready=%s, reaches %d of %d, %s".formatted(node.isReady(), reachable, members, state);
+        : "ready=%s, confirmed=%s, reaches %d of %d, %s"
+            .formatted(node.isReady(), confirmed, reachable, members, state);
   }
 
   private void recordChanges() {

@@ -11,6 +11,10 @@ public enum Fault {
   EMPTY_DISK,
   /** Two nodes die in the same instant, and come back with empty disks. */
   TWO_DISKS,
+  /**
+   * Cut-off nodes are started again elsewhere, with empty disks or snapshots, while they run on.
+   */
+  NAMESAKE,
   KILL_LEADER,
   KILL_TWO_VOTERS,
   KILL_ALL,
@@ -40,11 +44,16 @@ public enum Fault {
   /** F3: two sides, for 30 s. */
   LONG_CUT;
 
+  /** Other faults know machines by name, so they would miss the second machine of a name. */
+  boolean comesAlone() {
+    return this == NAMESAKE;
+  }
+
   /** The promises cover the loss of two disks at once, and no more. */
   int disksLost() {
     return switch (this) {
       case OLD_DISK, EMPTY_DISK -> 1;
-      case TWO_DISKS -> 2;
+      case TWO_DISKS, NAMESAKE -> 2;
       default -> 0;
     };
   }

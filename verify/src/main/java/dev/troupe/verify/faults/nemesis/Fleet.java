@@ -33,6 +33,8 @@ public final class Fleet implements AutoCloseable {
   private final Recorder recorder;
   private final List<Machine> members = new CopyOnWriteArrayList<>();
   private final Queue<Machine> spares = new ArrayDeque<>();
+  private final BiFunction<LocalNode, Path, JavaCommand> command;
+  private final ClusterFolder folder;
   private final Thread keeper;
   private volatile boolean closed;
 
@@ -51,7 +53,8 @@ public final class Fleet implements AutoCloseable {
     // Spares exist from the start, so that a cut can put each on a side before it joins.
     List<LocalNode> nodes = Stream.generate(network::add).limit(size + SPARES).toList();
     List<Plan> plans = nodes.stream().map(Fleet::plan).toList();
-    var folder = ClusterFolder.init(network.folder().resolve("settings"), plans.subList(0, size));
+    this.command = command;
+    folder = ClusterFolder.init(network.folder().resolve("settings"), plans.subList(0, size));
     plans.subList(size, plans.size()).forEach(folder::add);
     for (LocalNode node : nodes) {
       var machine =
@@ -98,6 +101,17 @@ public final class Fleet implements AutoCloseable {
     return spare;
   }
 
+  /** A new machine with the name and the settings of another. It is not restarted by itself. */
+  Machine namesakeOf(Machine original) {
+    LocalNode node = network.add();
+    JavaCommand elsewhere =
+        command
+            .apply(node, folder.configuration(original.name()))
+            .withEnvironment("TROUPE_NODE_ADDRESS", node.address())
+            .withEnvironment("TROUPE_NODE_DATA", node.dataFolder().toString());
+    return new Machine(node, elsewhere, recorder);
+  }
+
   void retire(Machine machine) {
     members.remove(machine);
     recorder.record(new Fact.Retired(machine.name()));
@@ -135,8 +149,12 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
+  static String zoneOf(LocalNode node) {
+    return "z" + node.index() % ZONES;
+  }
+
   private static Plan plan(LocalNode node) {
     var address = new Address(node.host(), node.port());
-    return new Plan(node.name(), address, "z" + node.index() % ZONES, node.dataFolder());
+    return new Plan(node.name(), address, zoneOf(node), node.dataFolder());
   }
 }

@@ -68,6 +68,9 @@ public final class Storms {
         deck.addAll(faults);
         Collections.shuffle(deck, random);
       }
+      if (deck.getLast().comesAlone()) {
+        return storm.isEmpty() ? List.of(deck.removeLast()) : storm;
+      }
       disksLost += deck.getLast().disksLost();
       if (disksLost > MOST_DISKS_LOST || storm.contains(deck.getLast())) {
         break;

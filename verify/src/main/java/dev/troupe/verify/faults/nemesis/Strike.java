@@ -56,6 +56,7 @@ final class Strike {
       case OLD_DISK -> kill(first(1), Disk.OLD, seconds(0, 6), LocalNode::kill);
       case EMPTY_DISK -> kill(first(1), Disk.EMPTY, seconds(0, 6), LocalNode::kill);
       case TWO_DISKS -> kill(first(2), Disk.EMPTY, seconds(0, 14), LocalNode::kill);
+      case NAMESAKE -> new Namesakes(fleet, recorder, random).strike(victims);
       case KILL_LEADER -> kill(holding("leader", 1), Disk.KEPT, seconds(2, 12), LocalNode::kill);
       case KILL_TWO_VOTERS ->
           kill(holding("voters", 2), Disk.KEPT, seconds(4, 16), LocalNode::kill);
