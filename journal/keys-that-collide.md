@@ -14,5 +14,5 @@ a quadratic cost would look like a dead node. Both exist to save memory, so `Has
 The other hand-made tables hold pids, dots and registered classes, which no client chooses. `HashMap` bears collisions only if its keys are
 `Comparable`, which a record is not by itself.
 
-**Not mended:** `Set.copyOf` and `Map.copyOf` probe linearly too. They are the only sets and maps that a message may hold, so shared sets and maps are read as
-those. The [limits](../docs/state.md#limits) say so.
+`Set.copyOf` and `Map.copyOf` probe linearly too. Decoded messages, and the values of shared sets and maps, now use a set and a map of our own, on a secret
+hash of the content: see [decoding off the network's thread](decoding-off-the-network-thread.md).

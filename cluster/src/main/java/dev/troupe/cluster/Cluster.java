@@ -38,7 +38,7 @@ public interface Cluster {
    * for each that is within reach. This ends with the process, or when cancelled; events already in
    * the mailbox then stay.
    *
-   * @param asMessage wraps an event. It runs on the network's thread, so it must do nothing else.
+   * @param asMessage wraps an event. It runs as part of the subscriber, when that takes the event.
    */
   <M> Monitor subscribe(Pid<M> subscriber, Function<NodeEvent, ? extends M> asMessage);
 

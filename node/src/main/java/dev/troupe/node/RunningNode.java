@@ -102,12 +102,17 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> leave() {
-    return parts.departure.leave();
+    return onAWorker(parts.departure.leave());
   }
 
   @Override
   public CompletableFuture<Void> declareDown(String name) {
-    return parts.admission.membership.declareDown(name);
+    return onAWorker(parts.admission.membership.declareDown(name));
+  }
+
+  /** The application's callbacks on a future must not run on the thread of a protocol. */
+  private <T> CompletableFuture<T> onAWorker(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, parts.engine);
   }
 
   @Override

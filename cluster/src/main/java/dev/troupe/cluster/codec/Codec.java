@@ -107,6 +107,30 @@ public final class Codec {
   }
 
   /**
+   * Reads the next value, unless it has a record that is not {@linkplain
+   * dev.troupe.process.message.RecordCode#isPlain plain}, and so might take long.
+   *
+   * @return null if it has, in which case {@code in} is left somewhere within the value
+   */
+  public @Nullable Object decodeIfPlain(Input in) {
+    // Most such values are known by their outermost record, and that spares the exception.
+    if (in.peekByte() == Kind.RECORD && !registry.get(in.peekIntAfterByte()).isPlain()) {
+      return null;
+    }
+    in.onlyPlain = true;
+    try {
+      return decode(in, Object.class);
+    } catch (DecodeException failure) {
+      if (failure != RecordFormat.NOT_PLAIN) {
+        throw failure;
+      }
+      return null;
+    } finally {
+      in.onlyPlain = false;
+    }
+  }
+
+  /**
    * Like {@link #decode(byte[], Class)}, for a value that another version may have stored. An enum
    * constant that is unknown here reads as if it had not been written: a field has its default, and
    * a collection lacks the element. {@link #withUnknownPartsOf} keeps it.

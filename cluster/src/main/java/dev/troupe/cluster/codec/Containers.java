@@ -1,6 +1,9 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.message.Flaw;
+import dev.troupe.process.message.IndexedMap;
+import dev.troupe.process.message.IndexedSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -83,7 +86,7 @@ final class Containers {
     Object[] elements = readValues(in.readCount(), in, element, element, codec, depth);
     try {
       // Elements that differ only in a field unknown here have become equal.
-      return Set.copyOf(Arrays.asList(elements));
+      return IndexedSet.copyOf(Arrays.asList(elements));
     } catch (RuntimeException invalid) {
       throw new DecodeException("A set is invalid", invalid);
     }
@@ -94,9 +97,15 @@ final class Containers {
     Object[] parts =
         readValues(2L * count, in, expected.argument(0), expected.argument(1), codec, depth);
     try {
-      Map.Entry<?, ?>[] entries = new Map.Entry<?, ?>[count];
-      Arrays.setAll(entries, index -> Map.entry(parts[2 * index], parts[2 * index + 1]));
-      return Map.ofEntries(entries);
+      List<Map.Entry<Object, Object>> entries = new ArrayList<>(count);
+      for (int index = 0; index < count; index++) {
+        entries.add(Map.entry(parts[2 * index], parts[2 * index + 1]));
+      }
+      Map<?, ?> map = IndexedMap.copyOf(entries);
+      if (map.size() < count) {
+        throw new IllegalArgumentException("two keys are equal");
+      }
+      return map;
     } catch (RuntimeException invalid) {
       throw new DecodeException("A map has a null or the same key twice", invalid);
     }

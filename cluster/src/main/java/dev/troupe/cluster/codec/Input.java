@@ -9,6 +9,9 @@ import java.util.Objects;
 public final class Input {
   private static final byte[] NOTHING = {};
 
+  /** While set, reading stops at a record whose code might take long. */
+  boolean onlyPlain;
+
   private byte[] bytes = NOTHING;
   private int position;
   private int end;
@@ -89,6 +92,12 @@ public final class Input {
     int next = readInt();
     position -= Integer.BYTES;
     return next;
+  }
+
+  int peekIntAfterByte() {
+    int start = advance(1 + Integer.BYTES);
+    position = start;
+    return (int) Output.INT.get(bytes, start + 1);
   }
 
   byte[] array() {

@@ -10,6 +10,11 @@ abstract sealed class NamedFormat implements Writer permits EnumFormat, RecordFo
     this.id = Kind.hash(type.getName());
   }
 
+  /** Whether reading one is sure to be brief, as far as its own class goes. */
+  boolean isPlain() {
+    return true;
+  }
+
   /** Reads what follows the kind and the id. */
   abstract Object read(int kind, Input in, Codec codec, int depth);
 

@@ -3,6 +3,7 @@ package dev.troupe.cluster.codec;
 import static java.lang.invoke.MethodType.methodType;
 
 import dev.troupe.process.message.Component;
+import dev.troupe.process.message.RecordCode;
 import dev.troupe.process.message.Shape;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -18,6 +19,10 @@ import java.util.Objects;
  * like code written for the class: nothing is boxed, and there is no array of arguments.
  */
 final class RecordFormat extends NamedFormat {
+  /** Ends a read that is {@linkplain Input#onlyPlain only for plain records}. */
+  static final DecodeException NOT_PLAIN = new DecodeException("A record has code of its own");
+
+  private final boolean plain;
   private final MethodHandle writeFields;
   private final MethodHandle readFields;
   private final Map<Integer, Component> components = new HashMap<>();
@@ -31,6 +36,7 @@ final class RecordFormat extends NamedFormat {
           "Two fields of " + type.getName() + " have the same tag; rename the newer one");
     }
     byTag.forEach(component -> components.put(tag(component), component));
+    plain = RecordCode.of(type).isPlain() && initialize(type);
     writeFields = writer(byTag);
     readFields = reader(shape, byTag);
   }
@@ -52,6 +58,9 @@ final class RecordFormat extends NamedFormat {
   @Override
   Object read(int kind, Input in, Codec codec, int depth) {
     checkKind(kind, Kind.RECORD);
+    if (!plain && in.onlyPlain) {
+      throw NOT_PLAIN;
+    }
     Object record;
     try {
       record = (Object) readFields.invokeExact(in, codec, Readers.deeper(depth));
@@ -62,6 +71,20 @@ final class RecordFormat extends NamedFormat {
     }
     Skipper.skipFields(in, depth);
     return record;
+  }
+
+  @Override
+  boolean isPlain() {
+    return plain;
+  }
+
+  /** Runs a class's static initializer now, so that no reader has to. */
+  private static boolean initialize(Class<?> type) {
+    try {
+      return Class.forName(type.getName(), true, type.getClassLoader()) == type;
+    } catch (ClassNotFoundException | LinkageError _) {
+      return false;
+    }
   }
 
   /** Whether it has a field with this tag. */

@@ -38,6 +38,9 @@ sealed interface Control {
   /** Answers an {@link AskTypeName}. */
   record TypeName(int type, String name) implements Control {}
 
+  /** Whether messages arrive faster than workers decode them. See {@link Throttle}. */
+  record Behind(boolean behind) implements Control {}
+
   record AskRoom(long to) implements Control {}
 
   /** How much may follow the {@link AskRoom} that this answers. */

@@ -8,6 +8,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.message.Opaque;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +30,7 @@ final class NodeEvents {
     }
 
     void tell(NodeEvent event) {
-      try {
-        M message = asMessage.apply(event);
-        subscriber.deliver(message, Messages.weigh(message));
-      } catch (Throwable failure) {
-        // It is the subscriber's code, and it must not live on having missed an event.
-        subscriber.terminate(Reason.Crashed.by(failure));
-      }
+      engine.deliverLazily(subscriber, () -> asMessage.apply(event), Messages.weigh(event));
     }
 
     @Override
@@ -61,9 +56,14 @@ final class NodeEvents {
     }
   }
 
+  private final Engine engine;
   private final Set<Subscription<?>> subscriptions = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> byName = new TreeMap<>();
   private volatile List<Member> reachable = List.of();
+
+  NodeEvents(Engine engine) {
+    this.engine = engine;
+  }
 
   synchronized <M> Monitor subscribe(
       AnyPid<M> subscriber, Function<NodeEvent, ? extends M> asMessage) {

@@ -78,6 +78,9 @@ final class Peer {
    * network's thread only.
    */
   Session open(Stream stream) {
+    if (session instanceof Session ending) {
+      ending.finishEnding();
+    }
     pacer.finish();
     Session opened = new Session(this, stream);
     synchronized (this) {

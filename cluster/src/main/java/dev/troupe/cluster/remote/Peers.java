@@ -12,6 +12,7 @@ import dev.troupe.process.runtime.Engine;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The nodes that this one has heard of, and the way from an address to a pid. */
 final class Peers implements PidMapping {
@@ -20,7 +21,10 @@ final class Peers implements PidMapping {
 
   final Engine engine;
   final Codec codec;
-  final NodeEvents events = new NodeEvents();
+  final NodeEvents events;
+
+  /** The size of all sessions' {@link HeldFrames}. */
+  final AtomicLong heldBytes = new AtomicLong();
 
   private final AnyPid<?> nursery;
   private final Map<String, Peer> byName = new ConcurrentHashMap<>();
@@ -28,6 +32,7 @@ final class Peers implements PidMapping {
 
   Peers(Engine engine, AnyPid<?> nursery) {
     this.engine = engine;
+    this.events = new NodeEvents(engine);
     this.nursery = nursery;
     this.codec = new Codec(this).register(Control.class, NodeEvent.class);
   }

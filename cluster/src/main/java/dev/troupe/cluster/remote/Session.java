@@ -1,7 +1,6 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.NodeEvent;
-import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.codec.Input;
 import dev.troupe.cluster.codec.Output;
 import dev.troupe.cluster.protocol.Lane;
@@ -16,10 +15,16 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.MailboxRoom;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
-final class Session implements Receiver {
+final class Session implements Receiver, HeldFrames.Owner {
+  /** The network's thread decodes a message of this size in well under a millisecond. */
+  private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
+
   final Peer peer;
   final NodeId node;
   final LinkTable links;
@@ -31,6 +36,7 @@ final class Session implements Receiver {
   private final Stream stream;
   private final WatcherTable watchers;
   private final UnreadableMessages problems;
+  private final HeldFrames held;
 
   // The network's thread only.
   private final Input value = new Input();
@@ -46,6 +52,7 @@ final class Session implements Receiver {
     this.watchers = new WatcherTable(this::send);
     this.credits = new Credits(this::send, this::later);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
+    this.held = new HeldFrames(peers, this, problems);
     this.throttle = new Throttle(stream);
   }
 
@@ -76,11 +83,21 @@ final class Session implements Receiver {
   public void onFrame(byte[] bytes, int offset, int length) {
     int valueLength = addresses.wrap(bytes, offset, length).readInt();
     addresses.skip(valueLength);
-    value.wrap(bytes, offset + Integer.BYTES, valueLength);
+    int start = offset + Integer.BYTES;
+    value.wrap(bytes, start, valueLength);
     if (addresses.remaining() == 0) {
-      onControl(peers.codec.decode(value, Control.class));
+      onControlInOrder(peers.codec.decode(value, Control.class));
     } else {
-      onMessage(addresses.readVarint());
+      long sender = addresses.readVarint();
+      Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true) : null;
+      if (decoded == null) {
+        byte[] copy = Arrays.copyOfRange(bytes, start, start + valueLength);
+        held.add(new HeldFrame.Message(sender, readReceivers(), copy));
+      } else if (held.isEmpty()) {
+        deliver(sender, decoded);
+      } else {
+        held.add(new HeldFrame.Message(sender, readReceivers(), decoded));
+      }
     }
     value.release();
     addresses.release();
@@ -88,9 +105,17 @@ final class Session implements Receiver {
 
   @Override
   public void onEnded(Ending ending) {
-    boolean wasEstablished = peer.detach();
     credits.close();
-    if (!wasEstablished) {
+    held.close(() -> fireAll(ending));
+  }
+
+  /** Another stream to the same node is about to open, and must come after this one's signals. */
+  void finishEnding() {
+    held.abandon();
+  }
+
+  private void fireAll(Ending ending) {
+    if (!peer.detach()) {
       return; // It has taken no link or monitor, and nobody has been told of it.
     }
     Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
@@ -98,27 +123,90 @@ final class Session implements Receiver {
         List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator()));
   }
 
-  /** A message is decoded and weighed once, however many get it. */
-  private void onMessage(long sender) {
-    Object message;
-    int weight;
+  @Override
+  public Decoded decode(byte[] encoded) {
+    return Objects.requireNonNull(decode(new Input().wrap(encoded, 0, encoded.length), false));
+  }
+
+  /** A message is decoded and weighed once, however many get it. Null if it is not plain. */
+  private @Nullable Decoded decode(Input in, boolean onlyIfPlain) {
     try {
-      message = peers.codec.decode(value, Object.class);
-      weight = Messages.weigh(message);
-    } catch (DecodeException | InvalidMessageException unreadable) {
+      Object message =
+          onlyIfPlain ? peers.codec.decodeIfPlain(in) : peers.codec.decode(in, Object.class);
+      return message == null ? null : new Decoded(message, Messages.weigh(message));
+    } catch (RuntimeException | Error unreadable) {
       problems.onUnreadable(unreadable);
+      return Decoded.UNREADABLE;
+    }
+  }
+
+  private void deliver(long sender, Decoded decoded) {
+    Object message = decoded.message();
+    if (message == null) {
       while (addresses.remaining() > 0) {
         signalLossAtBothEnds(addresses.readVarint(), sender);
       }
       return;
     }
-    var fanOut = new FanOut<>(peers.engine, message, weight);
+    var fanOut = new FanOut<>(peers.engine, message, decoded.weight());
     try {
       while (addresses.remaining() > 0) {
         fanOut.to(peers.local(addresses.readVarint()));
       }
     } finally {
       fanOut.finish();
+    }
+  }
+
+  private long[] readReceivers() {
+    long[] receivers = new long[1];
+    int count = 0;
+    do {
+      receivers = count < receivers.length ? receivers : Arrays.copyOf(receivers, 2 * count);
+      receivers[count++] = addresses.readVarint();
+    } while (addresses.remaining() > 0);
+    return count == receivers.length ? receivers : Arrays.copyOf(receivers, count);
+  }
+
+  @Override
+  public void setBehind(boolean behind) {
+    send(new Control.Behind(behind));
+  }
+
+  /** Says which held messages each kind of frame must wait for. */
+  private void onControlInOrder(Control control) {
+    if (held.isEmpty()) {
+      onControl(control);
+      return;
+    }
+    Runnable step = () -> onControl(control);
+    switch (control) {
+      case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
+      case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
+      case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
+      // These keep their place while they can, but no message is worth losing for them.
+      case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case Control.Unlink it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case Control.Unlinked it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case Control.Terminate it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
+      case Control.Lost it -> held.addSignal(it.from(), it.to(), step);
+      case Control.AskRoom it ->
+          held.addSignal(
+              HeldFrame.NOBODY,
+              it.to(),
+              () ->
+                  send(
+                      held.isStuck(it.to())
+                          ? new Control.Room(it.to(), 0, 0)
+                          : shareOfRoom(it.to())));
+      // A watch that comes early misses nothing.
+      case Control.Watch _,
+          Control.Unwatch _,
+          Control.Room _,
+          Control.Behind _,
+          Control.AskTypeName _,
+          Control.TypeName _ ->
+          step.run();
     }
   }
 
@@ -142,6 +230,7 @@ final class Session implements Receiver {
       case Control.AskTypeName question -> problems.onQuestion(question);
       case Control.TypeName answer -> problems.onAnswer(answer);
       case Control.AskRoom(long to) -> send(shareOfRoom(to));
+      case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case Control.Room room -> credits.onRoom(room);
     }
   }
@@ -154,7 +243,8 @@ final class Session implements Receiver {
     peer.pacer.run(List.of(signals.iterator()));
   }
 
-  void signalLossAtBothEnds(long local, long remote) {
+  @Override
+  public void signalLossAtBothEnds(long local, long remote) {
     send(new Control.Lost(local, remote));
     signalLoss(local, remote);
   }

@@ -6,11 +6,16 @@ import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the senders that fill a congested stream, and only those. A room with one member on a
  * silent node must go on serving the others, so each sender has an allowance for each spell of
  * congestion. Only when very many have drawn on theirs does everybody wait.
+ *
+ * <p>While the other node is behind with decoding, a sender pauses briefly after each allowance. It
+ * does not wait for that node to catch up, since one stuck constructor could then stop it for ever.
  */
 final class Throttle {
   private static final long ALLOWANCE_BYTES = 256 << 10;
@@ -19,7 +24,13 @@ final class Throttle {
   /** A stream that stays congested ends well before this. */
   private static final long LONGEST_WAIT_NANOS = 10_000_000_000L;
 
+  private static final long PAUSE_NANOS = 5_000_000;
+  private static final int MAX_SENDERS_COUNTED = 100_000;
+
   private final Stream stream;
+
+  /** What each sender has sent since its last pause; null unless the other node is behind. */
+  private volatile @Nullable Map<Long, Long> sentSincePause;
 
   // Guarded by this.
   private Map<Long, Long> drawn = new HashMap<>();
@@ -38,6 +49,12 @@ final class Throttle {
     if (isCongested() && draw(sender(), Math.min(bytes, ALLOWANCE_BYTES))) {
       stream.whenClear(Lane.LIVE, this::forgive);
     }
+    if (sentSincePause instanceof Map<Long, Long> sent) {
+      sent.merge(sender(), (long) bytes, Long::sum);
+      if (sent.size() > MAX_SENDERS_COUNTED) {
+        sent.clear();
+      }
+    }
   }
 
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
@@ -47,6 +64,16 @@ final class Throttle {
       stream.whenClear(Lane.LIVE, wait::open);
       wait.await(LONGEST_WAIT_NANOS);
     }
+    if (sentSincePause instanceof Map<Long, Long> sent
+        && sent.getOrDefault(sender(), 0L) >= ALLOWANCE_BYTES
+        && OwnThreads.mayHoldCaller()) {
+      sent.remove(sender());
+      new Wait().await(PAUSE_NANOS);
+    }
+  }
+
+  void setPeerBehind(boolean behind) {
+    sentSincePause = behind ? new ConcurrentHashMap<>() : null;
   }
 
   /** Returns whether this begins a spell. */

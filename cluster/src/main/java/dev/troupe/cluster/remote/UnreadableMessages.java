@@ -29,7 +29,7 @@ final class UnreadableMessages {
     this.out = out;
   }
 
-  void onUnreadable(RuntimeException problem) {
+  void onUnreadable(Throwable problem) {
     if (onLost(String.valueOf(problem.getMessage()))
         && problem instanceof DecodeException failure) {
       failure.unregisteredType().ifPresent(type -> out.accept(new Control.AskTypeName(type)));

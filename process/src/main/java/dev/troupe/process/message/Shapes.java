@@ -58,6 +58,8 @@ final class Shapes extends ClassValue<Shape> {
       shapes.put(scalar.type, scalar);
     }
     shapes.put(Optional.class, Container.OPTIONAL);
+    shapes.put(IndexedSet.class, Container.SET);
+    shapes.put(IndexedMap.class, Container.MAP);
     Stream.of(
             List.of(),
             List.of(1),

@@ -29,6 +29,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
@@ -170,6 +171,17 @@ public final class Engine implements Processes, Executor, AutoCloseable {
         handler.accept(message);
       }
     };
+  }
+
+  /**
+   * Delivers a message of about {@code bytes} that the application's code has yet to make. That
+   * code runs in the receiver's turn, so a thread with deadlines may call this. An {@link
+   * #endpoint} has no turns, and its message is made at once.
+   */
+  @SuppressWarnings("unchecked") // A letter unwraps it.
+  public <M> void deliverLazily(AnyPid<M> local, Supplier<? extends M> message, int bytes) {
+    local.deliver(
+        local instanceof Process<?> ? (M) new LazyMessage(message) : message.get(), bytes);
   }
 
   /** What a local process has room for. A dead one takes anything. */

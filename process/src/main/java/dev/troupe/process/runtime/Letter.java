@@ -37,6 +37,11 @@ final class Letter {
         };
   }
 
+  /** The message in a letter that {@link #isMessage is one}. For the receiver's turns only. */
+  Object open() {
+    return content instanceof LazyMessage lazy ? lazy.get() : content;
+  }
+
   boolean isMessage() {
     return bytes > 0;
   }

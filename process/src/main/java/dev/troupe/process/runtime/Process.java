@@ -274,7 +274,7 @@ final class Process<M> extends Mortal<M> {
       if (letter.content instanceof Returned(Undelivered undelivered)) {
         behavior.onUndelivered(self, undelivered);
       } else {
-        behavior.onMessage(self, (M) letter.content);
+        behavior.onMessage(self, (M) letter.open());
       }
       return;
     }

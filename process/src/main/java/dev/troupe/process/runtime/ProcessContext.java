@@ -279,7 +279,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @SuppressWarnings("unchecked") // Only a Pid<M> or this context puts messages there.
   private @Nullable M messageIn(Letter letter) {
     if (letter.isMessage()) {
-      return letter.content instanceof Returned ? null : (M) letter.content;
+      return letter.content instanceof Returned ? null : (M) letter.open();
     }
     return letter.content instanceof ProcessTimer timer && !(timer.content instanceof Errand)
         ? (M) timer.content

@@ -1,6 +1,7 @@
 package dev.troupe.state.handle;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.message.IndexedSet;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.read.Transition;
@@ -8,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** A value that reads as a set: each child that has any row is an element. */
 abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
@@ -20,7 +20,7 @@ abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
 
   @Override
   final Set<E> value(List<Row> rows) {
-    return rows.stream().map(this::element).collect(Collectors.toUnmodifiableSet());
+    return IndexedSet.copyOf(rows.stream().map(this::element).toList());
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.troupe.state.handle;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.message.IndexedMap;
+import dev.troupe.process.message.IndexedSet;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Page;
 import dev.troupe.state.SharedMap;
@@ -10,8 +12,7 @@ import dev.troupe.state.Write;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.read.Transition;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,14 +61,15 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
 
   @Override
   Map<K, V> value(List<Row> rows) {
-    var entries = new HashMap<K, V>();
+    var entries = new ArrayList<Map.Entry<K, V>>();
     rows.stream()
         .collect(
             Collectors.groupingBy(
                 row -> Places.childToward(row.place(), location.place().length())))
         .forEach(
-            (child, own) -> entries.put(location.segment(child, keyType), valueAt(child, own)));
-    return Map.copyOf(entries);
+            (child, own) ->
+                entries.add(Map.entry(location.segment(child, keyType), valueAt(child, own))));
+    return IndexedMap.copyOf(entries);
   }
 
   @Override
@@ -77,8 +79,8 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
 
   @Override
   Optional<Change<K, V>> change(Transition transition) {
-    var updated = new HashMap<K, V>();
-    var removed = new HashSet<K>();
+    var updated = new ArrayList<Map.Entry<K, V>>();
+    var removed = new ArrayList<K>();
     for (Bytes child : location.changedChildren(transition)) {
       List<Row> before = transition.before(child);
       List<Row> after = transition.after(child);
@@ -88,12 +90,12 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
       }
       V value = valueAt(child, after);
       if (before.isEmpty() || !value.equals(valueAt(child, before))) {
-        updated.put(location.segment(child, keyType), value);
+        updated.add(Map.entry(location.segment(child, keyType), value));
       }
     }
     return updated.isEmpty() && removed.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Change<>(false, Map.copyOf(updated), Set.copyOf(removed)));
+        : Optional.of(new Change<>(false, IndexedMap.copyOf(updated), IndexedSet.copyOf(removed)));
   }
 
   @SuppressWarnings("unchecked") // A kind's handle reads as its V.
