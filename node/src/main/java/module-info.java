@@ -7,8 +7,12 @@ open module dev.troupe.node {
   requires transitive dev.troupe.names;
   requires transitive micrometer.core;
   requires info.picocli;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.codec.http;
+  requires io.netty.common;
+  requires io.netty.transport;
   requires java.management;
-  requires jdk.httpserver;
   requires jdk.jfr;
   requires micrometer.registry.prometheus;
   requires org.slf4j;

@@ -24,6 +24,7 @@ import dev.troupe.state.service.StateService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,7 @@ final class Assembly {
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
+    warnOfPublicSecrets(settings);
     engine = lifetime.own(Engine.start(engineSettings(settings)));
     Settings.Network network = settings.network().orElse(null);
     transport = network == null ? null : lifetime.own(listen(network, settings.zone()));
@@ -129,6 +131,15 @@ final class Assembly {
 
   private @Nullable View view() {
     return admission.view().orElse(null);
+  }
+
+  private static void warnOfPublicSecrets(Settings settings) throws IOException {
+    var secrets = new ArrayList<Path>();
+    settings.network().flatMap(Settings.Network::tls).ifPresent(tls -> secrets.add(tls.key()));
+    settings.admin().ifPresent(admin -> secrets.add(admin.token()));
+    for (Path secret : secrets) {
+      Privacy.warnIfPublic(secret);
+    }
   }
 
   private static DataFolder openFolder(Settings settings) throws IOException {

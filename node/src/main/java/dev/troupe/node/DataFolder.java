@@ -49,6 +49,7 @@ final class DataFolder implements AutoCloseable {
     this.temporary = temporary;
     disk = new FileDisk(folder);
     path = folder.toRealPath();
+    Privacy.closeToOthers(path);
     if (!HELD_HERE.add(path)) {
       throw inUse();
     }

@@ -3,6 +3,7 @@ package dev.troupe.cluster.transport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.troupe.cluster.OpenFiles;
 import dev.troupe.cluster.stream.Complaints;
 import dev.troupe.cluster.stream.Connection;
 import dev.troupe.cluster.stream.Network;
@@ -30,11 +31,8 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,14 +52,12 @@ final class SocketNetwork implements Network {
   private final byte[] scratch = new byte[SocketConnection.BUFFER_BYTES];
   private final Complaints complaints = new Complaints(LOG);
   private final InetAddress local;
-  private final @Nullable Tls tls;
   private final EventLoop loop;
-  private final ExecutorService handshakes;
+  private final @Nullable HandshakeGuard handshakes;
   private final Resolver resolver;
 
   SocketNetwork(String node, InetAddress local, @Nullable Tls tls, Resolver.Lookup lookup) {
     this.local = local;
-    this.tls = tls;
     ThreadFactory threads = new DefaultThreadFactory("troupe-network-" + node, true);
     ThreadFactory ownThreads = body -> threads.newThread(OwnThreads.marked(body));
     loop =
@@ -72,18 +68,8 @@ final class SocketNetwork implements Network {
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
-    // Each pending connection queues one task at most, and the protocol bounds their number.
-    var pool =
-        new ThreadPoolExecutor(
-            2,
-            2,
-            10,
-            SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("troupe-handshake-" + node, true),
-            new ThreadPoolExecutor.DiscardPolicy());
-    pool.allowCoreThreadTimeOut(true);
-    handshakes = pool;
+    int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
+    handshakes = tls == null ? null : new HandshakeGuard(node, tls, maxStrangers, this::complain);
     resolver = new Resolver(lookup, this::execute, this::complain);
   }
 
@@ -150,8 +136,8 @@ final class SocketNetwork implements Network {
   private SocketConnection prepare(
       SocketChannel channel, InetSocketAddress remote, boolean dialed) {
     channel.config().setTcpNoDelay(true).setAllocator(allocator);
-    if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(dialed, allocator, handshakes));
+    if (handshakes != null) {
+      handshakes.secure(channel, dialed, allocator);
     }
     return new SocketConnection(this, channel, remote);
   }
@@ -186,7 +172,7 @@ final class SocketNetwork implements Network {
 
   /** The JDK's ciphers work on arrays, and sockets on native memory. */
   ByteBuf newBuffer(int size) {
-    return tls != null ? allocator.heapBuffer(size) : allocator.directBuffer(size);
+    return handshakes != null ? allocator.heapBuffer(size) : allocator.directBuffer(size);
   }
 
   byte[] scratch() {
@@ -200,6 +186,8 @@ final class SocketNetwork implements Network {
   /** Closes every socket, after the tasks that wait. */
   void close() {
     loop.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly(5, SECONDS);
-    handshakes.shutdown();
+    if (handshakes != null) {
+      handshakes.close();
+    }
   }
 }

@@ -2,7 +2,10 @@ package dev.troupe.cluster.transport;
 
 import dev.troupe.cluster.security.Pem;
 import dev.troupe.cluster.security.Security;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -16,9 +19,12 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /** Mutual TLS 1.3 for one node's connections. */
 final class Tls {
@@ -30,11 +36,25 @@ final class Tls {
   private final SslContext server;
   private final SslContext client;
 
+  /** What this node's hellos carry as their server name. See {@link #hasHint}. */
+  private final SNIHostName ownHint;
+
+  private final List<ByteBuf> knownHints;
+
   /** Throws, with advice, unless two nodes with these files would accept each other. */
   Tls(Security.MutualTls files) throws IOException {
     var trusted = Pem.readCertificates(files.authority());
     var chain = Pem.readCertificates(files.certificate());
     var key = Pem.readKey(files.key());
+    var issuer = chain.getLast().getIssuerX500Principal();
+    ownHint =
+        hintOf(
+            trusted.stream()
+                .filter(authority -> authority.getSubjectX500Principal().equals(issuer))
+                .findFirst()
+                .orElse(trusted.getFirst()));
+    knownHints =
+        trusted.stream().map(each -> Unpooled.wrappedBuffer(hintOf(each).getEncoded())).toList();
     try {
       server =
           build(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), trusted);
@@ -47,6 +67,20 @@ final class Tls {
               .formatted(files.certificate(), files.key(), files.authority(), failure.getMessage()),
           failure);
     }
+  }
+
+  /** A certificate's signature is as good as random, and a node never sends its authority's. */
+  private static SNIHostName hintOf(X509Certificate authority) {
+    return new SNIHostName(UUID.nameUUIDFromBytes(authority.getSignature()) + ".troupe.invalid");
+  }
+
+  /**
+   * Whether the first bytes of a connection carry a name that only somebody who has the authority's
+   * certificate can know, or who has overheard a node. It proves nothing, and lets nobody in. It
+   * only tells, before any costly work, whose handshake to do first.
+   */
+  boolean hasHint(ByteBuf firstBytes) {
+    return knownHints.stream().anyMatch(hint -> ByteBufUtil.indexOf(hint, firstBytes) >= 0);
   }
 
   private static SslContext build(SslContextBuilder builder, List<X509Certificate> trusted)
@@ -85,9 +119,14 @@ final class Tls {
     }
   }
 
-  /** A handshake's arithmetic runs on {@code helper}, so that a hundred at once delay no ping. */
+  /** A handshake's arithmetic runs on {@code helper}. */
   SslHandler newHandler(boolean dialed, ByteBufAllocator allocator, Executor helper) {
     SslHandler handler = (dialed ? client : server).newHandler(allocator, helper);
+    if (dialed) {
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setServerNames(List.of(ownHint));
+      handler.engine().setSSLParameters(parameters);
+    }
     handler.setHandshakeTimeoutMillis(0); // The stream protocol's deadline covers it.
     handler.setCloseNotifyFlushTimeoutMillis(CLOSE_TIMEOUT_MILLIS);
     return handler;

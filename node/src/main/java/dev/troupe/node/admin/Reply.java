@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.process.Bytes;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -25,14 +26,22 @@ record Reply(int status, String type, Bytes body) {
   static Reply attempt(Supplier<Reply> work) {
     try {
       return work.get();
-    } catch (Refusal refusal) {
-      return error(refusal.status(), refusal.getMessage());
-    } catch (IllegalArgumentException mistake) {
-      return error(400, mistake.getMessage());
-    } catch (RuntimeException bug) {
-      LoggerFactory.getLogger(Endpoint.class).error("An admin request has failed", bug);
-      return error(500, bug);
+    } catch (RuntimeException failure) {
+      return of(failure);
     }
+  }
+
+  /** Says why a request has failed. */
+  static Reply of(Throwable failure) {
+    return switch (failure) {
+      case CompletionException _ when failure.getCause() instanceof Throwable cause -> of(cause);
+      case Refusal refusal -> error(refusal.status(), refusal.getMessage());
+      case IllegalArgumentException mistake -> error(400, mistake.getMessage());
+      default -> {
+        LoggerFactory.getLogger(Endpoint.class).error("An admin request has failed", failure);
+        yield error(500, failure);
+      }
+    };
   }
 
   static Reply error(int status, @Nullable Object why) {

@@ -1,6 +1,8 @@
 package dev.troupe.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.troupe.node.inspect.Refusal;
 import dev.troupe.node.inspect.Subject;
@@ -18,6 +20,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +32,16 @@ import org.jspecify.annotations.Nullable;
 final class Routes implements AutoCloseable {
   private static final String API = "/api/";
   private static final Duration LIVE_WITHIN = Duration.ofSeconds(3);
+  private static final int MOST_AT_ONCE = 64;
 
   private final Subject subject;
   private final Commands commands;
   private final Token token;
   private final Token metricsToken;
+  private final ExecutorService threads = Threads.upTo(MOST_AT_ONCE, "troupe-admin");
+  private final Map<String, Reply> files = new HashMap<>();
+  private CompletableFuture<?> liveTask = completedFuture(true);
+  private CompletableFuture<Reply> liveReply = new CompletableFuture<>();
   private @Nullable Prometheus prometheus;
 
   Routes(Settings.Admin settings, Subject subject, Commands commands) throws IOException {
@@ -45,21 +55,30 @@ final class Routes implements AutoCloseable {
     return token.isShownIn(authorization);
   }
 
-  Reply reply(String method, URI uri, @Nullable String authorization) {
+  /** Never blocks, and the result never fails. For the endpoint's thread. */
+  CompletableFuture<Reply> reply(String method, String target, @Nullable String authorization) {
+    try {
+      return route(method, URI.create(target), authorization);
+    } catch (RuntimeException failure) {
+      return completedFuture(Reply.of(failure));
+    }
+  }
+
+  private CompletableFuture<Reply> route(String method, URI uri, @Nullable String authorization) {
     String path = String.valueOf(uri.getRawPath());
     if (path.startsWith(API)) {
       require(isOperator(authorization));
       String command = path.substring(API.length());
       require(method, Commands.ORDERS.contains(command) ? "POST" : "GET");
-      return commands.run(new Request(command, arguments(uri)));
+      return onAThread(() -> commands.run(new Request(command, arguments(uri))));
     }
     require(method, "GET");
     return switch (path) {
       case "/live" -> live();
-      case "/ready" -> ready();
+      case "/ready" -> completedFuture(ready());
       case "/metrics" -> {
         require(isOperator(authorization) || metricsToken.isShownIn(authorization));
-        yield prometheus().scrape();
+        yield onAThread(() -> prometheus().scrape());
       }
       case "/" -> file("index.html", "text/html");
       case "/page.css" -> file("page.css", "text/css");
@@ -68,17 +87,36 @@ final class Routes implements AutoCloseable {
     };
   }
 
+  private CompletableFuture<Reply> onAThread(Supplier<Reply> work) {
+    try {
+      return CompletableFuture.supplyAsync(work, threads).exceptionally(Reply::of);
+    } catch (RejectedExecutionException _) {
+      throw Refusal.unavailable(MOST_AT_ONCE + " requests are running already. Try again later");
+    }
+  }
+
   @Override
   public synchronized void close() {
+    threads.shutdownNow();
     if (prometheus != null) {
       prometheus.close();
     }
   }
 
-  /** It asks nothing of other nodes: a partition must not get every node restarted. */
-  private Reply live() {
-    var turn = CompletableFuture.supplyAsync(() -> "live\n", subject.engine());
-    return Reply.text(Reply.OK, "text/plain", Refusal.await(turn, LIVE_WITHIN, "No process runs"));
+  /**
+   * It asks nothing of other nodes: a partition must not get every node restarted. Probes that
+   * overlap share one task, so however many come, they cannot fill the run queue.
+   */
+  private CompletableFuture<Reply> live() {
+    if (liveTask.isDone()) {
+      liveTask = CompletableFuture.runAsync(() -> {}, subject.engine());
+      liveReply =
+          liveTask
+              .thenApply(_ -> Reply.text(Reply.OK, "text/plain", "live\n"))
+              .completeOnTimeout(
+                  Reply.error(503, "No process runs"), LIVE_WITHIN.toMillis(), MILLISECONDS);
+    }
+    return liveReply;
   }
 
   private Reply ready() {
@@ -95,9 +133,13 @@ final class Routes implements AutoCloseable {
     return prometheus;
   }
 
-  private static Reply file(String name, String type) {
+  private CompletableFuture<Reply> file(String name, String type) {
+    return completedFuture(files.computeIfAbsent(name, _ -> new Reply(Reply.OK, type, read(name))));
+  }
+
+  private static Bytes read(String name) {
     try (InputStream content = Objects.requireNonNull(Routes.class.getResourceAsStream(name))) {
-      return new Reply(Reply.OK, type, Bytes.copyOf(content.readAllBytes()));
+      return Bytes.copyOf(content.readAllBytes());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

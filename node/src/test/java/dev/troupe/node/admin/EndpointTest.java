@@ -16,6 +16,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +111,36 @@ class EndpointTest {
       socket.getOutputStream().write("GET /live HT".getBytes(UTF_8));
       assertThat(send("GET", "live", "").statusCode()).isEqualTo(200);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void probesAndOperatorsAreAnsweredHoweverManyStrangersHoldConnections() throws Exception {
+    var held = new ArrayList<Socket>();
+    try {
+      while (held.size() < 1_000) {
+        held.add(new Socket(url.getHost(), url.getPort()));
+        held.getLast().getOutputStream().write("GET /".getBytes(UTF_8));
+        if (held.size() % 100 == 0) {
+          assertThat(send("GET", "live", "").statusCode()).isEqualTo(200);
+          assertThat(send("GET", "api/vitals", ADMIN).statusCode()).isEqualTo(200);
+        }
+      }
+      held.getFirst().setSoTimeout(1_000);
+      assertThat(held.getFirst().getInputStream().read()).as("the oldest is closed").isEqualTo(-1);
+    } finally {
+      for (Socket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aClientThatClosesItsSideAfterTheRequestIsAnswered() throws Exception {
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket.getOutputStream().write("GET /live HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).endsWith("live\n");
     }
   }
 

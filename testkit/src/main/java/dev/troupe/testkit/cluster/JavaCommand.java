@@ -12,13 +12,15 @@ import java.util.stream.Stream;
  *
  * @param environment added to this process's own
  * @param cpus a list for {@code taskset}, such as {@code 0-3,8}; empty for no pinning
+ * @param openFiles the limit on open files; 0 for that of this process
  */
 public record JavaCommand(
     String mainClass,
     List<String> arguments,
     List<String> jvmOptions,
     Map<String, String> environment,
-    String cpus) {
+    String cpus,
+    int openFiles) {
   /** Makes the collections immutable. */
   public JavaCommand {
     arguments = List.copyOf(arguments);
@@ -29,25 +31,30 @@ public record JavaCommand(
   /** Runs a main class with the options that Troupe likes. */
   public static JavaCommand of(Class<?> mainClass, String... arguments) {
     var options = List.of("-XX:+UseCompactObjectHeaders", "--enable-native-access=ALL-UNNAMED");
-    return new JavaCommand(mainClass.getName(), List.of(arguments), options, Map.of(), "");
+    return new JavaCommand(mainClass.getName(), List.of(arguments), options, Map.of(), "", 0);
   }
 
   /** With more JVM options, after those so far. */
   public JavaCommand withJvmOptions(String... more) {
     var options = Stream.concat(jvmOptions.stream(), Stream.of(more)).toList();
-    return new JavaCommand(mainClass, arguments, options, environment, cpus);
+    return new JavaCommand(mainClass, arguments, options, environment, cpus, openFiles);
   }
 
   /** With one more environment variable. */
   public JavaCommand withEnvironment(String name, String value) {
     var variables = new HashMap<>(environment);
     variables.put(name, value);
-    return new JavaCommand(mainClass, arguments, jvmOptions, variables, cpus);
+    return new JavaCommand(mainClass, arguments, jvmOptions, variables, cpus, openFiles);
   }
 
   /** Pinned to some cores, such as {@code 0-3,8}. */
   public JavaCommand onCpus(String list) {
-    return new JavaCommand(mainClass, arguments, jvmOptions, environment, list);
+    return new JavaCommand(mainClass, arguments, jvmOptions, environment, list, openFiles);
+  }
+
+  /** With a lower limit on open files, as after {@code ulimit -n}. */
+  public JavaCommand withOpenFiles(int limit) {
+    return new JavaCommand(mainClass, arguments, jvmOptions, environment, cpus, limit);
   }
 
   /** The command line, without the environment. */
@@ -55,6 +62,9 @@ public record JavaCommand(
     var words = new ArrayList<String>();
     if (!cpus.isEmpty()) {
       words.addAll(List.of(Tools.require("taskset", "util-linux"), "--cpu-list", cpus));
+    }
+    if (openFiles > 0) {
+      words.addAll(List.of(Tools.require("prlimit", "util-linux"), "--nofile=" + openFiles));
     }
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     // The JVM's own warnings would otherwise be taken for answers.

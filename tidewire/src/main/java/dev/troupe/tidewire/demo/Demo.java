@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Base64;
@@ -30,6 +31,7 @@ public final class Demo implements AutoCloseable {
       Path folder = Files.createTempDirectory("tidewire-demo-");
       undo.push(() -> Scratch.delete(folder));
       Path secret = Files.writeString(folder.resolve("secret"), randomSecret());
+      Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-------"));
       tokens = Tokens.fromFile(secret);
       fleet = new Fleet(folder, secret, script.rooms());
       undo.push(fleet::close);

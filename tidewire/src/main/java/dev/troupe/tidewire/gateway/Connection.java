@@ -85,10 +85,10 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     String user = service.tokens().userOf(token).orElse(null);
     if (user == null) {
       outbox.close(Farewell.BAD_TOKEN);
-    } else if (!service.node().isReady() || service.roster().signedIn() >= Limits.MAX_CONNECTIONS) {
+    } else if (!service.node().isReady()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
-    } else if (!service.roster().signIn(channel, user)) {
-      outbox.close(Farewell.TOO_MANY_CONNECTIONS);
+    } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
+      outbox.close(refusal);
     } else {
       client = new SocketClient(user, service.node(), outbox);
       var unused =

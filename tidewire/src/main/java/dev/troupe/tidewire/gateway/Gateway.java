@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Chat;
 import io.netty.bootstrap.ServerBootstrap;
@@ -25,11 +26,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves one node's chat to WebSocket clients. */
 public final class Gateway implements AutoCloseable {
   static final String PATH = "/chat";
 
+  private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final int KERNEL_BUFFER_BYTES = 64 << 10;
   private static final int FRAMES_PER_FLUSH = 64;
   private static final int CLOSING_MILLIS = 3000;
@@ -54,8 +58,16 @@ public final class Gateway implements AutoCloseable {
    */
   public Gateway(Node node, Chat chat, Tokens tokens, InetSocketAddress address, Limits limits) {
     this.limits = limits;
-    service = new Connection.Service(node, chat, tokens, new Roster());
-    listener = listen(address);
+    OpenFiles files = OpenFiles.ofThisJvm();
+    var roster = new Roster(files.forApplication());
+    if (roster.maxSignedIn() < Limits.MAX_CONNECTIONS) {
+      LOG.info(
+          "This node takes {} clients at most, since it may open only {} files (ulimit -n)",
+          roster.maxSignedIn(),
+          files.limit());
+    }
+    service = new Connection.Service(node, chat, tokens, roster);
+    listener = listen(address, new Acceptor(files.forApplication(), roster));
     String host = address.getHostString();
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
     uri = URI.create("ws://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port + PATH);
@@ -80,11 +92,12 @@ public final class Gateway implements AutoCloseable {
     loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly(CLOSING_MILLIS);
   }
 
-  private Channel listen(InetSocketAddress address) {
+  private Channel listen(InetSocketAddress address, Acceptor acceptor) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            .handler(acceptor)
             .childOption(ChannelOption.SO_SNDBUF, KERNEL_BUFFER_BYTES)
             .childHandler(
                 new ChannelInitializer<>() {
@@ -125,7 +138,11 @@ public final class Gateway implements AutoCloseable {
             new FlushConsolidationHandler(FRAMES_PER_FLUSH, true),
             new HttpServerCodec(),
             new HttpObjectAggregator(0, true),
-            new Handshake(service.node()::isReady, this::speakFrames));
+            new Handshake(this::takesClients, this::speakFrames));
+  }
+
+  private boolean takesClients() {
+    return service.node().isReady() && !service.roster().isFull();
   }
 
   private void dismissStranger(Channel channel) {

@@ -46,7 +46,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     } else if (ready.getAsBoolean()) {
       answer(context, HttpResponseStatus.OK, "Ready.");
     } else {
-      answer(context, HttpResponseStatus.SERVICE_UNAVAILABLE, "Not ready.");
+      answer(context, HttpResponseStatus.SERVICE_UNAVAILABLE, "Not ready, or full.");
     }
   }
 

@@ -31,6 +31,7 @@ public record Limits(
 
   static final int MAX_MESSAGE_BYTES = 16 << 10;
   static final int MAX_STRANGERS = 2000;
+  static final int SOCKETS_FOR_REFUSALS = 256;
   static final int MAX_CONNECTIONS = 250_000;
   static final int MAX_CONNECTIONS_OF_USER = 32;
 

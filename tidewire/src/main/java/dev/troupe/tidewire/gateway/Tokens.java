@@ -13,16 +13,22 @@ import dev.troupe.tidewire.chat.Chat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Signs and checks the tokens that clients sign in with: JWTs under HS256 and a shared secret. */
 public final class Tokens {
+  private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
   private static final int MIN_SECRET_BYTES = 32;
-  private static final String ADVICE = "Make one with: head -c 32 /dev/urandom | base64 > ";
+  private static final String ADVICE =
+      "Make one with: umask 077; head -c 32 /dev/urandom | base64 > ";
 
   private final byte[] secret;
 
@@ -47,7 +53,23 @@ public final class Tokens {
       throw new IllegalArgumentException(
           "A secret has at least " + MIN_SECRET_BYTES + " characters. " + ADVICE + file);
     }
+    keepFromOthers(file);
     return new Tokens(secret);
+  }
+
+  /** Whoever reads the secret can sign in as anybody. Sharing it with a group may be intended. */
+  private static void keepFromOthers(Path file) {
+    try {
+      var permissions = Files.getPosixFilePermissions(file);
+      if (permissions.contains(PosixFilePermission.OTHERS_READ)) {
+        LOG.warn("Every user of this machine could read {}, so it is made its owner's alone", file);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      }
+    } catch (IOException denied) {
+      LOG.warn("That has failed ({}). Run: chmod 600 {}", denied.toString(), file);
+    } catch (UnsupportedOperationException _) {
+      // This file system has no such permissions.
+    }
   }
 
   /**

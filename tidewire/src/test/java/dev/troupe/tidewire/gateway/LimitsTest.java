@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,6 +201,17 @@ class LimitsTest {
     assertThatThrownBy(() -> Server.start(Node.builder(), tokens, taken, Limits.DEFAULT))
         .hasMessageContainingAll("Cannot listen", ":" + taken.getPort());
     assertThatThrownBy(() -> Tokens.fromFile(weak)).hasMessageContaining("Make one with");
+  }
+
+  @Test
+  void aSecretThatEverybodyMayReadBecomesItsOwnersAlone() throws IOException {
+    Path secret = Files.createFile(folder.resolve("secret"));
+    Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-r--r--"));
+
+    start(AGES, PLENTY);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+        .isEqualTo("rw-------");
   }
 
   private void start(Duration maxSilence, long maxUnreadOfAll) throws IOException {

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Real JVMs that run {@code bin/tidewire serve}. Node 0 lets its clients send very fast. */
@@ -23,6 +25,10 @@ final class Servers implements AutoCloseable {
   private final List<URI> uris;
 
   Servers(Path folder, int count) throws IOException {
+    this(folder, count, command -> command);
+  }
+
+  Servers(Path folder, int count, UnaryOperator<JavaCommand> change) throws IOException {
     secret = Files.writeString(folder.resolve("secret"), "a secret of thirty-two characters\n");
     tokens = Tokens.fromFile(secret);
     cluster = LocalCluster.open(folder);
@@ -31,16 +37,30 @@ final class Servers implements AutoCloseable {
         ClusterFolder.init(folder.resolve("cluster"), nodes.stream().map(Servers::plan).toList());
     for (LocalNode node : nodes) {
       node.start(
-          JavaCommand.of(
-                  Tidewire.class,
-                  "serve",
-                  settings.configuration(node.name()).toString(),
-                  "--secret=" + secret,
-                  "--listen=127.0.0.1:0",
-                  "--frames-per-second=" + (node.index() == 0 ? 100_000 : 50))
-              .withJvmOptions("-Xmx256m", "-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + folder));
+          change.apply(
+              JavaCommand.of(
+                      Tidewire.class,
+                      "serve",
+                      settings.configuration(node.name()).toString(),
+                      "--secret=" + secret,
+                      "--listen=127.0.0.1:0",
+                      "--frames-per-second=" + (node.index() == 0 ? 100_000 : 50))
+                  .withJvmOptions(
+                      "-Xmx256m", "-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + folder)));
     }
-    uris = nodes.stream().map(node -> URI.create(node.jvm().receive(Talker.PATIENCE))).toList();
+    uris = new ArrayList<>(nodes.stream().map(Servers::awaitReady).toList());
+  }
+
+  /** Kills a node, and waits until it is ready again. */
+  Servers restart(int index) {
+    node(index).kill();
+    node(index).restart(LocalNode.Disk.KEPT);
+    uris.set(index, awaitReady(node(index)));
+    return this;
+  }
+
+  private static URI awaitReady(LocalNode node) {
+    return URI.create(node.jvm().receive(Talker.PATIENCE));
   }
 
   LocalNode node(int index) {

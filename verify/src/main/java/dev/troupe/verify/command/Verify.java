@@ -1,6 +1,7 @@
 package dev.troupe.verify.command;
 
 import dev.troupe.verify.faults.command.Faults;
+import dev.troupe.verify.flood.Flood;
 import dev.troupe.verify.state.real.CheckState;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,7 +12,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    subcommands = {Faults.class, Simulate.class, DrillNames.class, CheckState.class})
+    subcommands = {Faults.class, Simulate.class, DrillNames.class, CheckState.class, Flood.class})
 public final class Verify {
   @Option(
       names = {"-h", "--help"},

@@ -1,0 +1,124 @@
+package dev.troupe.node.admin;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection to the admin endpoint, which carries one request and its reply. */
+final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
+  private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
+
+  /** How long a client may take to send its request, and again to read the reply. */
+  private static final int SECONDS_FOR_THE_CLIENT = 10;
+
+  private final Routes routes;
+  private final Strangers strangers;
+  private @Nullable Future<?> deadline;
+  private boolean hasRequest;
+
+  Exchange(Routes routes, Strangers strangers) {
+    this.routes = routes;
+    this.strangers = strangers;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    strangers.onConnected(context.channel());
+    setDeadline(context.channel());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    strangers.forget(context.channel());
+    cancelDeadline();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+    Channel channel = context.channel();
+    if (hasRequest) {
+      return;
+    }
+    hasRequest = true;
+    cancelDeadline();
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (routes.isOperator(authorization)) {
+      strangers.forget(channel);
+    } else {
+      strangers.onRequest(channel);
+    }
+    CompletableFuture<Reply> reply =
+        request.decoderResult().isSuccess()
+            ? routes.reply(request.method().name(), request.uri(), authorization)
+            : CompletableFuture.completedFuture(Reply.error(400, "That is not HTTP"));
+    reply.thenAcceptAsync(ready -> send(channel, ready), channel.eventLoop());
+  }
+
+  /** A client may close its side once it has sent its request. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && !hasRequest) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure instanceof IOException || !context.channel().isActive()) {
+      LOG.debug("An admin connection has broken", failure);
+    } else {
+      LOG.error("An admin connection has failed", failure);
+    }
+    context.close();
+  }
+
+  private void send(Channel channel, Reply reply) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body().asBuffer()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.type() + "; charset=utf-8")
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length())
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+        .set("x-content-type-options", "nosniff")
+        .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (reply.status() == 401) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    if (channel.isActive()) {
+      setDeadline(channel);
+    }
+    channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private void setDeadline(Channel channel) {
+    deadline = channel.eventLoop().schedule(() -> channel.close(), SECONDS_FOR_THE_CLIENT, SECONDS);
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel(false);
+    }
+  }
+}
