@@ -72,9 +72,15 @@ abstract sealed class HeldFrame {
 
   /** A message, for one receiver or many. */
   static final class Message extends HeldFrame {
+    static final long NO_CALL = Long.MIN_VALUE;
+
     private static final byte[] NOTHING = {};
 
     final long[] receivers;
+
+    /** If it is a reply, the number of the call. It keeps its place among the caller's messages. */
+    private final long call;
+
     final long heldBytes;
 
     /** Empty if it was decoded as it arrived. */
@@ -85,20 +91,25 @@ abstract sealed class HeldFrame {
 
     private boolean isClaimed;
 
-    Message(long sender, long[] receivers, byte[] encoded) {
-      this(sender, receivers, encoded, encoded.length);
-    }
-
-    Message(long sender, long[] receivers, Decoded decoded) {
-      this(sender, receivers, NOTHING, decoded.weight());
-      this.decoded = decoded;
-    }
-
-    private Message(long sender, long[] receivers, byte[] encoded, long bytes) {
+    /** One of {@code encoded} and {@code decoded} is null. */
+    Message(
+        long sender,
+        long[] receivers,
+        long call,
+        byte @Nullable [] encoded,
+        @Nullable Decoded decoded) {
       super(sender);
       this.receivers = receivers;
-      this.encoded = encoded;
+      this.call = call;
+      this.encoded = encoded == null ? NOTHING : encoded;
+      this.decoded = decoded;
+      long bytes = decoded == null ? this.encoded.length : decoded.weight();
       heldBytes = bytes + (long) OVERHEAD_BYTES * receivers.length;
+    }
+
+    /** The pid that it is delivered to when its turn comes in a receiver's queue. */
+    long addressee(long receiver) {
+      return call == NO_CALL ? receiver : call;
     }
 
     /** Returns true if it has yet to be decoded, and nobody else has taken that on. */

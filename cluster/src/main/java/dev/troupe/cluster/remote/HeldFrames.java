@@ -6,6 +6,7 @@ import dev.troupe.cluster.remote.HeldFrame.Signal;
 import dev.troupe.process.runtime.FanOut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -98,8 +99,29 @@ final class HeldFrames {
     return empty;
   }
 
-  /** Delivers a message to each receiver once it is decoded, and has nothing ahead of it there. */
-  void add(Message message) {
+  /**
+   * Delivers a message to each receiver once it is decoded, and has nothing ahead of it there.
+   *
+   * @param receivers this array is taken over
+   * @param encoded null if it is {@code decoded} already
+   */
+  void add(long sender, long[] receivers, byte @Nullable [] encoded, @Nullable Decoded decoded) {
+    int processes = 0;
+    for (long receiver : receivers) {
+      long caller = peers.engine.callerOf(receiver);
+      if (caller == receiver) {
+        receivers[processes++] = receiver;
+      } else {
+        add(new Message(sender, new long[] {caller}, receiver, encoded, decoded));
+      }
+    }
+    if (processes > 0) {
+      long[] rest = processes == receivers.length ? receivers : Arrays.copyOf(receivers, processes);
+      add(new Message(sender, rest, Message.NO_CALL, encoded, decoded));
+    }
+  }
+
+  private void add(Message message) {
     boolean mustStart;
     synchronized (this) {
       if (heldBytes > SMALL_SHARE_BYTES && peers.heldBytes.get() > MAX_BYTES) {
@@ -215,8 +237,9 @@ final class HeldFrames {
         case Message message
             when message.decoded instanceof Decoded(Object content, int weight)
                 && content != null ->
-            peers.local(receiver).deliver(content, weight);
-        case Message unreadable -> owner.signalLossAtBothEnds(receiver, unreadable.sender);
+            peers.local(message.addressee(receiver)).deliver(content, weight);
+        case Message unreadable ->
+            owner.signalLossAtBothEnds(unreadable.addressee(receiver), unreadable.sender);
       }
     }
     queues.remove(receiver);
@@ -355,7 +378,7 @@ final class HeldFrames {
           for (int left = queue.size(); left > 0; left--) {
             HeldFrame frame = queue.remove();
             if (frame instanceof Message message && isDropped.test(receiver, message)) {
-              losses.add(new Pair(receiver, message.sender));
+              losses.add(new Pair(message.addressee(receiver), message.sender));
               onDequeued(message);
             } else if (frame instanceof Signal signal && signal.isDone) {
               onDequeued(signal);
@@ -368,7 +391,7 @@ final class HeldFrames {
       problems.onLost("decoding takes too long; look for a slow constructor, equals or hashCode");
     }
     losses.forEach(loss -> owner.signalLossAtBothEnds(loss.receiver, loss.sender));
-    return losses.stream().map(Pair::receiver).toList();
+    return List.copyOf(queues.keySet());
   }
 
   private void after(long nanos, Runnable task) {

@@ -90,13 +90,12 @@ final class Session implements Receiver, HeldFrames.Owner {
     } else {
       long sender = addresses.readVarint();
       Decoded decoded = valueLength <= DECODED_AT_ONCE_BYTES ? decode(value, true) : null;
-      if (decoded == null) {
-        byte[] copy = Arrays.copyOfRange(bytes, start, start + valueLength);
-        held.add(new HeldFrame.Message(sender, readReceivers(), copy));
-      } else if (held.isEmpty()) {
+      if (decoded != null && held.isEmpty()) {
         deliver(sender, decoded);
       } else {
-        held.add(new HeldFrame.Message(sender, readReceivers(), decoded));
+        byte[] copy =
+            decoded != null ? null : Arrays.copyOfRange(bytes, start, start + valueLength);
+        held.add(sender, readReceivers(), copy, decoded);
       }
     }
     value.release();
@@ -184,12 +183,12 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
       case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
+      case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
       // These keep their place while they can, but no message is worth losing for them.
       case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
       case Control.Unlink it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
       case Control.Unlinked it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
       case Control.Terminate it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
-      case Control.Lost it -> held.addSignal(it.from(), it.to(), step);
       case Control.AskRoom it ->
           held.addSignal(
               HeldFrame.NOBODY,

@@ -5,6 +5,7 @@ import static dev.troupe.process.Reason.NO_CONNECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.Pid;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
 import java.util.Collections;
@@ -101,6 +102,24 @@ class SlowDecodingTest extends TwoNodes {
     assertThat(rest).startsWith(slow, "after");
     assertThat(rest.subList(2, rest.size()))
         .containsExactlyInAnyOrder(ann.exit(KILLED), ann.down(KILLED));
+  }
+
+  @Test
+  void aReplyDoesNotOvertakeTheRepliersEarlierMessage() {
+    Pid<Pid<String>> replier =
+        a.engine.spawn(
+            (_, replyTo) -> {
+              a.see(bob.pid).send(slow);
+              replyTo.send("reply");
+            });
+    blocking = true;
+    var reply = bob.submit(_ -> b.see(replier).<String>call(to -> to, FakeNetwork.PATIENCE));
+    network.settle();
+    assertThat(reply).isNotDone();
+
+    unblock();
+    assertThat(network.await(reply)).isEqualTo("reply");
+    assertThat(arrivals(bob)).containsExactly(slow);
   }
 
   @Test

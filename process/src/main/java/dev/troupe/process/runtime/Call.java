@@ -138,6 +138,11 @@ final class Call<R> extends Phantom<R> {
     return inOrder && caller != null ? caller : this;
   }
 
+  /** The number of the process that waits for the reply; or its own, if a plain thread does. */
+  long callerNumber() {
+    return caller == null ? number() : caller.number;
+  }
+
   @Override
   public void deliver(R reply, int bytes) {
     settle(new Outcome.Replied<>(reply));

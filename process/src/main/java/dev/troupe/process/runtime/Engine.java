@@ -294,6 +294,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return found != null ? found : Phantom.deadReply(this, number, pid(caller));
   }
 
+  /** The process that made the call with this number. Any other number stands for itself. */
+  public long callerOf(long number) {
+    return table.find(number) instanceof Call<?> call ? call.callerNumber() : number;
+  }
+
   /** A dead pid, for a signal that has no process to name. */
   public <M> AnyPid<M> nobody() {
     return Phantom.dead(this, 0);

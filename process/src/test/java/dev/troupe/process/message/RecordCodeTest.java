@@ -38,7 +38,7 @@ class RecordCodeTest {
 
   record Calling(String text) {
     Calling {
-      text.matches("(a+)+b");
+      text = text.replaceAll("(a+)+b", "");
     }
   }
 
