@@ -2,6 +2,7 @@ package dev.troupe.verify.command;
 
 import dev.troupe.verify.faults.command.Faults;
 import dev.troupe.verify.flood.Flood;
+import dev.troupe.verify.fuzz.Fuzz;
 import dev.troupe.verify.state.real.CheckState;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -12,7 +13,14 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "bin/verify",
     description = "Checks Troupe's promises.",
-    subcommands = {Faults.class, Simulate.class, DrillNames.class, CheckState.class, Flood.class})
+    subcommands = {
+      Faults.class,
+      Simulate.class,
+      DrillNames.class,
+      CheckState.class,
+      Flood.class,
+      Fuzz.class
+    })
 public final class Verify {
   @Option(
       names = {"-h", "--help"},

@@ -22,7 +22,7 @@ import javax.net.ssl.SSLEngine;
  * the admin ports, each with commas between. It also probes, as an orchestrator would. It answers
  * each line on its input with its counts, and ends with that input.
  */
-final class Flooder {
+public final class Flooder {
   private static final int HELLOS_PER_SECOND = 6_000;
   private static final int HALF_REQUESTS_PER_SECOND = 1_500;
   private static final int HELD_OPEN = 5_000;
@@ -37,6 +37,7 @@ final class Flooder {
 
   private Flooder() {}
 
+  /** Floods until its input ends. */
   public static void main(String[] arguments) throws Exception {
     new Flooder().run(addresses(arguments[0]), addresses(arguments[1]));
   }
@@ -107,12 +108,17 @@ final class Flooder {
     }
   }
 
-  static byte[] clientHello() throws GeneralSecurityException, IOException {
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
-    engine.setUseClientMode(true);
-    ByteBuffer records = ByteBuffer.allocate(1 << 17);
-    engine.wrap(ByteBuffer.allocate(0), records);
-    return Arrays.copyOf(records.array(), records.position());
+  /** What a TLS client sends first. */
+  public static byte[] clientHello() {
+    try {
+      SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+      engine.setUseClientMode(true);
+      ByteBuffer records = ByteBuffer.allocate(1 << 17);
+      engine.wrap(ByteBuffer.allocate(0), records);
+      return Arrays.copyOf(records.array(), records.position());
+    } catch (GeneralSecurityException | IOException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 
   private static List<InetSocketAddress> addresses(String list) {

@@ -1,0 +1,134 @@
+package dev.troupe.verify.fuzz;
+
+import dev.troupe.testkit.cluster.JavaCommand;
+import dev.troupe.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bin/verify fuzz}. */
+@Command(
+    name = "fuzz",
+    description = "Fuzzes a node's ports with Jazzer, side by side and in a private network.")
+public final class Fuzz implements Callable<Integer> {
+  private static final int SECONDS_TO_END = 300;
+  private static final Pattern RUNS = Pattern.compile("Done (\\d+) runs");
+  private static final Pattern COVERED =
+      Pattern.compile("(dev/troupe/\\S+)/\\S+: (\\d+)/(\\d+) .*");
+
+  @Parameters(paramLabel = "PORT", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
+  private List<Target> targets = List.of(Target.values());
+
+  @Option(names = "--seconds", description = "How long each is fuzzed. Default: 1200.")
+  private int seconds = 1200;
+
+  @Option(
+      names = "--folder",
+      description = "Keeps each corpus, log and failing input. Default: ${DEFAULT-VALUE}.")
+  private Path folder = Path.of("verify/target/fuzz");
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    boolean clean = true;
+    Path scratch = Files.createTempDirectory("troupe-fuzz");
+    Map<Target, Process> running = new EnumMap<>(Target.class);
+    try (var network = LocalCluster.openIsolated(scratch)) {
+      for (Target target : targets) {
+        List<String> command =
+            jazzer(target, Files.createDirectory(scratch.resolve(target.name())));
+        running.put(
+            target,
+            new ProcessBuilder(network.inNetwork(command))
+                .redirectErrorStream(true)
+                .redirectOutput(file(target, "log").toFile())
+                .start());
+      }
+      for (var each : running.entrySet()) {
+        boolean ended = each.getValue().waitFor(seconds + SECONDS_TO_END, TimeUnit.SECONDS);
+        clean &= report(each.getKey(), ended && each.getValue().exitValue() == 0);
+      }
+    } finally {
+      running.values().forEach(Process::destroyForcibly);
+      try (var files = Files.walk(scratch)) {
+        files.toList().reversed().forEach(file -> file.toFile().delete());
+      }
+    }
+    return clean ? 0 : 1;
+  }
+
+  private List<String> jazzer(Target target, Path forTheNode) throws IOException {
+    Path corpus = Files.createDirectories(file(target, "corpus"));
+    List<String> arguments =
+        List.of(
+            "--target_class=" + Harness.class.getName(),
+            "--target_args=%s %s %s".formatted(target, forTheNode, corpus),
+            "--instrumentation_includes=" + String.join(".**:", target.packages) + ".**",
+            "--custom_hook_includes=" + String.join(".**:", target.packages) + ".**",
+            "--coverage_report=" + file(target, "coverage"),
+            "--reproducer_path=" + forTheNode,
+            "-artifact_prefix=" + file(target, "failing-"),
+            "-max_total_time=" + seconds,
+            "-max_len=40000",
+            "-timeout=90",
+            "-rss_limit_mb=4096",
+            corpus.toString());
+    var options = new ArrayList<>(JavaCommand.of(Harness.class).jvmOptions());
+    options.addAll(List.of("-Xmx1g", "-XX:+EnableDynamicAgentLoading", "-Dlog.level=WARN"));
+    options.addAll(
+        List.of("-Dlogback.configurationFile=logback-node.xml", "-Djava.io.tmpdir=" + forTheNode));
+    return new JavaCommand(
+            "com.code_intelligence.jazzer.Jazzer", arguments, options, Map.of(), "", 0)
+        .words();
+  }
+
+  private boolean report(Target target, boolean clean) throws IOException {
+    if (!clean) {
+      IO.println(
+          "%s FAILED: see %s. Once it is mended, add the input to verify/src/test/resources/fuzz/%s"
+              .formatted(target, file(target, "log"), target));
+      return false;
+    }
+    String log = new String(Files.readAllBytes(file(target, "log")), StandardCharsets.ISO_8859_1);
+    Matcher runs = RUNS.matcher(log);
+    IO.println("%s: no harm from %s inputs".formatted(target, runs.find() ? runs.group(1) : "any"));
+    linesByPackage(Files.readAllLines(file(target, "coverage")))
+        .forEach(
+            (name, lines) ->
+                IO.println("  %s: %d of %d lines".formatted(name, lines[0], lines[1])));
+    return true;
+  }
+
+  /** Sums the report's section on lines, which has one row for each file. */
+  private static Map<String, int[]> linesByPackage(List<String> report) {
+    Map<String, int[]> sums = new TreeMap<>();
+    report.stream()
+        .dropWhile(row -> !row.startsWith("Line coverage"))
+        .takeWhile(row -> !row.isBlank())
+        .map(COVERED::matcher)
+        .filter(Matcher::matches)
+        .forEach(
+            row -> {
+              int[] sum = sums.computeIfAbsent(row.group(1).replace('/', '.'), _ -> new int[2]);
+              sum[0] += Integer.parseInt(row.group(2));
+              sum[1] += Integer.parseInt(row.group(3));
+            });
+    return sums;
+  }
+
+  private Path file(Target target, String name) {
+    return folder.toAbsolutePath().resolve(target.name()).resolve(name);
+  }
+}
