@@ -32,6 +32,11 @@ final class Handover implements Task {
   }
 
   @Override
+  public Class<?> kind() {
+    return receiver.kind();
+  }
+
+  @Override
   public boolean isSlow() {
     return receiver.isSlow();
   }

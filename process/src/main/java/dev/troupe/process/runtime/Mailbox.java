@@ -67,7 +67,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   }
 
   /** The class that stands for this process in logs. */
-  abstract Class<?> kind();
+  @Override
+  public abstract Class<?> kind();
 
   /** Takes a turn, which begins with {@code first} if there is one. */
   abstract void run(TaskThread worker, @Nullable Letter first);

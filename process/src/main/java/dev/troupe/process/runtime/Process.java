@@ -46,7 +46,7 @@ final class Process<M> extends Mortal<M> {
   }
 
   @Override
-  Class<?> kind() {
+  public Class<?> kind() {
     return behavior.getClass();
   }
 

@@ -7,6 +7,9 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  * One scheduler's claim on the JVM's carrier threads. Java never preempts a virtual thread, so
  * spinners could hold every carrier. When they do, this adds carriers, and the operating system
  * shares out the cores.
+ *
+ * <p>A carrier that {@link BusyCarriers} has seen in a long task is replaced at once. Without that
+ * evidence, the machine may merely be short of cores, and carriers are added ever more slowly.
  */
 final class Carriers implements AutoCloseable {
   private static final VirtualThreadSchedulerMXBean POOL =
@@ -16,21 +19,31 @@ final class Carriers implements AutoCloseable {
   private static final int SPARE = 2;
 
   private static final int MAX_ADDED = 8192;
+  private static final int MAX_REPLACED = 4096;
   private static final int MAX_ROUSED = 16;
   private static final int PATIENCE_TICKS = 3;
+  private static final int PATIENCE_TICKS_WITH_EVIDENCE = 100;
   private static final int CALM_TICKS_BEFORE_SHRINKING = 1000;
 
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
   private int added;
+  private int replaced;
   private int starvedTicks;
   private int calmTicks;
   private long lastProgress;
 
   Carriers() {
     resize(SPARE);
+    BusyCarriers.prepare();
   }
 
-  /** Called every tick. Returns whether threads are waiting for a carrier in vain. */
-  boolean adjust(long progress) {
+  /**
+   * Called every tick. Returns whether threads are waiting for a carrier in vain.
+   *
+   * @param detached how many tasks run, or block in foreign code, on threads of their own
+   */
+  boolean adjust(long progress, int detached) {
     long waiting = POOL.getQueuedVirtualThreadCount();
     // While any thread gets its turn, the queue drains, and more carriers would only add to the
     // load. This must not get easier to meet as the pool grows, or overload would feed on itself.
@@ -38,8 +51,10 @@ final class Carriers implements AutoCloseable {
     lastProgress = progress;
     starvedTicks = starved ? starvedTicks + 1 : 0;
     calmTicks = starved ? 0 : calmTicks + 1;
+    replaceBusy(starved, detached);
     if (starved && starvedTicks % PATIENCE_TICKS == 0) {
-      if (idle() == 0 && starvedTicks >= PATIENCE_TICKS + added / 8) {
+      int patience = BusyCarriers.isWatching() ? PATIENCE_TICKS_WITH_EVIDENCE : PATIENCE_TICKS;
+      if (idle() == 0 && starvedTicks >= patience + added / 8) {
         resize((int) Math.min(MAX_ADDED, added + Math.min(waiting + SPARE, added)));
       }
       rouse((int) Math.min(Math.min(waiting, idle()), MAX_ROUSED));
@@ -50,9 +65,36 @@ final class Carriers implements AutoCloseable {
     return starved;
   }
 
+  /** Whether more carriers have been seen busy than there are cores. That is no false alarm. */
+  boolean haveCrowd() {
+    return replaced > CORES;
+  }
+
   @Override
   public void close() {
     resize(0);
+    changeParallelism(-replaced);
+    // If another node of this JVM has a crowd, it begins to watch again.
+    BusyCarriers.stop();
+  }
+
+  private void replaceBusy(boolean starved, int detached) {
+    if (detached == 0 && replaced == 0 && !BusyCarriers.isWatching()) {
+      return;
+    }
+    boolean crowded =
+        detached > CORES
+            && (starvedTicks >= PATIENCE_TICKS
+                || POOL.getMountedVirtualThreadCount() > 2 * CORES + SPARE);
+    int busy = Math.min(detached, BusyCarriers.look(crowded));
+    // They go again with their tasks, so that the next crowd finds no carriers to take all at once.
+    int wanted = Math.min(busy, starved ? MAX_REPLACED : replaced);
+    changeParallelism(wanted - replaced);
+    rouse(Math.min(wanted - replaced, 1));
+    if (wanted > replaced) {
+      starvedTicks = 0;
+    }
+    replaced = wanted;
   }
 
   private static int idle() {
@@ -71,10 +113,14 @@ final class Carriers implements AutoCloseable {
   }
 
   private void resize(int target) {
-    // Several nodes may share the JVM, and so the pool.
-    synchronized (Carriers.class) {
-      POOL.setParallelism(Math.max(1, POOL.getParallelism() + target - added));
-    }
+    changeParallelism(target - added);
     added = target;
+  }
+
+  /** Several nodes may share the JVM, and so the pool. */
+  private static synchronized void changeParallelism(int change) {
+    if (change != 0) {
+      POOL.setParallelism(Math.max(1, POOL.getParallelism() + change));
+    }
   }
 }

@@ -29,6 +29,7 @@ public final class Scheduler implements TaskScheduler {
   volatile boolean heldUp;
 
   final Roster roster = new Roster();
+  final SlowTasks slowTasks;
 
   private final AtomicReferenceArray<Worker> seats;
   private final ThreadFactory threads;
@@ -47,6 +48,7 @@ public final class Scheduler implements TaskScheduler {
   /** Starts {@code workers} workers, whose threads are called {@code name}. */
   public Scheduler(String name, int workers) {
     seats = new AtomicReferenceArray<>(workers);
+    slowTasks = new SlowTasks(this, workers);
     threads = Thread.ofVirtual().name(name).inheritInheritableThreadLocals(false).factory();
     watchdog = new Watchdog(this, name + "-watchdog");
     for (int seat = 0; seat < workers; seat++) {

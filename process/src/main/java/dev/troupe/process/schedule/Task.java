@@ -11,6 +11,11 @@ public interface Task {
     return this;
   }
 
+  /** Tasks of one kind run the same code, and so tend to be slow together. */
+  default Class<?> kind() {
+    return getClass();
+  }
+
   /** Whether the last run was slow, so that the next should get a thread of its own. */
   default boolean isSlow() {
     return false;

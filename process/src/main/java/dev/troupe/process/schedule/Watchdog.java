@@ -23,6 +23,7 @@ final class Watchdog {
   private static final int TICKS_TO_CALL_IT_SPINNING = 10;
 
   private static final int REMEMBERED_FINDS = 10;
+  private static final int MOST_SUSPECTS = (1 << REMEMBERED_FINDS) - 1;
   private static final long REMEMBERED_NANOS = 200_000_000;
 
   private record Find(Worker worker, long time) {}
@@ -64,7 +65,7 @@ final class Watchdog {
           stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
           steps[seat] = step;
           heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
-          if (inspect(worker, step, stuckTicks[seat])) {
+          if (inspect(worker, step, stuckTicks[seat], carriers)) {
             steps[seat] = 0;
           }
         }
@@ -74,7 +75,10 @@ final class Watchdog {
         if (scheduler.hasUnclaimedTasks()) {
           scheduler.wakeOne();
         }
-        boolean starved = carriers.adjust(scheduler.progress());
+        if (scheduler.unaccounted() > 0) {
+ scheduler.slowTasks.startMore();
+}
+        boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
         quietTicks = worked || starved ? 0 : quietTicks + 1;
         if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
           quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
@@ -84,9 +88,9 @@ final class Watchdog {
   }
 
   /** Returns whether the worker was found stuck. */
-  private boolean inspect(Worker worker, long step, int stuckTicks) {
+  private boolean inspect(Worker worker, long step, int stuckTicks, Carriers carriers) {
     if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING || (stuckTicks > 0 && worker.isParked())) {
-      worker.detachAsSlow(step, suspectsAfter(worker));
+      worker.detachAsSlow(step, carriers.haveCrowd() ? MOST_SUSPECTS : suspectsAfter(worker));
       return true;
     }
     if (worker.queue.size() > 0) {

@@ -63,10 +63,10 @@ public final class Worker extends TaskThread {
   }
 
   /** A worker that is detached from the start, for one task. */
-  private Worker(Worker parent, Task only) {
-    this.scheduler = parent.scheduler;
-    this.seat = parent.seat;
-    this.queue = parent.queue;
+  Worker(Scheduler scheduler, Task only) {
+    this.scheduler = scheduler;
+    this.seat = 0;
+    this.queue = scheduler.workerAt(seat).queue; // It never uses either.
     this.task = only;
     this.step = DETACHED;
     this.thread = newThread(() -> runAlone(only));
@@ -229,13 +229,13 @@ public final class Worker extends TaskThread {
         sleep();
       } else if (untried > 0 || next.isSlow()) {
         untried = Math.max(0, untried - 1);
-        scheduler.onBusy();
-        new Worker(this, next).start();
+        scheduler.slowTasks.add(next);
       } else {
         task = next;
         STEP.setRelease(this, between + 1);
         run(next);
         if (!STEP.compareAndSet(this, between + 1, between + 2)) {
+          BusyCarriers.onTaskChange(next);
           scheduler.onDetachedRests();
           return;
         }
@@ -248,14 +248,17 @@ public final class Worker extends TaskThread {
 
   private void runAlone(Task only) {
     scheduler.onProgress();
+    scheduler.slowTasks.onRunning();
     long start = System.nanoTime();
     only.setSlow(true);
     run(only);
     only.setSlow(System.nanoTime() - start > SLOW_NANOS);
+    BusyCarriers.onTaskChange(only);
     scheduler.onDetachedRests();
   }
 
   private void run(Task next) {
+    BusyCarriers.onTaskChange(next);
     try {
       next.run(this);
     } catch (Throwable bug) {

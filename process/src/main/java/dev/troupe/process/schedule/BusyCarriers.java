@@ -1,0 +1,281 @@
+package dev.troupe.process.schedule;
+
+import java.util.ArrayDeque;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a crowd of busy handlers from taking all the cores. There is one for the whole JVM, as
+ * there is one pool of carriers.
+ *
+ * <p>Each busy handler holds a carrier thread, and Linux shares the cores evenly among threads.
+ * Beside a thousand of them, a worker or the network's thread would get a thousandth of the
+ * machine. So a carrier that has spent a millisecond of CPU in one task counts as <em>busy</em>,
+ * and all but the oldest few are <em>confined</em> to half of the cores until their task ends.
+ * Every other thread is kept on the other half meanwhile: left to itself, Linux wakes a thread
+ * where it last ran, however long the queue is there.
+ *
+ * <p>Busy handlers that allocate are worse. After each collection they all queue for one lock
+ * inside the JVM, and every other thread queues behind them, for a time slice each. Nothing helps
+ * but to have few of them running, so {@link #hasEnoughOf} tells when to hold the rest back.
+ *
+ * <p>It is at work only while there is such a crowd, and only on Linux.
+ */
+final class BusyCarriers {
+  private static final Logger LOG = LoggerFactory.getLogger(BusyCarriers.class);
+  private static final long BUSY_NANOS = 1_000_000;
+  private static final long LISTING_NANOS = 5_000_000;
+  private static final long LINGER_NANOS = 1_000_000_000;
+
+  /** Asking whether a carrier has gone to sleep means reading a file, so they take turns. */
+  private static final long ROUND_NANOS = 200_000_000;
+
+  private static final int ALLOCATORS_A_CORE = 8;
+  private static final int ENOUGH_A_CORE = 4;
+  private static final String CARRIER_NAME = "ForkJoinPool-";
+
+  private static volatile @Nullable BusyCarriers watching;
+  private static boolean unsupported = !System.getProperty("os.name").equals("Linux");
+
+  private static boolean prepared;
+
+  private static final class Carrier {
+    final int id;
+
+    /** Set by the carrier itself. */
+    volatile boolean changedTask;
+
+    volatile Class<?> kind = Task.class;
+
+    long cpuAtChange;
+    boolean busy;
+    @Nullable BitSet cores;
+
+    Carrier(int id) {
+      this.id = id;
+    }
+  }
+
+  private final VirtualThreadSchedulerMXBean pool = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+  private final LinuxThreads threads = new LinuxThreads();
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final BitSet allCores = threads.cores(LinuxThreads.idOfCaller());
+  private final BitSet crowdedCores = new BitSet();
+  private final BitSet freeCores = new BitSet();
+  private final Map<Integer, Carrier> carriers = new ConcurrentHashMap<>();
+  private final Set<Integer> otherThreads = new HashSet<>();
+
+  /** The oldest first. */
+  private final Deque<Carrier> busy = new ArrayDeque<>();
+
+  private final Deque<Carrier> toAsk = new ArrayDeque<>();
+  private final Allocators allocators = new Allocators();
+  private volatile Set<Class<?>> enoughOf = Set.of();
+  private long lastCrowded = System.nanoTime();
+  private long lastLook = lastCrowded;
+  private long lastListing = lastCrowded;
+
+  private BusyCarriers() {
+    allCores.stream()
+        .skip(Math.max(0, allCores.cardinality() - Math.max(1, cores / 2)))
+        .forEach(crowdedCores::set);
+    freeCores.or(allCores);
+    freeCores.andNot(crowdedCores);
+    listThreads();
+    carriers.values().forEach(carrier -> carrier.changedTask = true);
+  }
+
+  /**
+   * Links the native functions ahead of need, since that takes long among a crowd. Without leave
+   * for native access, it waits until there is one: the JVM will then print a warning.
+   */
+  static synchronized void prepare() {
+    if (!prepared && !unsupported && BusyCarriers.class.getModule().isNativeAccessEnabled()) {
+      prepared = true;
+      Thread.ofPlatform().daemon().name("troupe-linker").start(BusyCarriers::link);
+    }
+  }
+
+  static boolean isWatching() {
+    return watching != null;
+  }
+
+  /** Whether so many tasks of this kind are busy that more of them would hold up other threads. */
+  static boolean hasEnoughOf(Class<?> kind) {
+    BusyCarriers known = watching;
+    return known != null && known.enoughOf.contains(kind);
+  }
+
+  /** A worker calls this around a task. It costs nothing unless there is a crowd. */
+  static void onTaskChange(Task task) {
+    BusyCarriers known = watching;
+    if (known != null) {
+      Carrier carrier = known.carriers.get(LinuxThreads.idOfCaller());
+      if (carrier == null) {
+        // It is new, so all its CPU time belongs to this task.
+        carrier = known.carriers.computeIfAbsent(LinuxThreads.idOfCaller(), Carrier::new);
+      } else {
+        carrier.changedTask = true;
+      }
+      carrier.kind = task.kind();
+    }
+  }
+
+  /**
+   * Sorts the carriers again, and returns how many are busy.
+   *
+   * @param crowded whether there are signs of a crowd, which starts or prolongs the watch
+   */
+  static int look(boolean crowded) {
+    if (!crowded && watching == null) {
+      return 0;
+    }
+    synchronized (BusyCarriers.class) {
+      BusyCarriers known = watching != null ? watching : begin();
+      if (known == null) {
+        return 0;
+      }
+      known.sort();
+      if (crowded) {
+        known.lastCrowded = System.nanoTime();
+      } else if (System.nanoTime() - known.lastCrowded > LINGER_NANOS) {
+        stop();
+      }
+      return known.busy.size();
+    }
+  }
+
+  /** Gives every thread all its cores back. */
+  static synchronized void stop() {
+    BusyCarriers known = watching;
+    if (known != null) {
+      watching = null;
+      known.threads.ids().forEach(id -> known.move(id, known.allCores));
+    }
+  }
+
+  private static void link() {
+    try {
+      var threads = new LinuxThreads();
+      int self = LinuxThreads.idOfCaller();
+      threads.setCores(self, threads.cores(self));
+      var _ = threads.cpuNanos(self);
+    } catch (LinkageError | RuntimeException _) {
+      // It is reported if there ever is a crowd.
+    }
+  }
+
+  private static @Nullable BusyCarriers begin() {
+    try {
+      watching = unsupported ? null : new BusyCarriers();
+    } catch (LinkageError | RuntimeException failure) {
+      unsupported = true;
+      LOG.warn(
+          "Many handlers are busy, and they may delay others. To keep them apart, start Java with"
+              + " --enable-native-access for dev.troupe.process, or for ALL-UNNAMED",
+          failure);
+    }
+    return watching;
+  }
+
+  private void sort() {
+    long now = System.nanoTime();
+    if (now - lastListing > LISTING_NANOS && pool.getPoolSize() != carriers.size()) {
+      lastListing = now;
+      listThreads();
+    }
+    long due = Math.ceilDiv(busy.size() * Math.min(now - lastLook, ROUND_NANOS), ROUND_NANOS);
+    lastLook = now;
+    for (; due > 0; due--) {
+      if (toAsk.isEmpty()) {
+        toAsk.addAll(busy);
+      }
+      Carrier next = toAsk.removeFirst();
+      if (!threads.isRunnable(next.id)) {
+        next.changedTask = true; // Its handler has blocked.
+      }
+    }
+    carriers.values().forEach(this::measure);
+    busy.removeIf(carrier -> !carrier.busy);
+    // Enough stay free to use the other cores. One on each delays a worker by milliseconds at most.
+    int free = cores - crowdedCores.cardinality();
+    for (Carrier carrier : busy) {
+      confine(carrier, free-- <= 0);
+    }
+    enoughOf = allocators.most(now) > ALLOCATORS_A_CORE * cores ? commonKinds() : Set.of();
+  }
+
+  private Set<Class<?>> commonKinds() {
+    var counts = new HashMap<Class<?>, Integer>();
+    busy.forEach(carrier -> counts.merge(carrier.kind, 1, Integer::sum));
+    counts.values().removeIf(count -> count < ENOUGH_A_CORE * cores);
+    return counts.keySet();
+  }
+
+  private void measure(Carrier carrier) {
+    if (carrier.changedTask) {
+      carrier.changedTask = false;
+      carrier.cpuAtChange = threads.cpuNanos(carrier.id);
+      carrier.busy = false;
+    } else if (!carrier.busy && threads.cpuNanos(carrier.id) - carrier.cpuAtChange > BUSY_NANOS) {
+      carrier.busy = true;
+      busy.addLast(carrier);
+    }
+    if (!carrier.busy) {
+      confine(carrier, false);
+    }
+  }
+
+  private void confine(Carrier carrier, boolean confined) {
+    BitSet wanted = confined ? crowdedCores : freeCores;
+    if (carrier.cores != wanted) {
+      carrier.cores = wanted;
+      move(carrier.id, wanted);
+    }
+  }
+
+  /** A thread to which the application has given cores of its own choice is left alone. */
+  private void move(int id, BitSet to) {
+    BitSet from = threads.cores(id);
+    if (from.equals(allCores) || from.equals(freeCores) || from.equals(crowdedCores)) {
+      threads.setCores(id, to);
+    }
+  }
+
+  private void listThreads() {
+    List<Integer> ids = threads.ids();
+    List<Integer> unnamed = new ArrayList<>();
+    for (int id : ids) {
+      if (!carriers.containsKey(id) && !otherThreads.contains(id)) {
+        move(id, freeCores);
+        if (threads.name(id).startsWith(CARRIER_NAME)) {
+          carriers.computeIfAbsent(id, Carrier::new);
+        } else {
+          unnamed.add(id);
+        }
+      }
+    }
+    // A new carrier has its creator's name at first, so the rest are known only once all are found.
+    if (carriers.size() >= pool.getPoolSize()) {
+      otherThreads.addAll(unnamed);
+    }
+    if (ids.size() < carriers.size() + otherThreads.size()) {
+      Set<Integer> living = new HashSet<>(ids);
+      otherThreads.retainAll(living);
+      carriers.keySet().retainAll(living);
+      busy.removeIf(carrier -> !living.contains(carrier.id));
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.troupe.process.schedule;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * This JVM's threads as Linux sees them, by their kernel ids. Nothing here needs a privilege. A
+ * thread may end at any moment, and then it seems to be asleep, without a name or CPU time.
+ *
+ * <p>Loading this class fails on other systems. Only {@link #idOfCaller} is thread-safe.
+ */
+final class LinuxThreads {
+  private static final String FOLDER = "/proc/self/task";
+  private static final long MASK_BYTES = 1024;
+
+  private static final MethodHandle GET_ID = link("gettid");
+  private static final MethodHandle GET_TIME = link("clock_gettime", JAVA_INT, ADDRESS);
+  private static final MethodHandle GET_CORES =
+      link("sched_getaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SET_CORES =
+      link("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
+
+  private final MemorySegment buffer = Arena.ofAuto().allocate(MASK_BYTES, Long.BYTES);
+
+  /** For a virtual thread, this is its carrier at this moment. */
+  static int idOfCaller() {
+    try {
+      return (int) GET_ID.invokeExact();
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  List<Integer> ids() {
+    String[] names = new File(FOLDER).list();
+    return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
+  }
+
+  /** The first 15 letters of the thread's name. */
+  String name(int id) {
+    return read(id, "comm").strip();
+  }
+
+  /** Whether the thread has a core or wants one. */
+  boolean isRunnable(int id) {
+    String status = read(id, "stat");
+    return status.startsWith(") R", status.lastIndexOf(')'));
+  }
+
+  long cpuNanos(int id) {
+    // This is how Linux numbers the CPU clock of a thread; see clock_getcpuclockid(3).
+    int clock = (~id << 3) | 6;
+    try {
+      return (int) GET_TIME.invokeExact(clock, buffer) == 0
+          ? buffer.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + buffer.getAtIndex(JAVA_LONG, 1)
+          : 0;
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  /** The cores that the thread may run on. */
+  BitSet cores(int id) {
+    return withMask(GET_CORES, id, new BitSet());
+  }
+
+  /** Moves the thread to these cores. If Linux refuses, it stays where it is. */
+  void setCores(int id, BitSet cores) {
+    var _ = withMask(SET_CORES, id, cores);
+  }
+
+  private BitSet withMask(MethodHandle call, int id, BitSet cores) {
+    buffer.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toLongArray()));
+    try {
+      var _ = (int) call.invokeExact(id, MASK_BYTES, buffer);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+    return BitSet.valueOf(buffer.toArray(JAVA_LONG));
+  }
+
+  private static String read(int id, String file) {
+    try {
+      return Files.readString(Path.of(FOLDER, "" + id, file), StandardCharsets.ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle link(String function, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, parameters));
+  }
+
+  private static RuntimeException unchecked(Throwable thrown) {
+    if (thrown instanceof Error error) {
+      throw error;
+    }
+    return new IllegalStateException("A call to Linux failed", thrown);
+  }
+}
