@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.host.ThreadHosts;
+import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.Pem;
 import dev.troupe.cluster.security.Security;
@@ -20,6 +21,8 @@ import dev.troupe.node.settings.Settings;
 import dev.troupe.node.stall.StallWatch;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
+import dev.troupe.process.schedule.Scheduler;
+import dev.troupe.process.time.SystemClock;
 import dev.troupe.state.service.StateService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +49,10 @@ final class Assembly {
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
     warnOfPublicSecrets(settings);
-    engine = lifetime.own(Engine.start(engineSettings(settings)));
+    EngineSettings sizes = engineSettings(settings);
+    var scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
+    var clock = new SystemClock("troupe-" + settings.name() + "-timers");
+    engine = lifetime.own(Engine.start(sizes, clock, scheduler));
     Settings.Network network = settings.network().orElse(null);
     transport = network == null ? null : lifetime.own(listen(network, settings.zone()));
     Streams streams =
@@ -71,7 +77,7 @@ final class Assembly {
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.ownState()));
     admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
     departure = new Departure(names, admission.membership, lifetime);
-    stalls = new StallWatch(settings.name());
+    stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
     var commands = lifetime.own(new Commands(subject, hosts, departure::retire, admission::found));
@@ -89,6 +95,7 @@ final class Assembly {
     }
     hosts.start();
     hosts.loops().forEach(stalls::watch);
+    stalls.watch(new Loop(task -> clock.after(0, task), () -> 0));
     lifetime.own(stalls).start();
     if (settings.admin().isPresent()) {
       Path urlFile = folder.resolve(Endpoint.URL_FILE);

@@ -22,14 +22,22 @@ import org.slf4j.LoggerFactory;
 final class Lifetime {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int RESERVE_BYTES = 1 << 20;
 
   private final String name;
   private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Optional<NodeFailedException>> asked = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
+  /** Made ahead of need, since there will be no memory for it. */
+  private final Optional<NodeFailedException> outOfMemory;
+
+  /** Let go of when the node fails, so that there is room to stop in even if the heap is full. */
+  private byte @Nullable [] reserve = new byte[RESERVE_BYTES];
+
   Lifetime(String name) {
     this.name = name;
+    outOfMemory = failure("the JVM has run out of memory. Give it more, or take a heap dump", null);
   }
 
   /** Parts close in the reverse order of these calls. */
@@ -62,7 +70,13 @@ final class Lifetime {
   }
 
   void fail(String why, @Nullable Throwable cause) {
-    asked.complete(Optional.of(new NodeFailedException("Node " + name + " failed: " + why, cause)));
+    reserve = null;
+    asked.complete(failure(why, cause));
+  }
+
+  void failForWantOfMemory() {
+    reserve = null;
+    asked.complete(outOfMemory);
   }
 
   void stop() {
@@ -97,6 +111,10 @@ final class Lifetime {
     }
   }
 
+  private Optional<NodeFailedException> failure(String why, @Nullable Throwable cause) {
+    return Optional.of(new NodeFailedException("Node " + name + " failed: " + why, cause));
+  }
+
   private void stopAfter(Runnable preparation) {
     try {
       if (!isEnding()) {
@@ -109,15 +127,39 @@ final class Lifetime {
 
   private void stopWhenAsked(Thread hook, Consumer<NodeFailedException> onFailure) {
     Optional<NodeFailedException> failure = asked.join();
-    failure.ifPresent(
-        cause -> LOG.error("{}. It is stopping.", cause.getMessage(), cause.getCause()));
-    closeParts();
+    // Even with a full heap, the handler must be reached.
+    try {
+      if (failure.isPresent()) {
+        LOG.error("{}. It is stopping.", failure.get().getMessage(), failure.get().getCause());
+      }
+    } finally {
+      try {
+        closeParts();
+        removeHook(hook);
+      } finally {
+        report(failure, onFailure);
+      }
+    }
+  }
+
+  private void report(
+      Optional<NodeFailedException> failure, Consumer<NodeFailedException> onFailure) {
+    if (failure.isEmpty()) {
+      stopped.complete(null);
+      return;
+    }
+    try {
+      stopped.completeExceptionally(failure.get());
+    } finally {
+      onFailure.accept(failure.get());
+    }
+  }
+
+  private static void removeHook(Thread hook) {
     try {
       Runtime.getRuntime().removeShutdownHook(hook);
     } catch (IllegalStateException _) {
       // The JVM is exiting, and the hook is what asked.
     }
-    failure.ifPresentOrElse(stopped::completeExceptionally, () -> stopped.complete(null));
-    failure.ifPresent(onFailure);
   }
 }

@@ -132,11 +132,15 @@ public final class NodeBuilder {
 
   /** Prints as well, since an application may have no logger. */
   private static void exit(NodeFailedException failure) {
-    System.err.println(failure.getMessage());
-    if (failure.getCause() != null) {
-      failure.getCause().printStackTrace();
+    try {
+      System.err.println(failure.getMessage());
+      if (failure.getCause() != null) {
+        failure.getCause().printStackTrace();
+      }
+      System.exit(FAILED_STATUS);
+    } catch (OutOfMemoryError _) {
+      Runtime.getRuntime().halt(FAILED_STATUS);
     }
-    System.exit(FAILED_STATUS);
   }
 
   private NodeBuilder set(Setting setting, Object value) {

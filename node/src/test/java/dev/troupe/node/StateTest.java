@@ -150,6 +150,24 @@ class StateTest {
     set.add("a").thenRun(() -> set.add("b").join()).get(30, SECONDS);
   }
 
+  @Test
+  void aSubscribersFunctionMayBlockOnState() throws Exception {
+    Node node = nodes.get(0);
+    SharedSet<Integer> set = node.state().set("converted", Integer.class);
+    var seen = new LinkedBlockingQueue<String>();
+
+    try (var _ =
+        set.subscribe(
+            collector(node, seen),
+            change -> change.added() + " " + node.state().flag("never-set").read().join())) {
+      assertThat(seen.poll(30, SECONDS)).isEqualTo("[] false");
+      for (int i = 0; i < 20; i++) {
+        set.add(i).join();
+        assertThat(seen.poll(30, SECONDS)).isEqualTo("[" + i + "] false");
+      }
+    }
+  }
+
   /** Kotlin's functions throw checked exceptions unasked, and its {@code TODO()} a plain error. */
   @Test
   void whateverIsThrownInMakingAMessageEndsOnlyItsSubscription() throws Exception {

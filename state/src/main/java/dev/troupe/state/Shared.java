@@ -22,7 +22,8 @@ public interface Shared<V, C> {
   /**
    * Subscribes a process of this node, until it dies or the subscription is closed.
    *
-   * @param toMessage makes the process's message; it runs outside the process and must not block
+   * @param toMessage makes the process's message; it runs outside the process, for one change at a
+   *     time
    */
   <M> Subscription subscribe(Pid<M> subscriber, Function<? super C, ? extends M> toMessage);
 

@@ -34,6 +34,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   private final long inboxLimit;
   private final Map<Integer, ThreadHost<?>> hosts = new ConcurrentHashMap<>();
   private final AtomicBoolean failed = new AtomicBoolean();
+  private final AtomicBoolean closed = new AtomicBoolean();
   private volatile boolean started;
   private long newestView = Long.MIN_VALUE;
 
@@ -114,6 +115,9 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   @Override
   public void close() {
     halt();
+    if (closed.getAndSet(true)) {
+      return; // A thread that is stuck is waited for only once.
+    }
     try {
       for (ThreadHost<?> host : hosts.values()) {
         if (!host.thread().awaitStopped(STOP_TIME)) {

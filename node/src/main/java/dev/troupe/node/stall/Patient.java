@@ -30,7 +30,7 @@ final class Patient {
     return new Patient();
   }
 
-  private String name() {
+  String name() {
     return thread.getName();
   }
 
@@ -82,7 +82,7 @@ final class Patient {
     return " on " + info.getLockName() + (owner == null ? "" : ", held by " + owner);
   }
 
-  private String stack() {
+  String stack() {
     return Arrays.stream(thread.getStackTrace())
         .limit(FRAMES)
         .map(frame -> "\n\tat " + frame)

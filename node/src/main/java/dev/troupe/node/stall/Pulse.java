@@ -38,6 +38,17 @@ final class Pulse {
     return Optional.empty();
   }
 
+  /** Says what is wrong, if the thread is dead or has stood still for {@code mostLooks} looks. */
+  Optional<String> breakdown(int mostLooks) {
+    Patient known = patient;
+    if (known != null && !known.isAlive()) {
+      return Optional.of("its thread " + known.name() + " has died");
+    }
+    return known == null || stillLooks < mostLooks
+        ? Optional.empty()
+        : Optional.of("its thread " + known.name() + " is stuck" + known.stack());
+  }
+
   /** Counts from now. */
   void restart(long now) {
     Patient known = patient;

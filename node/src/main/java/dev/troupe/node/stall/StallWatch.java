@@ -1,6 +1,7 @@
 package dev.troupe.node.stall;
 
 import dev.troupe.cluster.protocol.Loop;
+import dev.troupe.process.schedule.Scheduler;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -8,19 +9,27 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Looks at a node's own threads four times a second, and counts and logs those that have got
  * nothing done for half a second. If it oversleeps by that much itself, the JVM stood still.
+ *
+ * <p>A node with a thread that is dead or stuck is worse than a dead node: it answers pings, so the
+ * others wait for it. That is a {@link Breakdown}. Time in which the whole JVM stood still does not
+ * count towards one.
  */
 public final class StallWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
   private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final int LOOKS_UNTIL_STUCK =
+      (int) Duration.ofSeconds(15).dividedBy(BETWEEN_LOOKS);
   private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
 
   /** The others count the time of concurrent cycles. */
@@ -30,6 +39,8 @@ public final class StallWatch implements AutoCloseable {
           .toList();
 
   private final List<Pulse> pulses = new ArrayList<>();
+  private final TurnWatch turns;
+  private final Breakdown breakdown;
   private final Thread thread;
   private final AtomicLongArray counts = new AtomicLongArray(Cause.values().length);
 
@@ -38,8 +49,10 @@ public final class StallWatch implements AutoCloseable {
 
   private volatile boolean closed;
 
-  /** Watches nothing yet. */
-  public StallWatch(String node) {
+  /** Watches only the scheduler so far. */
+  public StallWatch(String node, Scheduler scheduler, Breakdown breakdown) {
+    this.turns = new TurnWatch(scheduler);
+    this.breakdown = breakdown;
     thread = Thread.ofPlatform().daemon().name("troupe-stalls-" + node).unstarted(this::run);
   }
 
@@ -67,17 +80,26 @@ public final class StallWatch implements AutoCloseable {
   private void run() {
     long origin = System.nanoTime();
     while (!closed) {
-      long collecting = collectingMillis();
-      long before = System.nanoTime() - origin;
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
-      long now = System.nanoTime() - origin;
-      Duration late = Duration.ofNanos(now - before).minus(BETWEEN_LOOKS);
-      if (late.compareTo(PAUSE) >= 0) {
-        report(pause(late, collectingMillis() - collecting), now);
-        pulses.forEach(pulse -> pulse.restart(now));
-      } else if (!closed) {
-        look(now);
+      try {
+        waitAndLook(origin);
+      } catch (OutOfMemoryError _) {
+        breakdown.onOutOfMemory();
+        return;
       }
+    }
+  }
+
+  private void waitAndLook(long origin) {
+    long collecting = collectingMillis();
+    long before = System.nanoTime() - origin;
+    LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    long now = System.nanoTime() - origin;
+    Duration late = Duration.ofNanos(now - before).minus(BETWEEN_LOOKS);
+    if (late.compareTo(PAUSE) >= 0) {
+      report(pause(late, collectingMillis() - collecting), now);
+      pulses.forEach(pulse -> pulse.restart(now));
+    } else if (!closed) {
+      look(now);
     }
   }
 
@@ -85,6 +107,15 @@ public final class StallWatch implements AutoCloseable {
   private void look(long now) {
     List<Stall> stalls = pulses.stream().flatMap(pulse -> pulse.look(now).stream()).toList();
     stalls.forEach(stall -> report(stall, now));
+    Optional<String> broken =
+        Stream.concat(
+                turns.look(LOOKS_UNTIL_STUCK).stream(),
+                pulses.stream().flatMap(pulse -> pulse.breakdown(LOOKS_UNTIL_STUCK).stream()))
+            .findFirst();
+    if (broken.isPresent() && !closed) {
+      closed = true;
+      breakdown.onBroken(broken.get());
+    }
   }
 
   private void report(Stall stall, long now) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.protocol.Loop;
+import dev.troupe.process.schedule.Scheduler;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,14 @@ import org.junit.jupiter.api.Test;
 
 class PulseTest {
   private static final long HOUR = Duration.ofHours(1).toNanos();
+
+  private static final class Ignored implements Breakdown {
+    @Override
+    public void onBroken(String why) {}
+
+    @Override
+    public void onOutOfMemory() {}
+  }
 
   private final ExecutorService tasks =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("patient").daemon().factory());
@@ -56,6 +65,20 @@ class PulseTest {
   }
 
   @Test
+  void aThreadThatStandsStillForLongOrDiesHasBrokenDown() throws InterruptedException {
+    tasks.execute(end::join);
+    for (int look = 1; look <= 10; look++) {
+      pulse.look(look * HOUR);
+    }
+    assertThat(pulse.breakdown(20)).isEmpty();
+    assertThat(pulse.breakdown(5)).get().asString().contains("patient is stuck");
+
+    letItGo();
+    thread.join();
+    assertThat(pulse.breakdown(20)).contains("its thread patient has died");
+  }
+
+  @Test
   void aThreadAtALockIsReportedOnceWithTheOwnerAndItsStack() {
     synchronized (lock) {
       tasks.execute(this::enterTheLock);
@@ -92,7 +115,8 @@ class PulseTest {
         new Loop(
             task -> tasks.execute(met.complete(true) ? task : end::join), // Only the first is run.
             steps::get);
-    try (var watch = new StallWatch("test")) {
+    try (var scheduler = new Scheduler("test", 1);
+        var watch = new StallWatch("test", scheduler, new Ignored())) {
       watch.watch(stalling);
       watch.start();
       await().until(() -> watch.count(Cause.BLOCKED) + watch.count(Cause.STARVED) == 1);

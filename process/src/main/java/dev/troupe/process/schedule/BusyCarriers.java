@@ -1,7 +1,7 @@
 package dev.troupe.process.schedule;
 
-import java.util.ArrayDeque;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
@@ -68,7 +68,8 @@ final class BusyCarriers {
     }
   }
 
-  private final VirtualThreadSchedulerMXBean pool = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+  private final VirtualThreadSchedulerMXBean pool =
+      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
   private final LinuxThreads threads = new LinuxThreads();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final BitSet allCores = threads.cores(LinuxThreads.idOfCaller());
@@ -162,7 +163,10 @@ final class BusyCarriers {
     BusyCarriers known = watching;
     if (known != null) {
       watching = null;
-      known.threads.ids().forEach(id -> known.move(id, known.allCores));
+      // Twice, since a thread that is started meanwhile inherits the cores of its creator.
+      for (int pass = 0; pass < 2; pass++) {
+        known.threads.ids().forEach(id -> known.move(id, known.allCores));
+      }
     }
   }
 

@@ -44,12 +44,18 @@ public final class Scheduler implements TaskScheduler {
 
   private final LongAdder progress = new LongAdder();
   private volatile boolean closed;
+  private volatile @Nullable Throwable failure;
 
   /** Starts {@code workers} workers, whose threads are called {@code name}. */
   public Scheduler(String name, int workers) {
     seats = new AtomicReferenceArray<>(workers);
     slowTasks = new SlowTasks(this, workers);
-    threads = Thread.ofVirtual().name(name).inheritInheritableThreadLocals(false).factory();
+    threads =
+        Thread.ofVirtual()
+            .name(name)
+            .inheritInheritableThreadLocals(false)
+            .uncaughtExceptionHandler((_, cause) -> fail(cause))
+            .factory();
     watchdog = new Watchdog(this, name + "-watchdog");
     for (int seat = 0; seat < workers; seat++) {
       seats.set(seat, new Worker(this, seat));
@@ -123,6 +129,26 @@ public final class Scheduler implements TaskScheduler {
       seats.get(seat).wake();
     }
     watchdog.wake();
+  }
+
+  /** Changes whenever a task begins, or a worker is replaced. */
+  public long steps() {
+    long steps = progress();
+    for (int seat = 0; seat < seats.length(); seat++) {
+      Worker worker = seats.get(seat);
+      steps = 31 * steps + worker.step() + worker.hashCode();
+    }
+    return steps;
+  }
+
+  /** What has broken this scheduler, if anything: it may have lost a task, or a thread. */
+  public @Nullable Throwable failure() {
+    return failure;
+  }
+
+  /** Allocates nothing, since the cause is likely to be a full heap. */
+  void fail(Throwable cause) {
+    failure = cause;
   }
 
   boolean hasUnclaimedTasks() {

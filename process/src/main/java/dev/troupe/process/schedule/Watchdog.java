@@ -35,7 +35,12 @@ final class Watchdog {
 
   Watchdog(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
-    this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
+    this.thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .uncaughtExceptionHandler((_, cause) -> scheduler.fail(cause))
+            .unstarted(this::run);
   }
 
   void start() {
@@ -76,8 +81,8 @@ final class Watchdog {
           scheduler.wakeOne();
         }
         if (scheduler.unaccounted() > 0) {
- scheduler.slowTasks.startMore();
-}
+          scheduler.slowTasks.startMore();
+        }
         boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
         quietTicks = worked || starved ? 0 : quietTicks + 1;
         if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
@@ -119,7 +124,7 @@ final class Watchdog {
   private boolean rest() {
     resting = true;
     if (scheduler.awake() == 0 && !scheduler.isClosed()) {
-      if (scheduler.unaccounted() > 0) {
+      if (scheduler.unaccounted() > 0 || BusyCarriers.isWatching()) {
         LockSupport.parkNanos(this, DOZE_NANOS);
       } else {
         LockSupport.park(this);

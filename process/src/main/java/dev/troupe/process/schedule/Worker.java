@@ -261,6 +261,8 @@ public final class Worker extends TaskThread {
     BusyCarriers.onTaskChange(next);
     try {
       next.run(this);
+    } catch (OutOfMemoryError full) {
+      scheduler.fail(full);
     } catch (Throwable bug) {
       LOG.error("The runtime failed in {}; please report this", next, bug);
     }

@@ -64,6 +64,8 @@ public abstract class Clock implements AutoCloseable {
     for (Alarm alarm : due) {
       try {
         alarm.ring();
+      } catch (OutOfMemoryError full) {
+        throw full; // An alarm has been lost. The node sees this thread die, and stops.
       } catch (Throwable bug) {
         LOG.error("An alarm failed; please report this", bug);
       }

@@ -1,5 +1,6 @@
 package dev.troupe.state.handle;
 
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.WrongTypeException;
@@ -9,7 +10,9 @@ import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
+  private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Handle<?, C> handle;
   private final Pid<M> process;
@@ -31,6 +35,9 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private @Nullable Runnable unwatch;
   private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
+
+  /** Changes that {@code toMessage} has yet to see. It is null unless a worker is sending them. */
+  private @Nullable Queue<C> waiting;
 
   private Subscriber(
       Handle<?, C> handle,
@@ -117,6 +124,47 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   }
 
   private void deliver(C change) {
+    if (ownsProcess) {
+      convertAndSend(change); // That runs nothing of the application's.
+    } else if (enqueue(change)) {
+      processes().execute(this::sendWaiting);
+    }
+  }
+
+  /** Returns whether it is the first, so that nobody is sending yet. */
+  private synchronized boolean enqueue(C change) {
+    if (closed) {
+      return false;
+    }
+    boolean first = waiting == null;
+    if (waiting == null) {
+      waiting = new ArrayDeque<>(2);
+    } else if (waiting.size() >= MAX_WAITING) {
+      throw new IllegalStateException(
+          "Its toMessage function is %d changes behind. Make that quicker".formatted(MAX_WAITING));
+    }
+    waiting.add(change);
+    return first;
+  }
+
+  private synchronized @Nullable C dequeue() {
+    C next = waiting == null ? null : waiting.poll();
+    if (next == null) {
+      waiting = null;
+    }
+    return next;
+  }
+
+  private void sendWaiting() {
+    guard(
+        () -> {
+          for (C change; (change = dequeue()) != null; ) {
+            convertAndSend(change);
+          }
+        });
+  }
+
+  private void convertAndSend(C change) {
     process.send(toMessage.apply(change));
   }
 
@@ -139,6 +187,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
       }
       closed = true;
       release = unwatch;
+      waiting = null;
     }
     handle.location.gateway().unfollow(this);
     if (release != null) {

@@ -1,0 +1,52 @@
+# Handlers that compute for long
+
+**Problem.** Java cannot preempt a virtual thread, so a handler that loops keeps its *carrier*, the operating system's thread under it.
+We added carriers and let Linux share out the cores. That held for a hundred such handlers. With 300 on 4 cores, an unrelated monitor
+took 9 to 13 s, and with 1,000 it did not fire in 30 s. The node stayed ready all the while. Our own test had only 24 spinners.
+
+There were three causes, and each hid the next.
+
+1. A worker that was woken waited in the JVM's one queue of virtual threads, behind every suspect that had been given a thread.
+2. Once all 1,000 have a carrier, Linux gives each thread the same share. The network's thread gets 0.4% of a core.
+3. Busy handlers that also allocate queue for one lock inside the JVM after each collection, and everybody else queues behind them.
+
+## Options
+The figures are the slowest call to an idle process, from the moment that 1,000 handlers are set going on 4 cores. They are from one to
+four runs each, on a machine that was busy with other work.
+
+| step | slowest call | what we learned |
+| --- | --- | --- |
+| Only a few suspects wait for a carrier at a time, and busy carriers are confined to half of the cores | over 60 s | The call had been taken for a suspect, and waited among them |
+| All other threads are kept on the other half | not measured apart | Linux wakes a thread where it last ran, also behind 500 others |
+| Kinds of suspect take turns | 1.2 s; 3.3 s for handlers that end after 50 ms | The first second went into linking native functions, and into finding spinners one by one |
+| Link at start-up; once a crowd is proved, a stuck worker's whole queue is suspect | **0.1 to 0.5 s** | |
+| The same, with handlers that allocate 64 bytes each microsecond | 12 s, 35 s, over 60 s | Safepoints took under 10 ms. We infer the heap's lock: each waiter needs a time slice before it wakes the next |
+| While many threads allocate, a kind with four busy carriers a core starts one more each second | **0.1 to 0.4 s** | |
+
+Not chosen:
+- **A lower priority for busy carriers** (`nice`, `SCHED_IDLE`). Without a privilege it cannot be undone, and a carrier is used again.
+  The choice of cores can be undone, and also keeps a crowd within a container's CPU quota.
+- **Workers on platform threads.** A handler cannot be moved once it runs, and 100,000 that wait in `call` need virtual threads.
+- **Never starting more than a few busy handlers.** It is simpler, and it is what happens to those that allocate. But handlers that never
+  end would starve the rest of their kind.
+- **Short time slices for the watchdog** (`sched_setattr`): 607 handlers had begun after 4 s, against 541. Not worth a call that older kernels ignore.
+- **Confining all busy carriers**: 698 against 541. But seven handlers that compute on 4 cores would then use only two.
+
+## Wrong guesses
+- For many runs, only 40 spinners a second were found. We blamed the watchdog's turn on the cores, and then other programs. In fact a new
+  thread bears its creator's name for a moment, so many carriers had been filed as "not a carrier" for good.
+- The test found that the cores were never given back: the watchdog went to sleep before the watch had ended.
+
+## What remains
+- A crowd is found at about 150 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may
+  wait for that. Others do not.
+- A thousand handlers that allocate and never end do all get started, in a quarter of an hour, and the pauses come with them.
+- On one core, and on other systems than Linux, there is nowhere to confine a carrier.
+
+## A node that cannot go on
+A node that answers pings but does no work is worse than a dead one. One blocked thread of shared state kept two *other* nodes from ever becoming
+ready, and after an `OutOfMemoryError` a node without protocol threads still said that it was ready. Now a node fails if one of its own threads
+has died, or has stood still for 15 s, or if no turn has begun for as long although some were due. Under overload turns do begin, so that does not count.
+
+It leaves the network first. Closing in the usual order waits 30 s for the stuck thread, and the others would have waited too. Giving up only the names, and
+staying, was the alternative. It needs the very threads that may be stuck, and a second way to come back; a restart is a path that is tested all the time.

@@ -1,0 +1,141 @@
+package dev.troupe.verify.nodes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.Placement;
+import dev.troupe.node.Node;
+import dev.troupe.node.NodeBuilder;
+import dev.troupe.process.Pid;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that can no longer do its work says so and goes, and the others carry on. */
+class BreakdownTest {
+  private static final int FAILED = 70;
+
+  record Where(Pid<String> reply) {}
+
+  /** Making one never ends on the thread of shared state, which does so for a subscriber. */
+  record Trap(int unused) {
+    Trap {
+      if (Thread.currentThread().getName().startsWith("troupe-state")) {
+        new CompletableFuture<>().join();
+      }
+    }
+  }
+
+  static final class Fragile implements NodeProgram {
+    private static final List<long[]> HOARD = new LinkedList<>();
+    private static volatile boolean over;
+
+    @Override
+    public void configure(NodeBuilder builder) {
+      builder.messages(Where.class, Trap.class);
+    }
+
+    @Override
+    public void start(Node node, Console console) {
+      KeepAlive<Where> rooms =
+          node.keepAlive("room", _ -> (_, where) -> where.reply().send(node.id().name()));
+      console.on("start", id -> rooms.get(id.getFirst()).start(Placement.on(id.getFirst())));
+      console.on("where", id -> rooms.get(id.getFirst()).call(Where::new, Duration.ofSeconds(2)));
+      console.on("write", _ -> node.state().flag("written").enable().outcome());
+      console.on("block-state", _ -> blockState(node));
+      console.on("hold-carriers", _ -> Thread.ofPlatform().start(Fragile::holdCarriers));
+      console.on("fill-heap", _ -> fillHeap(node));
+    }
+
+    private static Object blockState(Node node) {
+      var traps = node.state().set("traps", Trap.class);
+      traps.add(new Trap(0)).join();
+      return traps.subscribe(_ -> {});
+    }
+
+    /** Blocks every carrier, and holds the lock that is needed to add more. */
+    private static void holdCarriers() {
+      try {
+        synchronized (Class.forName("dev.troupe.process.schedule.Carriers")) {
+          for (int i = 0; i < 100; i++) {
+            Thread.ofPlatform().start(() -> Thread.startVirtualThread(Fragile::pinCarrier));
+          }
+          Thread.sleep(RealNode.PATIENCE);
+        }
+      } catch (ClassNotFoundException | InterruptedException failure) {
+        throw new IllegalStateException(failure);
+      }
+    }
+
+    /** Blocking while a class is initialized keeps the carrier, and spares the machine's cores. */
+    private static void pinCarrier() {
+      NeverInitialized.use();
+    }
+
+    private static Object fillHeap(Node node) {
+      Pid<String> hog =
+          node.spawn(
+              (_, _) -> {
+                while (!over) {
+                  HOARD.add(new long[16]);
+                }
+              });
+      hog.send("go");
+      return hog;
+    }
+  }
+
+  static final class NeverInitialized {
+    static {
+      new CompletableFuture<>().join();
+    }
+
+    static void use() {}
+  }
+
+  @TempDir Path folder;
+
+  @Test
+  void aNodeWithAStuckThreadOrWithoutTurnsGivesUpItsNames() throws IOException {
+    try (var cluster = RealCluster.start(folder, 5, Fragile.class)) {
+      RealNode healthy = cluster.node(0);
+      RealNode stuck = cluster.node(3);
+      RealNode frozen = cluster.node(4);
+      healthy.ask("start n3");
+      healthy.ask("start n4");
+      assertThat(healthy.ask("where n3") + healthy.ask("where n4")).isEqualTo("n3n4");
+
+      stuck.ask("block-state");
+      frozen.submit("hold-carriers");
+
+      await()
+          .atMost(Duration.ofSeconds(40))
+          .ignoreExceptions()
+          .untilAsserted(
+              () ->
+                  assertThat(healthy.ask("where n3") + healthy.ask("where n4"))
+                      .matches("n[012]n[012]"));
+      assertThat(healthy.ask("write")).contains("Acknowledged");
+      assertThat(Files.readString(stuck.machine().log()))
+          .contains("Node n3 failed: its thread troupe-state-n3 is stuck", "Trap.<init>");
+      assertThat(Files.readString(frozen.machine().log()))
+          .contains("Node n4 failed: no process gets a turn");
+    }
+  }
+
+  @Test
+  void aNodeWhoseHeapStaysFullExitsWithoutAnyFlagOfTheJvm() {
+    try (var cluster = RealCluster.start(folder, 1, Fragile.class, "-Xmx128m")) {
+      cluster.node(0).submit("fill-heap");
+
+      assertThat(cluster.node(0).machine().jvm().awaitExit(RealNode.PATIENCE)).isEqualTo(FAILED);
+    }
+  }
+}
