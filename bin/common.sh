@@ -17,9 +17,9 @@ find_jdk() {
   fail "no JDK 25 found. Install one (https://adoptium.net, or 'sdk install java 25-tem') and set JAVA_HOME to it."
 }
 
+# Uses the machine's Maven if there is one. Otherwise the wrapper fetches it, once.
 maven() {
-  command -v mvn >/dev/null || fail "Maven is needed to build. Install it ('apt install maven', 'brew install maven')."
-  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@")
+  (cd "$root" && "$(command -v mvn || echo ./mvnw)" --batch-mode --no-transfer-progress "$@")
 }
 
 # Builds a module and what it uses, unless no source has changed since its last build.

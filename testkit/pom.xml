@@ -16,5 +16,11 @@
       <artifactId>process</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only NeedsPrivateNetwork needs it, and whoever uses that has a JUnit of their own. -->
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,12 +1,14 @@
 package dev.troupe.names.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Searches every state of {@code models/names.pml}. It needs {@code spin} and {@code gcc}. */
 class NamesModelTest {
   @TempDir Path folder;
+
+  @BeforeEach
+  void skipWithoutTheTools() throws Exception {
+    var search = new ProcessBuilder("sh", "-c", "command -v spin && command -v gcc").start();
+    assumeTrue(search.waitFor() == 0, "searching the model needs spin and gcc on the PATH");
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "-DSLOW_ANSWERS", "-DNAMESAKE"})

@@ -75,6 +75,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void aCutSparesNodesOnNoSideAndClients() {
     try (var cluster = LocalCluster.openIsolated(folder)) {
       LocalNode left = start(cluster);
@@ -92,6 +93,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void aOneWayCutLetsTheOtherWayThrough() {
     try (var cluster = LocalCluster.openIsolated(folder)) {
       LocalNode mute = start(cluster);
@@ -107,6 +109,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void lossDropsAShareOfPackets() {
     try (var cluster = LocalCluster.openIsolated(folder)) {
       LocalNode sender = start(cluster);
@@ -122,6 +125,7 @@ class LocalClusterTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void aResetReachesThePeerAndASilentKillDoesNot() {
     try (var cluster = LocalCluster.openIsolated(folder)) {
       LocalNode victim = start(cluster);

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ class BenchTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void aDeadNodesRoomsAndSessionsComeBack() {
     Invocation run = bench("node-death");
     assertThat(run.number("/last_signal_s")).isBetween(2.0, 5.0);
@@ -53,6 +55,7 @@ class BenchTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void aPartitionIsSignalledAndMended() {
     Invocation run = bench("partition");
     assertThat(run.number("/signalled")).isPositive();
@@ -62,6 +65,7 @@ class BenchTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
   void everyKindOfEventMayOverlap() {
     Invocation run = bench("every-event");
     assertThat(run.report().required("faults")).hasSize(6);

@@ -3,6 +3,7 @@ package dev.troupe.verify.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.faults.command.Faults;
 import dev.troupe.verify.faults.load.Load;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /** A short run of {@code bin/verify faults}. Its verdicts are in this test's output. */
+@NeedsPrivateNetwork
 class FaultRunTest {
   private static final int NODES = 5;
 

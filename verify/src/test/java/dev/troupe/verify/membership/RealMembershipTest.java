@@ -8,6 +8,7 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.nodes.Console;
 import dev.troupe.verify.nodes.NodeProgram;
 import dev.troupe.verify.nodes.RealCluster;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Membership in separate JVMs, with TLS, real disks and cuts that drop packets. */
+@NeedsPrivateNetwork
 class RealMembershipTest {
   /** Reports the number and a hash of each view that it sees. */
   static class Watcher implements NodeProgram {

@@ -8,6 +8,7 @@ import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A node that can no longer do its work says so and goes, and the others carry on. */
+@NeedsPrivateNetwork
 class BreakdownTest {
   private static final int FAILED = 70;
 

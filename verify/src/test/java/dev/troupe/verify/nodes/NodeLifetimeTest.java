@@ -8,11 +8,13 @@ import dev.troupe.node.Node;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** How the JVM of a real node starts and ends. */
+@NeedsPrivateNetwork
 class NodeLifetimeTest {
   static final class Mortal implements NodeProgram {
     @Override

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.nodes.RealCluster;
 import dev.troupe.verify.nodes.RealNode;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
+@NeedsPrivateNetwork
 class CommandsTest {
   private static final int LATE = Order.DEFAULT + 1;
 

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.troupe.testkit.cluster.Damage;
 import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import dev.troupe.verify.nodes.RealCluster;
 import dev.troupe.verify.nodes.RealNode;
 import java.io.IOException;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
  * P1 and P2 on real JVMs and sockets. In every test {@link Partner partners} on n0 and n1 talk
  * through a fault that strikes n1, while bystanders on n0 and n2 must notice nothing.
  */
+@NeedsPrivateNetwork
 class RemoteFaultsTest {
   private static final int CROWD =
       Runtime.getRuntime().availableProcessors() >= 4 ? 250_000 : 50_000;

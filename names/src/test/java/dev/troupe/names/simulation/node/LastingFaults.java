@@ -41,7 +41,11 @@ final class LastingFaults {
       default -> {
         List<Machine> victims = List.of(few).stream().filter(Machine::isRunning).toList();
         victims.forEach(Machine::crash);
-        repair = () -> victims.stream().filter(it -> !it.isRetired() && !it.isRunning()).forEach(Machine::start);
+        repair =
+            () ->
+                victims.stream()
+                    .filter(it -> !it.isRetired() && !it.isRunning())
+                    .forEach(Machine::start);
       }
     }
     simulation.count("lasting faults");

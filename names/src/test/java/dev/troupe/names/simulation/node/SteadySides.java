@@ -1,9 +1,9 @@
 package dev.troupe.names.simulation.node;
 
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.processes.Reachability;
-import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.view.Group;
 import java.time.Duration;
 import java.util.HashMap;

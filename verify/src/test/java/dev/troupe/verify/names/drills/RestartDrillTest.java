@@ -1,10 +1,12 @@
 package dev.troupe.verify.names.drills;
 
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Scaled down; {@code bin/verify names} runs it at full size. */
+@NeedsPrivateNetwork
 class RestartDrillTest {
   @TempDir Path folder;
 

@@ -1,10 +1,12 @@
 package dev.troupe.verify.state.real;
 
+import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The checks of {@code bin/verify state} that have no bound on time, under a lighter load. */
+@NeedsPrivateNetwork
 class RealStateTest {
   private static final int RATE = 200;
 
