@@ -4,7 +4,10 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -21,40 +24,42 @@ final class HolderChecks {
     long covers;
 
     LongPredicate mayBeHolder = _ -> true;
-    boolean asking;
+
+    /** Not empty exactly while a question is open. */
+    final Set<SendQueue> waiting = new LinkedHashSet<>(2);
   }
 
   private final Router router;
   private final Sender sender;
+  private final Consumer<SendQueue> answered;
   private final Map<String, Map<NodeId, Check>> byName = new HashMap<>(2);
 
-  HolderChecks(Router router, Sender sender) {
+  HolderChecks(Router router, Sender sender, Consumer<SendQueue> answered) {
     this.router = router;
     this.sender = sender;
+    this.answered = answered;
   }
 
   /**
-   * Whether a process's node has said that it does not hold the name. If not, the node is asked,
-   * and the sender hears of the answer. Only a question that followed the send counts, since the
-   * process may have got the name just before that.
+   * Whether the node of a queue's first receiver has said that this process does not hold the name.
+   * If not, the node is asked, and the queue is passed on once it has answered. Only a question
+   * that followed the send counts, since the process may have got the name just before that.
    */
-  boolean rulesOut(Pid<?> receiver, String name, long send) {
+  boolean rulesOut(Pid<?> receiver, String name, SendQueue queue) {
     Check check =
         byName
             .computeIfAbsent(name, _ -> new HashMap<>(2))
             .computeIfAbsent(receiver.node(), _ -> new Check());
-    boolean answered = check.covers >= send;
-    if (answered && !check.mayBeHolder.test(receiver.number())) {
+    boolean covered = check.covers >= queue.first().number();
+    if (covered && !check.mayBeHolder.test(receiver.number())) {
       return true;
     }
-    if (!check.asking) {
-      check.asking = true;
-      Runnable question = () -> ask(receiver.node(), name, check);
-      if (answered) {
-        router.after(BETWEEN_QUESTIONS, () -> sender.step(question));
-      } else {
-        question.run();
-      }
+    boolean open = !check.waiting.isEmpty();
+    check.waiting.add(queue);
+    if (!open && covered) {
+      router.after(BETWEEN_QUESTIONS, () -> sender.step(() -> ask(receiver.node(), name, check)));
+    } else if (!open) {
+      ask(receiver.node(), name, check);
     }
     return false;
   }
@@ -73,7 +78,8 @@ final class HolderChecks {
                 () -> {
                   check.covers = covers;
                   check.mayBeHolder = answer;
-                  check.asking = false;
+                  check.waiting.forEach(answered);
+                  check.waiting.clear();
                 }));
   }
 }

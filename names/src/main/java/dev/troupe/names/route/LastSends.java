@@ -12,18 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class LastSends {
   private final Router router;
   private final Sender sender;
-  private final Parked parked;
+  private final SendOrder order;
   private final Runnable finish;
 
-  /** The names that may have a running holder. Null until the sender's queue is empty. */
+  /** The names that may have a running holder. Null until the first call of advance. */
   private @Nullable Set<String> awaited;
 
   private boolean over;
 
-  LastSends(Router router, Sender sender, Parked parked, Runnable finish) {
+  LastSends(Router router, Sender sender, SendOrder order, Runnable finish) {
     this.router = router;
     this.sender = sender;
-    this.parked = parked;
+    this.order = order;
     this.finish = finish;
   }
 
@@ -31,15 +31,15 @@ final class LastSends {
     return over;
   }
 
-  /** Call this after every change, once the sender's queue is empty. */
+  /** Call this after every change, whenever all that waits is in lobbies. */
   void advance() {
     if (awaited == null) {
-      Set<String> names = new LinkedHashSet<>(parked.names());
+      Set<String> names = new LinkedHashSet<>(order.names());
       awaited = names;
-      parked.names().forEach(name -> ask(name, names));
+      order.names().forEach(name -> ask(name, names));
     }
     for (var names = awaited.iterator(); names.hasNext(); names.remove()) {
-      if (parked.contains(names.next())) {
+      if (order.waitsFor(names.next())) {
         return;
       }
     }
@@ -50,7 +50,7 @@ final class LastSends {
   }
 
   private void ask(String name, Set<String> names) {
-    if (parked.contains(name)) {
+    if (order.waitsFor(name)) {
       var _ =
           router
               .resolver

@@ -140,23 +140,16 @@ public abstract class Route<M> extends Destination<M> {
 
   /** Sends for a caller that has no {@link Sender}. */
   final void post(Mail mail, Object message, int bytes) {
-    if (!deliverIfCached(mail, message, bytes)) {
+    Binding binding = binding();
+    if (binding != null && binding.enter()) {
+      try {
+        mail.deliver(binding.holder, Author.currentNumber(), message, bytes);
+      } finally {
+        binding.leave();
+      }
+    } else {
       Sender.begin(routes.router, mail, message, bytes);
     }
-  }
-
-  /** For the sender's own thread. */
-  final boolean deliverIfCached(Mail mail, Object message, int bytes) {
-    Binding binding = binding();
-    if (binding == null || !binding.enter()) {
-      return false;
-    }
-    try {
-      mail.deliver(binding.holder, Author.currentNumber(), message, bytes);
-    } finally {
-      binding.leave();
-    }
-    return true;
   }
 
   /** Until when something that is sent now waits for the holder. */

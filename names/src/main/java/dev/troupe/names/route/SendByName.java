@@ -5,7 +5,6 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A message by name, from its send until it is delivered or dropped. Its sender's lock guards it.
@@ -15,11 +14,8 @@ final class SendByName implements Send, Parcel {
   final Route<?> route;
   final String name;
 
-  /** Whether an {@link Inquiry} is out on its behalf, while it is in its sender's queue. */
-  boolean inquiring;
-
-  /** Why such an inquiry found no holder. */
-  @Nullable Reason failure;
+  /** Whether a lobby has it, and will hand it over or fail it. */
+  boolean inLobby;
 
   private final Sender sender;
   private final long number;

@@ -9,35 +9,28 @@ import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Sequencer;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A process or thread that has messages in lobbies. While it has, all its sends pass through here.
+ * A process or thread that has sends waiting. While it has, all its sends pass through here.
  *
- * <p>Invariant: no process gets one of its sends after a later one. {@link Parked} sees to that,
- * and would drop a message sooner than deliver it late. So that it need not, a send that may be for
- * the holder of a parked message is queued here, until that message has left or the receiver's node
- * has said that it is not the holder. The queue is in order of sending. A new send goes past it
- * only if it is to a pid that nothing in the queue can be for.
- *
- * <p>The sender itself runs on meanwhile. Its death, too, waits for its last sends, unless it is
- * killed: then they are dropped, since nothing may follow the news of its death.
+ * <p>A send waits either in a lobby, for its name's holder, or here, because {@link SendOrder} says
+ * that it might overtake an older one. The sender itself runs on meanwhile. Its death waits for its
+ * last sends, unless it is killed: then they are dropped, since nothing may follow that news.
  */
 final class Sender implements Attachment, Sequencer {
-  /** Longer than a message can wait in a lobby, and so than the queue can stand still. */
+  /** Longer than a message can wait in a lobby, and so than any can wait behind it. */
   private static final long HOLD_BACK = Duration.ofSeconds(15).toNanos();
 
   final Author author;
 
   private final Router router;
-  private final Parked parked;
-  private final ArrayDeque<Send> queue = new ArrayDeque<>(0);
-  private final NameCounts queuedNames = new NameCounts();
-  private final Map<Pid<?>, Integer> queuedPids = new HashMap<>(2);
+  private final SendOrder order;
   private long sends;
+  private int inLobbies;
+
+  /** When a send last had to wait here while none did. */
   private long queuedSince;
 
   /** A fan-out is checked and charged once, not for each receiver. */
@@ -54,7 +47,7 @@ final class Sender implements Attachment, Sequencer {
   private Sender(Router router, Author author) {
     this.router = router;
     this.author = author;
-    parked = new Parked(router, new HolderChecks(router, this));
+    order = new SendOrder(router, this);
   }
 
   /** Sends by a name whose holder is not cached, for a caller that has no sender. */
@@ -78,7 +71,8 @@ final class Sender implements Attachment, Sequencer {
       step(() -> sendByName(mail, message, bytes));
       return true;
     }
-    if (!(target.bind() instanceof AnyPid<M> receiver) || goesNow(receiver.process())) {
+    if (!(target.bind() instanceof AnyPid<M> receiver)
+        || order.letsGo(++sends, null, receiver.process(), null)) {
       return false;
     }
     boolean isRemote = !receiver.node().equals(router.engine.id());
@@ -88,17 +82,19 @@ final class Sender implements Attachment, Sequencer {
       lastQueued = message;
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
-    step(() -> enqueue(new Send.ToPid(sends, receiver.process(), repeated ? 0 : bytes, delivery)));
+    step(() -> add(new Send.ToPid(sends, receiver.process(), repeated ? 0 : bytes, delivery)));
     return true;
   }
 
   @Override
   public synchronized boolean takesSignal(AnyPid<?> target, Runnable signal) {
-    boolean toItself = author.equals(new Author.AProcess(target));
-    if (retired || toItself || target.engine() != router.engine || goesNow(target)) {
+    if (retired
+        || author.equals(new Author.AProcess(target))
+        || target.engine() != router.engine
+        || order.letsGo(++sends, null, target, null)) {
       return false;
     }
-    step(() -> enqueue(new Send.ToPid(sends, target, 0, signal)));
+    step(() -> add(new Send.ToPid(sends, target, 0, signal)));
     return true;
   }
 
@@ -106,7 +102,7 @@ final class Sender implements Attachment, Sequencer {
   public void pace() {
     Wait emptied;
     synchronized (this) {
-      if (queue.isEmpty() || (queue.size() < Lobby.HIGH_MARK && !router.isCongested())) {
+      if (queued() == 0 || (queued() < Lobby.HIGH_MARK && !router.isCongested())) {
         return;
       }
       emptied = new Wait();
@@ -118,8 +114,8 @@ final class Sender implements Attachment, Sequencer {
   @Override
   public synchronized boolean hasQueuedFor(Destination<?> target) {
     return target instanceof Route<?> route
-        ? queuedNames.contains(route.name())
-        : target.bind() instanceof AnyPid<?> pid && queuedPids.containsKey(pid.process());
+        ? route.binding() != null && order.waitsFor(route.name())
+        : target.bind() instanceof AnyPid<?> pid && order.waitsFor(pid.process());
   }
 
   @Override
@@ -132,7 +128,7 @@ final class Sender implements Attachment, Sequencer {
     if (retired) {
       return false;
     }
-    step(() -> ending = new LastSends(router, this, parked, finish));
+    step(() -> ending = new LastSends(router, this, order, finish));
     return true;
   }
 
@@ -141,9 +137,16 @@ final class Sender implements Attachment, Sequencer {
     return ending != null;
   }
 
+  /** This takes the lock, so a burial waits for a delivery that has begun. */
   @Override
   public void release(Pid<?> pid, Reason reason) {
-    step(() -> dead = !(ending instanceof LastSends last && last.isOver()));
+    step(
+        () -> {
+          dead = !(ending instanceof LastSends last && last.isOver());
+          if (dead) {
+            order.all().stream().filter(send -> !isInLobby(send)).forEach(this::discard);
+          }
+        });
   }
 
   /** The number of its newest send. Hold the lock. */
@@ -151,26 +154,25 @@ final class Sender implements Attachment, Sequencer {
     return sends;
   }
 
-  /** Under the lock, so that a burial waits for a delivery that has begun. */
+  /** The holder can be sent to only during this call, since it may have been recalled already. */
   void onHolderFound(SendByName send, AnyPid<Object> holder) {
     step(
         () -> {
+          leaveLobby(send);
+          SendQueue queue = order.queueOf(send);
           if (dead) {
-            send.mail.fail(Reason.KILLED);
-          } else if (parked.isOvertaken(send, holder)) {
-            send.drop(Reason.NO_PROCESS); // It has got the name only since the send.
-          } else {
-            send.deliverTo(holder);
+            discard(send);
           }
-          unpark(send);
+          while (!queue.isEmpty() && !isInLobby(queue.first()) && goes(queue, holder)) {}
         });
   }
 
   void onNoHolder(SendByName send, Reason reason) {
     step(
         () -> {
+          leaveLobby(send);
           send.drop(reason);
-          unpark(send);
+          order.remove(send);
         });
   }
 
@@ -194,57 +196,47 @@ final class Sender implements Attachment, Sequencer {
 
   private void sendByName(Mail mail, Object message, int bytes) {
     var send = new SendByName(this, ++sends, mail, message, bytes);
-    if (!queue.isEmpty() || parked.mayShareHolderWith(send.name)) {
-      enqueue(send);
+    Binding binding = send.route.binding();
+    if (binding == null || !binding.enter()) {
+      add(send);
+      enterLobby(send, mail::refuse);
       return;
     }
     try {
-      // Whenever the holder is known, a message that cannot be encoded fails in its sender.
-      if (!send.route.deliverIfCached(mail, message, bytes)) {
-        park(send);
+      // With the holder known, a message that cannot be encoded fails in its sender.
+      if (!order.waitsFor(send.name) && order.letsGo(sends, send.name, binding.holder, null)) {
+        mail.deliver(binding.holder, author.number(), message, bytes);
+      } else {
+        binding.holder.requireSendable(message);
+        add(send);
       }
-    } catch (NameUnavailableException full) {
-      mail.refuse(full);
+    } finally {
+      binding.leave();
     }
   }
 
-  /** Gives a send to a pid its number, and tells whether it may go ahead of all that waits. */
-  private boolean goesNow(AnyPid<?> receiver) {
-    sends++;
-    return !queuedPids.containsKey(receiver)
-        && queuedNames.mayBeHeldBy(receiver, router).findAny().isEmpty()
-        && parked.letsPass(receiver, sends, queuedNames.hasRegistered());
-  }
-
-  private void enqueue(Send send) {
-    if (queue.isEmpty()) {
+  private void add(Send send) {
+    if (queued() == 0) {
       queuedSince = router.engine.nanoTime();
     }
-    queue.add(send);
-    router.charge(send);
-    switch (send) {
-      case Send.ToPid toPid -> queuedPids.merge(toPid.receiver(), 1, Integer::sum);
-      case SendByName byName -> {
-        // The holders of several names are looked for side by side.
-        if (queuedNames.add(byName.name) && byName.route.binding() == null) {
-          inquire(byName);
-        }
-      }
-    }
+    order.add(send);
+  }
+
+  /** How many sends wait here, and not in a lobby. */
+  private int queued() {
+    return order.size() - inLobbies;
   }
 
   private void advance() {
-    while (!queue.isEmpty() && leaves(queue.getFirst())) {
-      Send gone = queue.remove();
-      router.discharge(gone);
-      switch (gone) {
-        case Send.ToPid toPid ->
-            queuedPids.computeIfPresent(toPid.receiver(), (_, left) -> left > 1 ? left - 1 : null);
-        case SendByName byName -> queuedNames.remove(byName.name);
+    for (SendQueue queue; (queue = order.nextDue()) != null; ) {
+      if (!queue.isEmpty() && !isInLobby(queue.first())) {
+        switch (queue.first()) {
+          case Send.ToPid toPid -> tryFirst(queue, toPid);
+          case SendByName byName -> tryFirst(queue, byName);
+        }
       }
     }
-    parked.forgetPassesBefore(queue.isEmpty() ? Long.MAX_VALUE : queue.getFirst().number());
-    if (!queue.isEmpty()) {
+    if (queued() > 0) {
       return;
     }
     if (heldBack != null) {
@@ -255,91 +247,78 @@ final class Sender implements Attachment, Sequencer {
       last.advance();
     }
     // A process that is ending keeps its sender, which is how others can tell.
-    if (parked.isEmpty() && !retired && ending == null) {
+    if (order.size() == 0 && !retired && ending == null) {
       retired = true;
       author.detach(router.engine, this);
     }
   }
 
-  /** Sends the first of the queue on its way, or drops it. Returns false if it must wait. */
-  private boolean leaves(Send first) {
-    return switch (first) {
-      case Send.ToPid toPid -> dead || leaves(toPid);
-      case SendByName byName -> leaves(byName);
-    };
-  }
-
   /** Without a stream it is lost, as it would have been at once, and every watch has fired. */
-  private boolean leaves(Send.ToPid send) {
-    if (parked.letsFirstPass(send.receiver(), send.number())) {
+  private void tryFirst(SendQueue queue, Send.ToPid send) {
+    if (!send.receiver().isReachable()) {
+      order.remove(send);
+    } else if (order.letsGo(send.number(), null, send.receiver(), queue)) {
+      order.remove(send);
       send.delivery().run();
-      return true;
     }
-    return !send.receiver().isReachable();
   }
 
-  private boolean leaves(SendByName send) {
-    if (dead) {
-      send.mail.fail(Reason.KILLED);
-    } else if (send.failure instanceof Reason reason) {
-      send.drop(reason);
-    } else if (parked.mayShareHolderWith(send.name)) {
-      return passesParked(send);
-    } else {
+  private void tryFirst(SendQueue queue, SendByName send) {
+    Binding binding = send.route.binding();
+    if (binding != null && binding.enter()) {
       try {
-        park(send);
-      } catch (NameUnavailableException full) {
-        send.drop(full.reason());
+        goes(queue, binding.holder);
+      } finally {
+        binding.leave();
+      }
+      return;
+    }
+    for (Send each : queue.all()) {
+      if (each instanceof SendByName byName && order.isWaiting(each) && !byName.inLobby) {
+        enterLobby(byName, full -> byName.drop(full.reason()));
       }
     }
+  }
+
+  /** Delivers or drops the first send by a name, unless it must wait for an older one. */
+  private boolean goes(SendQueue queue, AnyPid<Object> holder) {
+    var send = (SendByName) queue.first();
+    if (order.isOvertaken(send, holder)) {
+      send.drop(Reason.NO_PROCESS); // It has got the name only since the send.
+    } else if (order.letsGo(send.number(), send.name, holder, queue)) {
+      send.deliverTo(holder);
+    } else {
+      return false;
+    }
+    order.remove(send);
     return true;
   }
 
-  /** A send by another name needs a known holder, and then goes as a send to that pid would. */
-  private boolean passesParked(SendByName send) {
-    Binding binding = send.route.binding();
-    if (binding == null || !binding.enter()) {
-      inquire(send);
-      return false;
-    }
-    try {
-      if (parked.isOvertaken(send, binding.holder)) {
-        send.drop(Reason.NO_PROCESS);
-      } else if (parked.letsFirstPass(binding.holder, send.number())) {
-        send.deliverTo(binding.holder);
-      } else {
-        return false;
-      }
-      return true;
-    } finally {
-      binding.leave();
-    }
-  }
-
-  private void inquire(SendByName send) {
-    if (!send.inquiring) {
-      send.inquiring = true;
-      send.route.dispatch(
-          new Inquiry(
-              send.deadline(),
-              _ -> router.engine.execute(() -> step(() -> send.inquiring = false)),
-              reason -> step(() -> send.failure = reason)));
-    }
-  }
-
-  private void park(SendByName send) {
-    parked.add(send);
-    router.charge(send);
+  private void enterLobby(SendByName send, Consumer<NameUnavailableException> ifFull) {
+    send.inLobby = true;
+    inLobbies++;
     try {
       send.route.dispatch(send);
     } catch (NameUnavailableException full) {
-      unpark(send);
-      throw full;
+      leaveLobby(send);
+      order.remove(send);
+      ifFull.accept(full);
     }
   }
 
-  private void unpark(SendByName send) {
-    parked.remove(send);
-    router.discharge(send);
+  private void leaveLobby(SendByName send) {
+    send.inLobby = false;
+    inLobbies--;
+  }
+
+  private void discard(Send send) {
+    order.remove(send);
+    if (send instanceof SendByName byName) {
+      byName.mail.fail(Reason.KILLED);
+    }
+  }
+
+  private static boolean isInLobby(Send send) {
+    return send instanceof SendByName byName && byName.inLobby;
   }
 }

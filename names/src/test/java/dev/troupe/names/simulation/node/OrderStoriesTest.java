@@ -186,6 +186,28 @@ class OrderStoriesTest {
   }
 
   @Test
+  void aSendThatMustWaitDoesNotHoldUpThoseToOthers() {
+    Behavior<Object> slow = (self, _) -> self.processes().sleep(ofSeconds(3));
+    var busy = cluster.node(0).names().keepAlive("busy", _ -> slow).get("a");
+    Pid<Object> pid = cluster.await(busy.start(Placement.NEAR_CALLER));
+    cluster.await(name(1, "desk").register(cluster.node(1).processes().spawn(listener())));
+    pid.send("work");
+    var _ = busy.stop();
+    cluster.simulation().runFor(ofMillis(100));
+
+    onSender(
+        _ -> {
+          busy.send("waits for the successor");
+          pid.send("waits for that");
+          name(0, "desk").send(1);
+          cluster.node(0).kept("room", "a").send(1);
+        });
+    cluster.simulation().runFor(ofMillis(500));
+
+    assertThat(heard).containsExactly(1, 1);
+  }
+
+  @Test
   void aSenderThatEndsDuringACutIsSeenToEndOnlyAfterItsMessageByName() {
     Pid<Object> holder = cluster.node(1).processes().spawn(listener());
     cluster.await(name(1, "desk").register(holder));

@@ -1,0 +1,169 @@
+package dev.troupe.names.route;
+
+import dev.troupe.names.wire.Keys;
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.Engine;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sender's waiting sends, in a queue for each name and each pid, and the rule for which may go.
+ * The sender's lock guards this.
+ *
+ * <p>Invariant: no process gets a send after a later one. The first send of a queue goes to a
+ * process only if no older send waits for that pid. It may go past older sends by name, but then
+ * that is noted here, and those are never handed to this process. So order does not rest on any
+ * answer from another node, which is out of date when it arrives. Answers only keep messages from
+ * being dropped: a send goes past a name only once its receiver is known not to hold that name.
+ */
+final class SendOrder {
+  private final Router router;
+  private final HolderChecks checks;
+  private final SequencedSet<Send> waiting = new LinkedHashSet<>(2);
+  private final Map<Pid<?>, SendQueue> byPid = new LinkedHashMap<>(2);
+  private final Map<String, SendQueue> byKeptName = new LinkedHashMap<>(2);
+  private final Map<String, SendQueue> byRegisteredName = new LinkedHashMap<>(2);
+
+  /** The queues whose first send may be free to go. */
+  private final SequencedSet<SendQueue> due = new LinkedHashSet<>(2);
+
+  /** For each process, the number of the last send to it that went past a send by name. */
+  private final SequencedMap<Pid<?>, Long> passes = new LinkedHashMap<>(2);
+
+  SendOrder(Router router, Sender sender) {
+    this.router = router;
+    checks = new HolderChecks(router, sender, due::add);
+  }
+
+  /** Puts a send at the end of its queue. */
+  void add(Send send) {
+    waiting.add(send);
+    SendQueue queue =
+        switch (send) {
+          case Send.ToPid toPid -> byPid.computeIfAbsent(toPid.receiver(), _ -> new SendQueue());
+          case SendByName it -> queuesLike(it.name).computeIfAbsent(it.name, _ -> new SendQueue());
+        };
+    if (queue.isEmpty()) {
+      due.add(queue);
+    }
+    queue.add(send);
+    router.charge(send);
+  }
+
+  /** The send has been delivered or dropped. */
+  void remove(Send send) {
+    SendQueue queue = queueOf(send);
+    waiting.remove(send);
+    queue.remove(send, due::add);
+    router.discharge(send);
+    if (!queue.isEmpty()) {
+      due.add(queue);
+    } else if (send instanceof Send.ToPid toPid) {
+      byPid.remove(toPid.receiver());
+    } else if (send instanceof SendByName byName) {
+      queuesLike(byName.name).remove(byName.name);
+      checks.forget(byName.name);
+    }
+    long oldest = waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().number();
+    while (!passes.isEmpty() && passes.firstEntry().getValue() < oldest) {
+      passes.pollFirstEntry();
+    }
+  }
+
+  SendQueue queueOf(Send send) {
+    return Objects.requireNonNull(
+        switch (send) {
+          case Send.ToPid toPid -> byPid.get(toPid.receiver());
+          case SendByName byName -> queuesLike(byName.name).get(byName.name);
+        });
+  }
+
+  /** A queue whose first send is worth trying, if there is one. */
+  @Nullable SendQueue nextDue() {
+    return due.isEmpty() ? null : due.removeFirst();
+  }
+
+  List<Send> all() {
+    return List.copyOf(waiting);
+  }
+
+  int size() {
+    return waiting.size();
+  }
+
+  boolean isWaiting(Send send) {
+    return waiting.contains(send);
+  }
+
+  boolean waitsFor(Pid<?> pid) {
+    return byPid.containsKey(pid);
+  }
+
+  boolean waitsFor(String name) {
+    return queuesLike(name).containsKey(name);
+  }
+
+  List<String> names() {
+    return Stream.concat(byKeptName.keySet().stream(), byRegisteredName.keySet().stream()).toList();
+  }
+
+  boolean isOvertaken(Send send, Pid<?> receiver) {
+    return passes.getOrDefault(receiver, 0L) > send.number();
+  }
+
+  /**
+   * Whether a send may go to its receiver now, in which case it must. If not, its queue comes due
+   * when that may have changed.
+   *
+   * @param name what it goes by, or null for a pid
+   * @param own the queue of which it is the first, or null if it is a new send and in none
+   */
+  boolean letsGo(long number, @Nullable String name, Pid<?> receiver, @Nullable SendQueue own) {
+    SendQueue ahead = byPid.get(receiver);
+    if (ahead != null && !ahead.hasOlderThan(number)) {
+      ahead = null;
+    }
+    // Any process may yet come to hold a registered name.
+    boolean passing = !byRegisteredName.isEmpty();
+    for (String other : namesThatMayBeHeldBy(receiver, name)) {
+      SendQueue queue = queuesLike(other).get(other);
+      if (queue != null && queue.hasOlderThan(number) && !isOvertaken(queue.last(), receiver)) {
+        passing = true;
+        ahead = own == null || !checks.rulesOut(receiver, other, own) ? queue : ahead;
+      }
+    }
+    if (ahead != null && own != null) {
+      ahead.addFollower(own);
+    } else if (ahead == null && passing) {
+      passes.putLast(receiver, number);
+    }
+    return ahead == null;
+  }
+
+  /** A kept process is born with its name, and has no other of that sort. */
+  private List<String> namesThatMayBeHeldBy(Pid<?> receiver, @Nullable String held) {
+    boolean keptToo = (held == null || !Keys.isKept(held)) && !byKeptName.isEmpty();
+    if (!keptToo && byRegisteredName.isEmpty()) {
+      return List.of();
+    }
+    if (receiver.node().equals(router.engine.id())) {
+      return router.resolver.namesOf(receiver);
+    }
+    Stream<String> kept = keptToo ? byKeptName.keySet().stream() : Stream.empty();
+    return Stream.concat(
+            byRegisteredName.keySet().stream(),
+            kept.filter(name -> Engine.mayBeBornAs(receiver, name)))
+        .toList();
+  }
+
+  private Map<String, SendQueue> queuesLike(String name) {
+    return Keys.isKept(name) ? byKeptName : byRegisteredName;
+  }
+}
