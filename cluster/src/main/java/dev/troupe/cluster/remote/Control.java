@@ -1,6 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
+import java.util.Objects;
 
 /**
  * What two sessions say to each other, apart from messages. Processes go by their numbers: {@code
@@ -14,7 +15,11 @@ sealed interface Control {
 
   record Unwatch(long to) implements Control {}
 
-  record Down(long from, Reason reason) implements Control {}
+  record Down(long from, Reason reason) implements Control {
+    public Down {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
   record Link(long from, long to) implements Control {}
 
@@ -23,11 +28,23 @@ sealed interface Control {
   /** Answers an {@link Unlink}. */
   record Unlinked(long from, long to, long id) implements Control {}
 
-  record LinkBroken(long from, long to, Reason reason) implements Control {}
+  record LinkBroken(long from, long to, Reason reason) implements Control {
+    public LinkBroken {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
-  record Exit(long from, long to, Reason reason) implements Control {}
+  record Exit(long from, long to, Reason reason) implements Control {
+    public Exit {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
-  record Terminate(long to, Reason reason) implements Control {}
+  record Terminate(long to, Reason reason) implements Control {
+    public Terminate {
+      Objects.requireNonNull(reason, "reason");
+    }
+  }
 
   /** A message between the two could not be read, or not be written. */
   record Lost(long from, long to) implements Control {}

@@ -43,6 +43,9 @@ abstract class Enrolment extends Resident {
 
   abstract boolean mayLeave();
 
+  /** Whether it has left this node for good. */
+  abstract boolean isGone();
+
   /** A start has been acknowledged, or could not be written. */
   abstract void onWritten(boolean acknowledged);
 

@@ -55,7 +55,7 @@ public final class Keeper {
     tokens = new SharedTokens(site);
     calm = new Calm(site, holder);
     bookkeeper = new Bookkeeper(site, directory, ledger);
-    reviewer = new Reviewer(site, calm);
+    reviewer = new Reviewer(site::now, calm::prevails);
     market = new Market(site, holder);
     mover = new Mover(this);
   }

@@ -1,8 +1,9 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.site.Site;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Has wards compare themselves with the ledger: those that were revived, and those whose start
@@ -11,28 +12,39 @@ import java.util.ArrayDeque;
 final class Reviewer {
   private static final long LATER = Duration.ofSeconds(5).toNanos();
   private static final int REVIEWS_AT_ONCE = 64;
+  private static final int FIRST_SWEEP = 1024;
 
   private record Postponed(Enrolment ward, long due) {}
 
-  private final Site site;
-  private final Calm calm;
+  private final LongSupplier clock;
+  private final BooleanSupplier calm;
   private final ArrayDeque<Postponed> postponed = new ArrayDeque<>();
   private int running;
+  private int nextSweep = FIRST_SWEEP;
 
-  Reviewer(Site site, Calm calm) {
-    this.site = site;
+  Reviewer(LongSupplier clock, BooleanSupplier calm) {
+    this.clock = clock;
     this.calm = calm;
   }
 
+  /** Calm may be hours away while wards come and go, so those that have gone are swept out. */
   void reviewLater(Enrolment ward) {
-    postponed.add(new Postponed(ward, site.now() + LATER));
+    if (postponed.size() >= nextSweep) {
+      postponed.removeIf(entry -> entry.ward().isGone());
+      nextSweep = FIRST_SWEEP + 2 * postponed.size();
+    }
+    postponed.add(new Postponed(ward, clock.getAsLong() + LATER));
+  }
+
+  int waiting() {
+    return postponed.size();
   }
 
   void tick() {
     while (running < REVIEWS_AT_ONCE
         && !postponed.isEmpty()
-        && postponed.getFirst().due() <= site.now()
-        && calm.prevails()) {
+        && postponed.getFirst().due() <= clock.getAsLong()
+        && calm.getAsBoolean()) {
       if (postponed.remove().ward().review(this::onReviewed)) {
         running++;
       }

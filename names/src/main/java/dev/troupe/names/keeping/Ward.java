@@ -57,6 +57,11 @@ final class Ward extends Enrolment {
   }
 
   @Override
+  boolean isGone() {
+    return phase == Simple.GONE;
+  }
+
+  @Override
   boolean isKept() {
     return isRunning()
         || phase instanceof Restart

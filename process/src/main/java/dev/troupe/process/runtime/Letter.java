@@ -1,6 +1,7 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Down;
+import dev.troupe.process.Signal;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a mailbox: a message, or a notice from the runtime, which weighs nothing. */
@@ -42,6 +43,13 @@ final class Letter {
     return content instanceof LazyMessage lazy ? lazy.get() : content;
   }
 
+  /** The signal in this letter, if it holds one. */
+  @Nullable Signal signal() {
+    Object notice = content instanceof CountedNotice counted ? counted.notice() : content;
+    return (notice != content || !isMessage()) && notice instanceof Signal signal ? signal : null;
+  }
+
+  /** Whether it counts against the bounds: a message, or a {@link CountedNotice}. */
   boolean isMessage() {
     return bytes > 0;
   }

@@ -150,9 +150,13 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     return new MailboxRoom(Math.max(1, messages), half);
   }
 
-  /** Whether a message of this weight would leave it below its high mark, and the node in calm. */
+  /**
+   * Whether a counted notice of this weight would leave it below its high mark, and the node in
+   * calm.
+   */
   final boolean hasRoomFor(int bytes) {
-    return !isCongested() && !isPastHighMark(load + ONE_MESSAGE + Letter.OVERHEAD_BYTES + bytes);
+    long overhead = ONE_MESSAGE + Letter.OVERHEAD_BYTES + CountedNotice.OVERHEAD_BYTES;
+    return !isCongested() && !isPastHighMark(load + overhead + bytes);
   }
 
   final int backlog() {
@@ -189,6 +193,15 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     if (!handOver(notice)) {
       pushAndWake(notice);
     }
+  }
+
+  /**
+   * Queues a notice that counts against the bounds, and holds something that weighs {@code bytes}.
+   */
+  @SuppressWarnings("unchecked") // It is unwrapped before the behaviour sees it.
+  final void postCounted(Object notice, int bytes) {
+    int weight = (int) Math.min(Integer.MAX_VALUE, (long) bytes + CountedNotice.OVERHEAD_BYTES);
+    deliver((M) new CountedNotice(notice), weight);
   }
 
   private void pushAndWake(Letter letter) {

@@ -5,6 +5,7 @@ import dev.troupe.process.KilledError;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.TaskThread;
 import java.lang.invoke.MethodHandles;
@@ -198,18 +199,28 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** Acts under the lock, so that a link has no effect once {@link #unlink} has returned. */
   @Override
   public final synchronized void linkBroken(AnyPid<?> other, Reason reason) {
-    if (removeLink(other)) {
-      exitFrom(other, reason);
+    if (removeLink(other) && trapsOrObeys(other, reason)) {
+      post(Letter.notice(new Exit(other, reason)));
     }
   }
 
+  /** Anybody can send any number of these, so unlike a link's they count against the mailbox. */
   @Override
-  public final synchronized void exitFrom(AnyPid<?> sender, Reason reason) {
+  public final void exitFrom(AnyPid<?> sender, Reason reason) {
+    if (trapsOrObeys(sender, reason)) {
+      postCounted(new Exit(sender, reason), Messages.weigh(reason));
+    }
+  }
+
+  /**
+   * Returns true if the process traps this exit signal. Otherwise the signal has had its effect.
+   */
+  private synchronized boolean trapsOrObeys(AnyPid<?> sender, Reason reason) {
     if (engine.isClosed()) {
       // Everyone is about to end. A supervisor must not take the first to go for a failure.
       terminate(Reason.SHUTDOWN);
     } else if (trapping) {
-      post(Letter.notice(new Exit(sender, reason)));
+      return true;
     } else if (reason != Reason.NORMAL) {
       if (!sender.node().equals(node())
           || (sender instanceof Mortal<?> local && local.isVictimOfAnotherNode())) {
@@ -217,6 +228,7 @@ abstract class Mortal<M> extends Mailbox<M> {
       }
       terminate(attached instanceof Attachment held ? held.deathBy(reason) : reason);
     }
+    return false;
   }
 
   /** The burial is a task of its own, so a chain of a million links needs no stack. */

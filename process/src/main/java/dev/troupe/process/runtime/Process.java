@@ -138,8 +138,8 @@ final class Process<M> extends Mortal<M> {
   /** A blocking receive has taken this letter. */
   void onReceived(Letter letter) {
     onActivity();
-    if (agenda != null) {
-      agenda.onHandled(letter);
+    if (agenda instanceof Agenda held) {
+      held.onHandled(letter);
     }
   }
 
@@ -151,13 +151,12 @@ final class Process<M> extends Mortal<M> {
    * From any thread. A script has no callbacks, and would never take the notice. A behaviour that
    * ignores such notices may yet become one that does not, so it gets them until they are a burden.
    */
-  @SuppressWarnings("unchecked") // It is unwrapped before the behaviour sees it.
   void tell(Undelivered undelivered) {
     Behavior<M> current = behavior;
-    var returned = new Returned(undelivered);
-    int bytes = Messages.weigh(returned);
-    if (!(current instanceof Script) && (Returned.isWantedBy(current) || hasRoomFor(bytes))) {
-      deliver((M) returned, bytes);
+    int bytes = Messages.weigh(undelivered.message());
+    if (!(current instanceof Script)
+        && (CountedNotice.wantsUndelivered(current) || hasRoomFor(bytes))) {
+      postCounted(undelivered, bytes);
     }
   }
 
@@ -229,8 +228,8 @@ final class Process<M> extends Mortal<M> {
         }
         mine.handling = letter;
         handle(letter, self);
-        if (agenda != null) {
-          agenda.afterHandler(letter);
+        if (agenda instanceof Agenda held) {
+          held.afterHandler(letter);
         }
       }
       reorder();
@@ -271,10 +270,12 @@ final class Process<M> extends Mortal<M> {
   private void handle(Letter letter, ProcessContext<M> self) throws Exception {
     if (letter.isMessage()) {
       onActivity();
-      if (letter.content instanceof Returned(Undelivered undelivered)) {
-        behavior.onUndelivered(self, undelivered);
-      } else {
+      if (!(letter.content instanceof CountedNotice(Object notice))) {
         behavior.onMessage(self, (M) letter.open());
+      } else if (notice instanceof Exit exit) {
+        behavior.onExit(self, exit);
+      } else {
+        behavior.onUndelivered(self, (Undelivered) notice);
       }
       return;
     }

@@ -206,12 +206,9 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   public Optional<Signal> receiveSignal(Predicate<? super Signal> matches, Duration timeout) {
     Letter letter =
         select(
-            candidate ->
-                !candidate.isMessage()
-                    && candidate.content instanceof Signal signal
-                    && matches.test(signal),
+            candidate -> candidate.signal() instanceof Signal signal && matches.test(signal),
             timeout);
-    return Optional.ofNullable(letter == null ? null : (Signal) letter.content);
+    return Optional.ofNullable(letter == null ? null : letter.signal());
   }
 
   @Override
@@ -279,7 +276,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @SuppressWarnings("unchecked") // Only a Pid<M> or this context puts messages there.
   private @Nullable M messageIn(Letter letter) {
     if (letter.isMessage()) {
-      return letter.content instanceof Returned ? null : (M) letter.open();
+      return letter.content instanceof CountedNotice ? null : (M) letter.open();
     }
     return letter.content instanceof ProcessTimer timer && !(timer.content instanceof Errand)
         ? (M) timer.content

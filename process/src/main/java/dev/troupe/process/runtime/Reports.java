@@ -163,9 +163,8 @@ final class Reports {
 
   private static String typeOf(Letter letter) {
     Object content = letter.content instanceof ProcessTimer timer ? timer.content : letter.content;
-    return content instanceof Errand || content instanceof Returned
-        ? "a callback"
-        : content.getClass().getName();
+    content = content instanceof CountedNotice counted ? counted.notice() : content;
+    return content instanceof Errand ? "a callback" : content.getClass().getName();
   }
 
   /** A stack overflow strikes at a different place each time, so its place tells nothing. */

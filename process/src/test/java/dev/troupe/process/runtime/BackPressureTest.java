@@ -105,6 +105,28 @@ class BackPressureTest {
     assertThat(downs.await(30, SECONDS)).isTrue();
   }
 
+  @Test
+  void aFloodOfTrappedExitCallsEndsItsReceiverLikeAFloodOfMessages() throws Exception {
+    var trapping = new CountDownLatch(1);
+    Pid<Object> receiver =
+        engine.spawn(
+            Script.of(
+                self -> {
+                  self.trapExits(true);
+                  trapping.countDown();
+                  unblock.await();
+                }),
+            TEN);
+    CompletableFuture<Reason> end = engine.whenDown(receiver);
+    assertThat(trapping.await(30, SECONDS)).isTrue();
+    for (int i = 0; i < 11; i++) {
+      assertThat(engine.isAlive(receiver)).isTrue();
+      engine.exit(receiver, Reason.SHUTDOWN);
+    }
+    assertThat(engine.isAlive(receiver)).isFalse();
+    assertThat(end.get(30, SECONDS)).isEqualTo(Reason.MAILBOX_OVERFLOW);
+  }
+
   private Pid<Object> stuck(SpawnOptions options) {
     return engine.spawn(Script.of(_ -> unblock.await()), options);
   }

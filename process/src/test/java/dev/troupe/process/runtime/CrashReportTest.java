@@ -15,10 +15,7 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.time.ManualClock;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,32 +82,32 @@ class CrashReportTest {
   }
 
   @Test
-  @SuppressWarnings("unchecked") // The wrong type is the point.
-  void aCrashThatRepeatsUntilTheJvmStripsItKeepsItsMessageAndStack() {
-    Set<String> messages = ConcurrentHashMap.newKeySet();
-    for (int round = 0; round < 10; round++) {
-      for (int i = 0; i < 10_000; i++) {
-        Pid<Object> victim = (Pid<Object>) (Pid<?>) engine.spawn(new Fragile());
-        engine.whenDown(victim).thenAccept(end -> messages.add(((Reason.Crashed) end).message()));
-        victim.send("not a Poison");
-      }
-      // A kind that has not recurred is logged in full again.
-      clock.advance(Duration.ofMinutes(1), this::settle);
+  void aCrashThatTheJvmHasStrippedGetsTheMessageAndStackOfTheMostCommonLikeOne() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      endOf(new ClassCastException("the common cause"));
     }
-    assertThat(messages).isNotEmpty().allMatch(message -> message.contains("cannot be cast to"));
-    assertThat(log.list.stream().map(ILoggingEvent::getThrowableProxy).filter(Objects::nonNull))
-        .hasSize(10)
-        .allMatch(thrown -> thrown.getStackTraceElementProxyArray().length > 0);
+    endOf(new ClassCastException("a rare cause, on another line"));
+    clock.advance(Duration.ofMinutes(1), this::settle); // So that the next is logged in full again.
+
+    assertThat(endOf(stripped()).toString()).contains("the common cause", "the JVM omitted");
+    assertThat(lines().getLast()).contains("the common cause");
+    assertThat(log.list.getLast().getThrowableProxy().getStackTraceElementProxyArray())
+        .isNotEmpty();
+  }
+
+  /** What compiled code throws in the end. When it begins to do so is not in a test's hands. */
+  private static RuntimeException stripped() {
+    var stripped = new ClassCastException();
+    stripped.setStackTrace(new StackTraceElement[0]);
+    return stripped;
   }
 
   @Test
   void aStrippedCrashWithNoneLikeItBeforeStillSaysWhereItHappened() throws Exception {
-    var stripped = new ClassCastException();
-    stripped.setStackTrace(new StackTraceElement[0]);
     Pid<Poison> victim =
         engine.spawn(
             (_, _) -> {
-              throw stripped;
+              throw stripped();
             });
     CompletableFuture<Reason> end = engine.whenDown(victim);
     victim.send(new Poison(1));

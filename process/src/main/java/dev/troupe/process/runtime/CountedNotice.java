@@ -2,14 +2,18 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Exit;
 import dev.troupe.process.Undelivered;
 
 /**
- * An {@link Undelivered} notice in its sender's mailbox. It holds a whole message, and a sender can
- * cause any number of them, so it counts against the bounds like a message. The wrapper tells it
- * from an {@code Undelivered} that somebody sent.
+ * A notice that counts against a mailbox's bounds like a message, because there can be any number
+ * of them: an {@link Undelivered}, or the {@link Exit} of an explicit exit signal. The wrapper
+ * tells it from a message that happens to be of the same type.
  */
-record Returned(Undelivered undelivered) {
+record CountedNotice(Object notice) {
+  /** What the wrapper and its notice weigh, beside the message or reason in them. */
+  static final int OVERHEAD_BYTES = 64;
+
   private static final ClassValue<Boolean> OVERRIDES =
       new ClassValue<>() {
         @Override
@@ -23,8 +27,8 @@ record Returned(Undelivered undelivered) {
         }
       };
 
-  /** Whether a behaviour does anything with such a notice. */
-  static boolean isWantedBy(Behavior<?> behavior) {
+  /** Whether a behaviour does anything with an {@link Undelivered}. */
+  static boolean wantsUndelivered(Behavior<?> behavior) {
     return OVERRIDES.get(behavior.getClass());
   }
 }
