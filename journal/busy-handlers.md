@@ -35,6 +35,8 @@ Not chosen:
 ## Wrong guesses
 - For many runs, only 40 spinners a second were found. We blamed the watchdog's turn on the cores, and then other programs. In fact a new
   thread bears its creator's name for a moment, so many carriers had been filed as "not a carrier" for good.
+- The queue of suspects first had a lock. A lock that is let go can be promised to a virtual thread that has no carrier, and the watchdog, which alone adds carriers,
+  waited behind that thread for ever. Our test passed; a program that began with cold code did not, and the new check for a node without turns reported it.
 - The test found that the cores were never given back: the watchdog went to sleep before the watch had ended.
 
 ## What remains

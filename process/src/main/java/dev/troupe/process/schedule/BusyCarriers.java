@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,7 +75,10 @@ final class BusyCarriers {
   private final BitSet allCores = threads.cores(LinuxThreads.idOfCaller());
   private final BitSet crowdedCores = new BitSet();
   private final BitSet freeCores = new BitSet();
-  private final Map<Integer, Carrier> carriers = new ConcurrentHashMap<>();
+
+  /** It has no locks, for the reason that {@link SlowTasks} gives. */
+  private final Map<Integer, Carrier> carriers = new ConcurrentSkipListMap<>();
+
   private final Set<Integer> otherThreads = new HashSet<>();
 
   /** The oldest first. */

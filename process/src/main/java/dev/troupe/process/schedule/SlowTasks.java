@@ -1,9 +1,13 @@
 package dev.troupe.process.schedule;
 
-import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,34 +20,45 @@ import org.jspecify.annotations.Nullable;
  * <p>A quick task may be here by mistake, because it came among slow ones. So that it need not wait
  * for them all, the {@linkplain Task#kind kinds} of task take turns, and within a kind the oldest
  * and the newest do.
+ *
+ * <p>The watchdog takes no lock here. A lock can be promised to a virtual thread that has no
+ * carrier, and only the watchdog could give it one.
  */
 final class SlowTasks {
   private static final long LONGEST_HOLD_NANOS = 1_000_000_000;
 
+  /** The tasks of one kind. Only the thread that has taken it out of the line takes from it. */
   private static final class Lane {
-    /** There are fewer than processes, as in a run queue. */
-    final Deque<Task> tasks = new ArrayDeque<>();
+    final Class<?> kind;
 
+    /** There are fewer than processes, as in a run queue. */
+    final Deque<Task> tasks = new ConcurrentLinkedDeque<>();
+
+    final AtomicBoolean inLine = new AtomicBoolean();
     private boolean oldestNext;
     private long lastTaken = System.nanoTime();
 
-    Task take() {
-      Task next = oldestNext ? tasks.removeFirst() : tasks.removeLast();
-      oldestNext = !oldestNext;
-      lastTaken = System.nanoTime();
-      return next;
+    Lane(Class<?> kind) {
+      this.kind = kind;
     }
 
-    /** Handlers that never end must not keep the rest of their kind waiting for ever. */
-    boolean isOverdue() {
-      return System.nanoTime() - lastTaken > LONGEST_HOLD_NANOS;
+    /** Even if handlers of this kind never end, the rest are not held back for ever. */
+    @Nullable Task take() {
+      long now = System.nanoTime();
+      if (BusyCarriers.hasEnoughOf(kind) && now - lastTaken < LONGEST_HOLD_NANOS) {
+        return null;
+      }
+      lastTaken = now;
+      oldestNext = !oldestNext;
+      return oldestNext ? tasks.pollFirst() : tasks.pollLast();
     }
   }
 
   private final Scheduler scheduler;
   private final int mostStarting;
-  private final SequencedMap<Class<?>, Lane> lanes = new LinkedHashMap<>();
-  private int starting;
+  private final Map<Class<?>, Lane> lanes = new ConcurrentHashMap<>();
+  private final Queue<Lane> line = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger starting = new AtomicInteger();
 
   SlowTasks(Scheduler scheduler, int mostStarting) {
     this.scheduler = scheduler;
@@ -52,41 +67,40 @@ final class SlowTasks {
 
   void add(Task task) {
     scheduler.onBusy();
-    synchronized (this) {
-      lanes.computeIfAbsent(task.kind(), _ -> new Lane()).tasks.addLast(task);
-    }
+    Lane lane = lanes.get(task.kind());
+    lane = lane != null ? lane : lanes.computeIfAbsent(task.kind(), Lane::new);
+    lane.tasks.addLast(task);
+    lineUp(lane);
     startMore();
   }
 
   /** One of the threads has got a carrier. */
   void onRunning() {
-    synchronized (this) {
-      starting--;
-    }
+    starting.decrementAndGet();
     startMore();
   }
 
   /** The watchdog calls this too, for the kinds that were held back. */
   void startMore() {
-    for (Task next; (next = takeNext()) != null; ) {
-      new Worker(scheduler, next).start();
+    int untried = lanes.size();
+    for (Lane lane;
+        untried > 0 && starting.get() < mostStarting && (lane = line.poll()) != null; ) {
+      Task next = lane.take();
+      if (next != null) {
+        starting.incrementAndGet();
+      }
+      lane.inLine.set(false);
+      lineUp(lane);
+      if (next != null) {
+        new Worker(scheduler, next).start();
+      }
+      untried = next != null ? lanes.size() : untried - 1;
     }
   }
 
-  private synchronized @Nullable Task takeNext() {
-    for (int untried = lanes.size(); untried > 0 && starting < mostStarting; untried--) {
-      var first = lanes.pollFirstEntry();
-      Lane lane = first.getValue();
-      boolean held = BusyCarriers.hasEnoughOf(first.getKey()) && !lane.isOverdue();
-      Task next = held ? null : lane.take();
-      if (!lane.tasks.isEmpty()) {
-        lanes.putLast(first.getKey(), lane);
-      }
-      if (next != null) {
-        starting++;
-        return next;
-      }
+  private void lineUp(Lane lane) {
+    if (!lane.tasks.isEmpty() && lane.inLine.compareAndSet(false, true)) {
+      line.add(lane);
     }
-    return null;
   }
 }
