@@ -20,6 +20,7 @@
     <module>cluster</module>
     <module>state</module>
     <module>names</module>
+    <module>topics</module>
     <module>node</module>
     <module>testkit</module>
     <module>tidewire</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.troupe</groupId>
-      <artifactId>names</artifactId>
+      <artifactId>topics</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,6 +8,9 @@ open module dev.troupe.names {
   requires org.slf4j;
 
   exports dev.troupe.names;
+  exports dev.troupe.names.resource to
+      dev.troupe.topics,
+      dev.troupe.node;
   exports dev.troupe.names.runtime to
       dev.troupe.node;
 }

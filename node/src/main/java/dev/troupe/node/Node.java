@@ -9,6 +9,7 @@ import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
+import dev.troupe.topics.PubSub;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
  * cluster has removed it. It then logs why and stops; see {@link NodeBuilder#onFailure}. A node
  * keeps the JVM alive until it is closed. On SIGTERM it drains and closes.
  */
-public interface Node extends Processes, Names, AutoCloseable {
+public interface Node extends Processes, Names, PubSub, AutoCloseable {
   /** Starts a node on its own, which opens no port and keeps nothing when it stops. */
   static Node start() {
     return builder().start();

@@ -23,6 +23,9 @@ import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Topics;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.time.Duration;
@@ -163,6 +166,20 @@ final class RunningNode implements Node {
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
     return parts.names.singleton(name, factory, options);
+  }
+
+  @Override
+  public <E> Topics<E> topics(String kind, Class<E> type) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <M, E> EntityTopics<M, E> entityTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

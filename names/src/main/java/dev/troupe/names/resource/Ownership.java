@@ -1,0 +1,19 @@
+package dev.troupe.names.resource;
+
+/** One hold on a name, as its {@link Resource} sees it. Thread-safe. */
+public interface Ownership {
+  /** The id of the kept process. */
+  String id();
+
+  /** Whether no other node can hold the name just now. */
+  boolean isValid();
+
+  /**
+   * The resource can be used, so the process may run. It calls this once, within a bounded time,
+   * and may do so before {@link Resource.Factory#onHeld} returns.
+   */
+  void onReady();
+
+  /** {@link Resource#needsName} may have turned false. It is asked again before the name goes. */
+  void onUnused();
+}

@@ -1,0 +1,34 @@
+package dev.troupe.names.resource;
+
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.NodeId;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** How another module keeps {@linkplain Resource resources} with names. Thread-safe. */
+public interface Resources {
+  /**
+   * Declares a kind of kept process, each name of which has a resource. The behaviour is made
+   * inside the new process, from the resource of the hold that it runs under.
+   */
+  <M, R extends Resource> KeepAlive<M> keepAlive(
+      String kind,
+      Resource.Factory<R> resources,
+      Function<R, ? extends Behavior<M>> behaviors,
+      KeepAliveOptions options);
+
+  /**
+   * Finds the node that holds a name, and so has its resource. If none does, one is made to take
+   * the name, but this starts no process that would not run otherwise. Those who ask are served at
+   * a pace, and waiting through a partition costs nothing.
+   *
+   * @param likely the heir of a move, which is asked first
+   * @return a node that held the name a moment ago; nothing if none was found in about a minute, or
+   *     this node is closed. It completes on a worker.
+   */
+  CompletableFuture<Optional<NodeId>> locate(String kind, String id, @Nullable NodeId likely);
+}

@@ -1,0 +1,50 @@
+package dev.troupe.topics;
+
+import dev.troupe.process.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a subscriber is told. Messages come once and in order, with a {@link Gap} before every hole.
+ * That order holds within one subscription, and not between it and what the entity sends directly.
+ */
+public sealed interface Event<E> {
+  /** The topic's id. */
+  String topic();
+
+  /** One message, with its publisher's key if it had one. */
+  record Published<E>(String topic, Position position, @Nullable Key key, E message)
+      implements Event<E>, Update<E> {}
+
+  /**
+   * The subscriber has caught up, at this position. It comes after the subscription's first replay,
+   * and again after each {@link Suspended} or {@link Gap}.
+   */
+  record Live<E>(String topic, Position position) implements Event<E> {}
+
+  /**
+   * The topic's owner is out of reach. It comes within 5 s. Nothing has been lost so far, and what
+   * is published meanwhile will be fetched.
+   */
+  record Suspended<E>(String topic, Reason reason) implements Event<E>, Update<E> {}
+
+  /**
+   * Messages may have been missed for good. All that is still retained follows.
+   *
+   * @param position the subscriber's new one. The next message is the one after it.
+   */
+  record Gap<E>(String topic, Position position, Cause cause) implements Event<E> {}
+
+  /** Why there is a gap. */
+  enum Cause {
+    /** The messages are retained no longer. */
+    EVICTED,
+    /**
+     * The position's epoch is not the topic's. It has been lost, or the position is not genuine.
+     */
+    NEW_EPOCH,
+    /** The position is past the topic's newest message, or before the subscriber's limit. */
+    INVALID_POSITION,
+    /** This node cannot decode the message at the gap's position. It logs why. */
+    UNREADABLE
+  }
+}

@@ -1,0 +1,47 @@
+package dev.troupe.topics;
+
+import java.util.HexFormat;
+
+/**
+ * A place in a topic: that of a message, or for offset 0 the place before the first.
+ *
+ * @param epoch a random number that stands for an unbroken run of the topic. It changes only if the
+ *     owner's node or lease is lost, or if nobody has used the topic for as long as messages are
+ *     retained.
+ * @param offset counts the messages of the epoch, without holes
+ */
+public record Position(long epoch, long offset) {
+  private static final int EPOCH_DIGITS = 16;
+
+  /** Refuses a negative offset. */
+  public Position {
+    if (offset < 0) {
+      throw new IllegalArgumentException("An offset cannot be negative, as " + offset + " is");
+    }
+  }
+
+  /**
+   * Reads what {@link #toString} has written.
+   *
+   * @throws IllegalArgumentException if it is anything else
+   */
+  public static Position parse(String text) {
+    if (text.length() > EPOCH_DIGITS + 1 && text.charAt(EPOCH_DIGITS) == '-') {
+      try {
+        return new Position(
+            HexFormat.fromHexDigitsToLong(text, 0, EPOCH_DIGITS),
+            Long.parseLong(text, EPOCH_DIGITS + 1, text.length(), 10));
+      } catch (IllegalArgumentException _) {
+        // Reported below.
+      }
+    }
+    throw new IllegalArgumentException(
+        "A position looks like 9f3c2a7b10e4d586-42. Pass back one that the topic has given");
+  }
+
+  /** For clients to keep, such as {@code 9f3c2a7b10e4d586-42}. */
+  @Override
+  public String toString() {
+    return HexFormat.of().toHexDigits(epoch) + "-" + offset;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.troupe.topics;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import java.util.List;
+
+/**
+ * One process's positions in any number of topics of a kind. It turns the {@linkplain Update
+ * updates} that a forwarder passes on into {@linkplain Event events}, and fetches what is missing
+ * straight from each topic. Use it only inside that process's handlers.
+ */
+public interface Reader<E> {
+  /**
+   * Begins to read a topic, unless it does so already. Nothing happens until an update of that
+   * topic comes; see {@link Feed#repeatHead}.
+   */
+  void add(String topic, From from);
+
+  /** Forgets a topic and its position. Its updates are ignored from now on. */
+  void remove(String topic);
+
+  /** Whether the topic has been added, and not removed since. */
+  boolean contains(String topic);
+
+  /** The topics that it reads, in no order. */
+  List<String> topics();
+
+  /** Takes an update, and gives {@code then} the events that follow from it, often exactly one. */
+  void onUpdate(Update<E> update, Context.Callback<Event<E>> then) throws Exception;
+
+  /** The forwarder has been lost. Each topic is suspended until the next forwarder speaks of it. */
+  void suspendAll(Reason reason, Context.Callback<Event<E>> then) throws Exception;
+}

@@ -1,0 +1,20 @@
+package dev.troupe.topics;
+
+/** How a request to publish has ended. */
+public sealed interface Receipt {
+  /**
+   * It has this position.
+   *
+   * @param repeat whether an earlier request with the same key had published it
+   */
+  record Accepted(Position position, boolean repeat) implements Receipt {}
+
+  /** It was not published, because this node or the topic is too far behind. Try again later. */
+  record Overloaded() implements Receipt {}
+
+  /** It was not published, because the entity {@linkplain Publisher#reject would not}. */
+  record Rejected(String why) implements Receipt {}
+
+  /** No answer came in time, so it may or may not be published. Try again with the same key. */
+  record Unconfirmed() implements Receipt {}
+}

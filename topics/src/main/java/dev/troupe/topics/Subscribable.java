@@ -1,0 +1,46 @@
+package dev.troupe.topics;
+
+import dev.troupe.process.Pid;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What subscribers see of a topic. None of it starts the topic's entity. Thread-safe. */
+public interface Subscribable<E> {
+  /** The id that was passed to {@link TopicKind#get}. */
+  String id();
+
+  /**
+   * Sends a process of this node the topic's {@linkplain Event events}, until it dies or cancels.
+   * It is attached again by itself after any crash, move or cut. A subscriber that falls behind
+   * does not overflow: it is served from the retained messages, at its own pace.
+   *
+   * @param toMessage runs in the subscriber. Where subscribers share the function object, they may
+   *     share its result.
+   */
+  <M> Subscription subscribe(
+      Pid<M> subscriber, From from, Function<Event<E>, ? extends M> toMessage);
+
+  /**
+   * Sends a process of this node the topic's unchecked {@linkplain Update updates}, for it to pass
+   * on to other processes, on any node. Each of those puts them through a {@link Reader}, which
+   * holds the position and fetches what is missing. So the forwarder keeps nothing, and may crash
+   * or move.
+   */
+  <M> Feed feed(Pid<M> forwarder, Function<Update<E>, ? extends M> toMessage);
+
+  /**
+   * The position of the newest message that has reached this node. Store it when somebody is
+   * allowed in, and pass it to {@link From#notBefore}.
+   *
+   * @return fails with {@link TopicUnavailableException} within 5 s if the owner is out of reach
+   */
+  CompletableFuture<Position> head();
+
+  /**
+   * Asks the subscribing nodes who has a subscription or a feed just now.
+   *
+   * @param limit the most names to list, up to 10,000
+   * @return fails with {@link TopicUnavailableException} within 5 s if the owner is out of reach
+   */
+  CompletableFuture<Subscribers> subscribers(int limit);
+}

@@ -1,0 +1,16 @@
+package dev.troupe.topics;
+
+import dev.troupe.process.NodeId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands for one {@linkplain EntityTopic#submit request to publish}. It travels in the entity's
+ * message, and says where the receipt goes.
+ */
+public record Ticket(NodeId node, long number, @Nullable Key key) {
+  /** Only the library makes tickets. */
+  public Ticket {
+    Objects.requireNonNull(node, "node");
+  }
+}

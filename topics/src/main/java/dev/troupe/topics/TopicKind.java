@@ -1,0 +1,23 @@
+package dev.troupe.topics;
+
+import dev.troupe.names.Names;
+import dev.troupe.process.Pid;
+import java.util.function.Function;
+
+/** The topics of one kind, whose messages are of type {@code E}. */
+public interface TopicKind<E> {
+  /**
+   * The topic for an id. This starts nothing.
+   *
+   * @throws IllegalArgumentException if the id is empty or longer than {@link Names#MAX_LENGTH}
+   */
+  Subscribable<E> get(String id);
+
+  /**
+   * Makes a reader for a process of this node that is sent another's {@linkplain Subscribable#feed
+   * feeds}.
+   *
+   * @param toMessage wraps what the reader fetches, as the feeds' function does
+   */
+  <M> Reader<E> reader(Pid<M> process, Function<Update<E>, ? extends M> toMessage);
+}

@@ -1,0 +1,11 @@
+package dev.troupe.topics;
+
+/** A topic's owner could not be reached in time. */
+public final class TopicUnavailableException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** With a message that says what happened. */
+  public TopicUnavailableException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.troupe.topics;
+
+import dev.troupe.process.Reason;
+import java.util.List;
+
+/**
+ * What a {@link Feed} brings, and what a {@link Reader} fetches. Updates may be missing or
+ * repeated. An application only passes them on, until a reader turns them into {@linkplain Event
+ * events}.
+ */
+public sealed interface Update<E>
+    permits Event.Published,
+        Event.Suspended,
+        Update.Head,
+        Update.Unreadable,
+        Update.Page,
+        Update.Delayed {
+  /** The topic's id. */
+  String topic();
+
+  /** The owner is within reach, and this is the position of its newest message. */
+  record Head<E>(String topic, Position position) implements Update<E> {}
+
+  /** Stands for a message that could not be decoded. */
+  record Unreadable<E>(String topic, Position position) implements Update<E> {}
+
+  /**
+   * The answer to a fetch.
+   *
+   * @param after the position before the first message
+   * @param head the offset of the owner's newest message
+   * @param messages each is {@link Event.Published} or {@link Unreadable}
+   */
+  record Page<E>(String topic, Position after, long head, List<Update<E>> messages)
+      implements Update<E> {}
+
+  /** A fetch has to wait, since the owner is out of the reader's reach. */
+  record Delayed<E>(String topic, Reason reason) implements Update<E> {}
+}
