@@ -69,6 +69,14 @@ public final class Directory {
     return resident.candidacy == null && resident.hold != null && holder.isValid(resident.hold);
   }
 
+  /** Passes a name that has been won to another resident, with no break in the hold. */
+  public void replace(Resident resident, Resident next) {
+    residents.put(next.name(), next);
+    next.hold = resident.hold();
+    resident.hold = null;
+    next.hold.passTo(next);
+  }
+
   /** Stops claiming or holding. No process may act under the name any more. */
   public void remove(Resident resident, Parting parting) {
     residents.remove(resident.name(), resident);

@@ -121,6 +121,7 @@ final class Lookup {
       case Answer.Here(long process) -> finish(new Sighting.Found(node, process));
       case Answer.GivenUp(var reason) -> finish(new Sighting.GivenUp(node, reason));
       case Plain.BUSY -> finish(new Sighting.Busy(node));
+      case Plain.DORMANT -> finish(new Sighting.Dormant(node));
       case Plain.NO -> {
         denied.add(node);
         vacancies += Collections.frequency(named, node);

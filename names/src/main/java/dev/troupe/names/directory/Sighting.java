@@ -11,6 +11,7 @@ public sealed interface Sighting {
     return switch (this) {
       case Found found -> Optional.of(found.node());
       case Busy busy -> Optional.of(busy.node());
+      case Dormant dormant -> Optional.of(dormant.node());
       case GivenUp givenUp -> Optional.of(givenUp.node());
       case Vacant _, Unsure _ -> Optional.empty();
     };
@@ -21,6 +22,9 @@ public sealed interface Sighting {
 
   /** That node has the name, but no process to offer just now. */
   record Busy(NodeId node) implements Sighting {}
+
+  /** That node keeps the name for its resource, and runs no process under it. */
+  record Dormant(NodeId node) implements Sighting {}
 
   /** That node has the name of a kept process which exceeded its restart limit. */
   record GivenUp(NodeId node, Reason reason) implements Sighting {}

@@ -1,7 +1,7 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.resource.Release;
 import dev.troupe.names.wire.Answer;
-import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
@@ -91,7 +91,7 @@ final class Departure implements Phase {
 
   /** The summons goes after the release, or the heir would find the name taken. */
   private void handOver(NodeId node) {
-    ward.leave(Parting.ABANDON, new Answer.Elsewhere(node));
+    ward.leave(Parting.ABANDON, new Answer.Elsewhere(node), new Release.Moved(node));
     var summon = new Question.Summon(ward.name(), Purpose.REVIVE);
     keeper.site.soon(() -> keeper.site.tell(node, summon));
     then.accept(true);
@@ -100,8 +100,7 @@ final class Departure implements Phase {
   /** The ledger goes first, so that whoever wins the name next finds the process stopped. */
   private void forget(boolean removed) {
     if (!over) {
-      keeper.directory.forget(ward, forgotten -> then.accept(removed && forgotten));
-      ward.onGone(Plain.NO);
+      ward.forget(forgotten -> then.accept(removed && forgotten));
     }
   }
 }

@@ -57,13 +57,12 @@ abstract class Enrolment extends Resident {
     return proven;
   }
 
-  /** It runs again, because the replicas were sure of it. */
+  /** The replicas were sure of it. */
   final void onRemembered() {
     proven = true;
-    onRevived(0);
   }
 
-  /** It runs again, because of the start with this stamp. */
+  /** It runs again, because of the start with this stamp; or 0 if the replicas were sure. */
   final void onRevived(long start) {
     stamp = start;
     hasPast = true;
@@ -119,7 +118,7 @@ abstract class Enrolment extends Resident {
   }
 
   /** Compares itself with the ledger, and returns false if there is no need. */
-  final boolean review(Runnable then) {
+  boolean review(Runnable then) {
     if (!needsReview()) {
       return false;
     }

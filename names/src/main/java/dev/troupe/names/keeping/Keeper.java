@@ -98,6 +98,11 @@ public final class Keeper {
     }
   }
 
+  /** Whether this node holds the name, and has its resource. */
+  public boolean hasResource(String name) {
+    return directory.get(name) instanceof Ward ward && ward.hasResource() && directory.holds(ward);
+  }
+
   /** Whether any kept process runs here. */
   public boolean runsAny() {
     return kinds.values().stream().anyMatch(kind -> kind.running() > 0);
@@ -190,6 +195,10 @@ public final class Keeper {
 
   private void summon(String name, Ward.Summons summons) {
     Kind kind = kinds.get(Keys.kind(name));
+    if (summons.purpose() == Purpose.LOCATE && (kind == null || kind.resources == null)) {
+      summons.asker().reply(Plain.UNSURE);
+      return;
+    }
     Resident resident = directory.get(name);
     if (resident == null && kind != null && !draining) {
       resident = new Ward(this, kind, name);
@@ -197,6 +206,8 @@ public final class Keeper {
     }
     if (!(resident instanceof Ward ward)) {
       summons.asker().reply(Plain.UNSURE);
+    } else if (summons.purpose() == Purpose.LOCATE && ward.hasResource()) {
+      summons.asker().reply(directory.holds(ward) ? Plain.YES : Plain.UNSURE);
     } else if (summons.purpose() != Purpose.REVIVE) {
       ward.summon(summons);
       if (summons.purpose() == Purpose.USE) {
@@ -213,6 +224,8 @@ public final class Keeper {
       asker.reply(Plain.YES);
     } else if (heir == null || !market.hosts(heir, ward.kind.name)) {
       asker.reply(Plain.NO);
+    } else if (!ward.mayMove()) {
+      asker.reply(Plain.UNSURE);
     } else {
       ward.moveTo(heir, () -> {}, moved -> asker.reply(moved ? Plain.YES : Plain.UNSURE));
     }
@@ -250,6 +263,8 @@ public final class Keeper {
   private static void closeIfRunning(Ward ward, Duration timeout) {
     if (ward.isKept() && ward.mayLeave()) {
       ward.close(timeout);
+    } else if (ward.hasResource() && ward.mayLeave()) {
+      ward.onLost();
     }
   }
 

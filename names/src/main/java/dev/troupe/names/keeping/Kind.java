@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartBudget;
 import java.util.Collections;
@@ -10,12 +11,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A kind of kept process that this node has declared. */
 public final class Kind {
   final String name;
   final KeepAliveOptions options;
   final Worker.Factory factory;
+
+  /** Null unless each name of this kind has a resource. */
+  final Resource.@Nullable Factory<?> resources;
 
   /** Nobody may ever use a singleton, so after a rest it starts by itself. */
   final boolean isSingleton;
@@ -33,11 +38,13 @@ public final class Kind {
       KeepAliveOptions options,
       boolean isSingleton,
       Worker.Factory factory,
+      Resource.@Nullable Factory<?> resources,
       Consumer<Escalation> owner) {
     this.isSingleton = isSingleton;
     this.name = name;
     this.options = options;
     this.factory = factory;
+    this.resources = resources;
     this.owner = owner;
     restarts = new RestartQueue(factory);
     budget = new RestartBudget(options.limitForAll());
@@ -56,6 +63,11 @@ public final class Kind {
   /** How often one has been given up on this node. Thread-safe. */
   public long escalations() {
     return escalations.get();
+  }
+
+  /** Whether no other node still needs something from this kind's resources here. */
+  boolean isDrained() {
+    return resources == null || resources.isDrained();
   }
 
   void onGivenUp(String id, Reason reason) {

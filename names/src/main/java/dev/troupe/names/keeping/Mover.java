@@ -116,7 +116,7 @@ final class Mover {
     }
     keeper
         .wards(share.kind())
-        .filter(Ward::isRunning)
+        .filter(ward -> ward.isRunning() && ward.mayMove())
         .limit(count)
         .forEach(ward -> planned.add(new Move(ward, heir)));
   }
@@ -127,7 +127,7 @@ final class Mover {
         .wards()
         .filter(ward -> keeper.market.heir(ward.name()) != null)
         .forEach(ward -> planned.add(new Move(ward, null)));
-    if (planned.isEmpty()) {
+    if (planned.isEmpty() && keeper.kinds().stream().allMatch(Kind::isDrained)) {
       awaitingDrain.forEach(Runnable::run);
       awaitingDrain.clear();
     }
@@ -138,7 +138,7 @@ final class Mover {
     while (moving < MOVES_AT_ONCE && !planned.isEmpty()) {
       Move move = planned.remove();
       Ward ward = move.ward();
-      if (!ward.mayLeave()) {
+      if (!ward.mayMove()) {
         continue;
       }
       NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());

@@ -1,9 +1,17 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.lock.Memory;
 import dev.troupe.process.Reason;
 
 /** Where a {@link Ward} is in its life. */
-sealed interface Phase permits Phase.Simple, Phase.Failed, Passivation, Restart, Departure {
+sealed interface Phase
+    permits Phase.Simple,
+        Phase.Preparing,
+        Phase.Dormant,
+        Phase.Failed,
+        Passivation,
+        Restart,
+        Departure {
   /** The phases that need no state of their own. */
   enum Simple implements Phase {
     CLAIMING,
@@ -11,6 +19,17 @@ sealed interface Phase permits Phase.Simple, Phase.Failed, Passivation, Restart,
     VERIFYING,
     RUNNING,
     GONE
+  }
+
+  /** The name is won, but its resource is not ready. The replicas remembered {@code memory}. */
+  record Preparing(Memory memory) implements Phase {}
+
+  /** No process runs, and the name is held for its resource. The next use starts the process. */
+  enum Dormant implements Phase {
+    /** The process has ended here, or the ledger has no start of it. */
+    CERTAIN,
+    /** The ledger could not be read or believed, so the process may yet have to be revived. */
+    IN_DOUBT
   }
 
   /**

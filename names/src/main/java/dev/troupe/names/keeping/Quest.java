@@ -24,6 +24,7 @@ final class Quest<T> {
   private final Consumer<Quest<T>> attempt;
   private final Consumer<T> then;
   private final Host.Scheduled timeout;
+  private int attempts;
   private int failures;
   private int redirects;
   private boolean done;
@@ -39,7 +40,7 @@ final class Quest<T> {
   /** Runs {@code attempt}, which must lead to {@link #finish} or {@link #retry}. */
   static <T> void start(
       Site site, Duration patience, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
-    attempt.accept(new Quest<>(site, patience, otherwise, attempt, then));
+    new Quest<>(site, patience, otherwise, attempt, then).attemptUnlessDone();
   }
 
   /** Asks {@code node}, and then whichever node that one points to. Retries if there is none. */
@@ -77,12 +78,17 @@ final class Quest<T> {
     }
   }
 
+  boolean isFirstAttempt() {
+    return attempts == 1;
+  }
+
   boolean isDone() {
     return done;
   }
 
   private void attemptUnlessDone() {
     if (!done) {
+      attempts++;
       attempt.accept(this);
     }
   }

@@ -7,6 +7,7 @@ import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
@@ -62,6 +63,27 @@ public final class Seeker {
         patience,
         new Sighting.Unsure(),
         quest -> lookUp(quest, name, true, found -> use(quest, name, placement, found)),
+        then);
+  }
+
+  /**
+   * Finds the node that has a name's resource, and has one take the name if none holds it.
+   *
+   * @param likely is asked first
+   */
+  public void locate(
+      String name, Placement placement, @Nullable NodeId likely, Consumer<Optional<NodeId>> then) {
+    Quest.start(
+        site,
+        PATIENCE,
+        Optional.empty(),
+        quest -> {
+          if (likely != null && quest.isFirstAttempt() && market.hosts(likely, Keys.kind(name))) {
+            askToHold(quest, likely, name);
+          } else {
+            lookUp(quest, name, false, found -> locate(quest, name, placement, found));
+          }
+        },
         then);
   }
 
@@ -146,18 +168,46 @@ public final class Seeker {
       // Only its own node knows whether it has rested.
       case Sighting.GivenUp(NodeId node, _) -> summon(quest, node, name, Purpose.USE);
       case Sighting.Busy(NodeId node) -> summon(quest, node, name, Purpose.USE);
-      case Sighting.Vacant(boolean orphan, _) ->
-          summon(
-              quest, orphan ? market.heir(name) : market.place(name, placement), name, Purpose.USE);
+      case Sighting.Dormant(NodeId node) -> summon(quest, node, name, Purpose.USE);
+      case Sighting.Vacant vacant ->
+          summon(quest, hostFor(name, placement, vacant), name, Purpose.USE);
       case Sighting.Unsure _ -> quest.retry();
     }
+  }
+
+  private void locate(
+      Quest<Optional<NodeId>> quest, String name, Placement placement, Sighting sighting) {
+    if (sighting instanceof Sighting.Vacant vacant) {
+      askToHold(quest, hostFor(name, placement, vacant), name);
+    } else if (sighting instanceof Sighting.Busy(NodeId node)) {
+      askToHold(quest, node, name); // It may not have won yet.
+    } else {
+      quest.finish(sighting.host());
+    }
+  }
+
+  private @Nullable NodeId hostFor(String name, Placement placement, Sighting.Vacant vacant) {
+    return vacant.orphan() ? market.heir(name) : market.place(name, placement);
+  }
+
+  private static void askToHold(Quest<Optional<NodeId>> quest, @Nullable NodeId host, String name) {
+    quest.ask(
+        host,
+        new Question.Summon(name, Purpose.LOCATE),
+        (node, answer) -> {
+          if (answer == Plain.YES) {
+            quest.finish(Optional.of(node));
+          } else {
+            quest.retry();
+          }
+        });
   }
 
   private static void move(
       Quest<Optional<Boolean>> quest, String name, String heir, Sighting sighting) {
     switch (sighting) {
       case Sighting.Found found -> askYesOrNo(quest, found.node(), new Question.Move(name, heir));
-      case Sighting.GivenUp _ -> quest.finish(Optional.of(false));
+      case Sighting.GivenUp _, Sighting.Dormant _ -> quest.finish(Optional.of(false));
       case Sighting.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
           quest.finish(Optional.of(false));
       case Sighting.Vacant _, Sighting.Busy _, Sighting.Unsure _ -> quest.retry();

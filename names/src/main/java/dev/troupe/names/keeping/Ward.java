@@ -4,9 +4,13 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
+import dev.troupe.names.keeping.Phase.Dormant;
 import dev.troupe.names.keeping.Phase.Failed;
+import dev.troupe.names.keeping.Phase.Preparing;
 import dev.troupe.names.keeping.Phase.Simple;
 import dev.troupe.names.lock.Memory;
+import dev.troupe.names.resource.Release;
+import dev.troupe.names.resource.Resource;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -29,11 +33,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
  * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
  * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
- * cluster or if a majority remembers the same.
+ * cluster or if a majority remembers the same. With none of these reasons it gives up the name, or
+ * is {@link Dormant} if the name's resource needs it.
  */
 final class Ward extends Enrolment {
   /** Somebody who waits to hear that the process runs. */
   record Summons(Asker asker, Purpose purpose) {}
+
+  private static final Duration BETWEEN_CONSULTATIONS = Duration.ofSeconds(1);
 
   final Kind kind;
 
@@ -46,6 +53,7 @@ final class Ward extends Enrolment {
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
   private @Nullable List<Summons> waiting;
+  private @Nullable ResourceHold resourceHold;
 
   Ward(Keeper keeper, Kind kind, String name) {
     super(keeper, name);
@@ -70,7 +78,19 @@ final class Ward extends Enrolment {
 
   @Override
   boolean mayLeave() {
-    return isRunning() || phase instanceof Restart || phase instanceof Failed;
+    return isRunning()
+        || phase instanceof Restart
+        || phase instanceof Failed
+        || phase instanceof Dormant;
+  }
+
+  boolean mayMove() {
+    return mayLeave() && (resourceHold == null || resourceHold.mayMove());
+  }
+
+  /** Whether the name has been won, and has a resource. */
+  boolean hasResource() {
+    return resourceHold != null;
   }
 
   @Nullable Worker worker() {
@@ -98,6 +118,9 @@ final class Ward extends Enrolment {
       restart.hurry();
     } else if (phase == Simple.VERIFYING) {
       inquire(summons);
+    } else if (phase instanceof Dormant) {
+      phase = Simple.VERIFYING;
+      inquire(summons);
     } else if (phase instanceof Passivation passivation && passivation.callOff()) {
       phase = Simple.RUNNING;
     }
@@ -106,15 +129,44 @@ final class Ward extends Enrolment {
 
   @Override
   protected void onHeld(Memory memory) {
-    remembered = memory != Memory.NONE;
     if (memory == Memory.SURE) {
       onRemembered();
+    }
+    if (kind.resources != null) {
+      resourceHold = new ResourceHold(this);
+      boolean ready = resourceHold.open(kind.resources, null);
+      answerLocators();
+      if (!ready) {
+        phase = new Preparing(memory);
+        return;
+      }
+    }
+    decide(memory);
+  }
+
+  void onResourceReady() {
+    if (phase instanceof Preparing(Memory memory)) {
+      decide(memory);
+    }
+  }
+
+  /** Gives up a name that was held only for a resource which needs it no longer. */
+  void leaveIfUnused() {
+    if (phase instanceof Dormant && !isNeededByResource()) {
+      leave(phase == Dormant.CERTAIN ? Parting.FORGET : Parting.ABANDON, Plain.NO, unused());
+    }
+  }
+
+  private void decide(Memory memory) {
+    remembered = memory != Memory.NONE;
+    if (memory == Memory.SURE) {
+      onRevived(0);
       run();
       return;
     }
     phase = Simple.VERIFYING;
     if (waiting == null) {
-      consultLedger();
+      consultLedger(() -> {});
     } else {
       waiting.forEach(this::inquire);
     }
@@ -152,6 +204,9 @@ final class Ward extends Enrolment {
   protected Answer whereabouts() {
     if (phase instanceof Failed(Reason reason, _)) {
       return new Answer.GivenUp(reason);
+    }
+    if (phase instanceof Dormant) {
+      return Plain.DORMANT;
     }
     return worker != null && worker.isAlive() ? new Answer.Here(worker.number()) : Plain.BUSY;
   }
@@ -273,14 +328,57 @@ final class Ward extends Enrolment {
   }
 
   /** Gives up the name, and answers everyone who waits. */
-  void leave(Parting parting, Answer answer) {
+  void leave(Parting parting, Answer answer, Release why) {
+    if (resourceHold != null) {
+      resourceHold.release(why);
+    }
     keeper.directory.remove(this, parting);
     onGone(answer);
   }
 
-  void onGone(Answer answer) {
+  /** The process has ended for good. {@code then} hears whether a majority has forgotten it. */
+  void forget(Consumer<Boolean> then) {
+    if (resourceHold == null) {
+      keeper.directory.forget(this, then);
+    } else if (resourceHold.keepsName()) {
+      var next = new Ward(keeper, kind, name());
+      next.phase = Dormant.CERTAIN;
+      next.resourceHold = resourceHold;
+      resourceHold.passTo(next);
+      keeper.holder.disaffirm(next.hold(), then);
+    } else {
+      resourceHold.release(unused());
+      keeper.directory.forget(this, then);
+    }
+    onGone(Plain.NO);
+  }
+
+  @Override
+  boolean review(Runnable then) {
+    if (phase != Dormant.IN_DOUBT) {
+      return super.review(then);
+    }
+    phase = Simple.VERIFYING;
+    consultLedger(then);
+    return true;
+  }
+
+  private void leave(Parting parting, Answer answer) {
+    leave(parting, answer, new Release.Lost());
+  }
+
+  private Release unused() {
+    return keeper.isClosing() ? new Release.Lost() : new Release.Unused();
+  }
+
+  private boolean isNeededByResource() {
+    return resourceHold != null && resourceHold.keepsName();
+  }
+
+  private void onGone(Answer answer) {
     leaveFailure();
     phase = Simple.GONE;
+    resourceHold = null;
     dropWorker();
     answerAll(answer);
   }
@@ -334,17 +432,23 @@ final class Ward extends Enrolment {
     summons.asker().reply(Plain.UNSURE);
     if (waiting.isEmpty()) {
       waiting = null;
-      consultLedger();
+      consultLedger(() -> {});
     }
   }
 
-  private void consultLedger() {
+  private void consultLedger(Runnable then) {
     boolean calm = keeper.calm.prevails();
     if (!calm && !remembered) {
-      leave(Parting.WITHDRAW, Plain.UNSURE); // The wardens will ask again.
+      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
+      keeper.site.soon(then);
       return;
     }
-    keeper.bookkeeper.read(name(), history -> onConsulted(history, calm));
+    keeper.bookkeeper.read(
+        name(),
+        history -> {
+          onConsulted(history, calm);
+          then.run();
+        });
   }
 
   private void onConsulted(Optional<History> read, boolean calm) {
@@ -359,7 +463,25 @@ final class Ward extends Enrolment {
       if (history.started() > 0) {
         keeper.bookkeeper.removeStartsBefore(name(), history.stopped());
       }
-      leave(read.isPresent() && calm ? Parting.FORGET : Parting.WITHDRAW, Plain.NO);
+      stayDown(read.isPresent() && calm ? Dormant.CERTAIN : Dormant.IN_DOUBT, Plain.NO);
+    }
+  }
+
+  /** In doubt, the wardens ask again about a name that is given up, but not about one held. */
+  private void stayDown(Dormant dormant, Answer answer) {
+    if (resourceHold == null) {
+      leave(dormant == Dormant.CERTAIN ? Parting.FORGET : Parting.WITHDRAW, answer);
+      return;
+    }
+    phase = dormant;
+    leaveIfUnused();
+    if (phase == Dormant.IN_DOUBT && remembered) {
+      keeper.site.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
+    } else if (phase == Dormant.IN_DOUBT) {
+      keeper.reviewer.reviewLater(this);
+    } else if (phase == Dormant.CERTAIN && remembered) {
+      remembered = false;
+      keeper.holder.disaffirm(hold(), _ -> {});
     }
   }
 
@@ -414,7 +536,8 @@ final class Ward extends Enrolment {
     if (restarts != null) {
       restarts.onStart(keeper.site.now());
     }
-    worker = kind.factory.spawn(name(), hold());
+    Resource resource = resourceHold == null ? null : resourceHold.resource();
+    worker = kind.factory.spawn(name(), hold(), resource);
     kind.running.incrementAndGet();
     serve();
   }
@@ -450,6 +573,15 @@ final class Ward extends Enrolment {
     }
     summons.asker().reply(here);
     return true;
+  }
+
+  private void answerLocators() {
+    if (waiting != null) {
+      Predicate<Summons> locates = summons -> summons.purpose() == Purpose.LOCATE;
+      waiting.stream().filter(locates).forEach(summons -> summons.asker().reply(Plain.YES));
+      waiting.removeIf(locates);
+      waiting = waiting.isEmpty() ? null : waiting;
+    }
   }
 
   private void answerAll(Answer answer) {

@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
+import dev.troupe.names.resource.Resource;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
@@ -14,7 +15,7 @@ public interface Worker extends Occupant {
   /** Makes the workers of one kind. */
   interface Factory {
     /** Spawns a process that may act only while {@code hold} is valid. */
-    Worker spawn(String name, Hold hold);
+    Worker spawn(String name, Hold hold, @Nullable Resource resource);
 
     /** Runs a step of the protocol once the processes spawned so far have been given a turn. */
     void afterSpawned(Runnable then);

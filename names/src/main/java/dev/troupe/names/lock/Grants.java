@@ -112,6 +112,15 @@ public final class Grants {
     return Plain.YES;
   }
 
+  /** Leaves the grant as if it had been the first that this replica made of the name. */
+  Plain disaffirm(Tenant holder, Spelling name) {
+    if (!isGrantedTo(holder, name)) {
+      return Plain.NO;
+    }
+    table.put(name, holder.grant(Standing.NONE, Standing.DOUBTFUL));
+    return Plain.YES;
+  }
+
   boolean isGrantedTo(Tenant tenant, Spelling name) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant() == tenant;

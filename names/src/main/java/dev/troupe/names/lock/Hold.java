@@ -26,7 +26,7 @@ public final class Hold {
     void onLost();
   }
 
-  final Owner owner;
+  Owner owner;
   final Shard shard;
   volatile Backing backing = Backing.NONE;
   @Nullable Ballot ballot = new Ballot();
@@ -45,6 +45,11 @@ public final class Hold {
   /** Whether no other node can hold the name at {@code now}, by the site's clock. Thread-safe. */
   public boolean isValid(long now) {
     return now < backing.until();
+  }
+
+  /** From now on {@code next} is told about this hold, and speaks for it. */
+  public void passTo(Owner next) {
+    owner = next;
   }
 
   boolean isReleased() {

@@ -58,6 +58,11 @@ public final class Holder {
     hold.shard.affirm(hold, 0);
   }
 
+  /** Keeps a hold, and tells whether a majority has forgotten that its process should run. */
+  public void disaffirm(Hold hold, Consumer<Boolean> then) {
+    hold.shard.disaffirm(hold, then);
+  }
+
   /** Gives up a hold, under which nothing may act any more. */
   public void release(Hold hold, Parting parting) {
     undecided.remove(hold);

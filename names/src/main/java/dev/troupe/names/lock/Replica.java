@@ -167,6 +167,7 @@ public final class Replica {
               switch (verb) {
                 case CLAIM -> grants(shard).claim(tenant, since, name, now);
                 case AFFIRM -> grants(shard).affirm(tenant, since, name);
+                case DISAFFIRM -> grants(shard).disaffirm(tenant, name);
                 case WITHDRAW -> release(tenant, shard, name, Parting.WITHDRAW, now);
                 case ABANDON -> release(tenant, shard, name, Parting.ABANDON, now);
                 case FORGET -> release(tenant, shard, name, Parting.FORGET, now);

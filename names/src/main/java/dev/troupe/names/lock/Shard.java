@@ -123,11 +123,20 @@ final class Shard {
   void forget(Hold hold, Consumer<Boolean> then) {
     boolean valid = hold.isValid(site.now());
     remove(hold);
+    poll(hold, Verb.FORGET, valid, then);
+  }
+
+  /** As {@link #forget}, but the hold goes on. */
+  void disaffirm(Hold hold, Consumer<Boolean> then) {
+    poll(hold, Verb.DISAFFIRM, hold.isValid(site.now()), then);
+  }
+
+  private void poll(Hold hold, Verb verb, boolean valid, Consumer<Boolean> then) {
     Spelling name = nameOf(hold);
     var poll = new Poll(seats.size(), bench.majority(), done -> then.accept(valid && done));
     for (Seat seat : seats) {
       boolean votes = seat.votes();
-      plead(seat, Verb.FORGET, name, ruling -> poll.count(ruling == Plain.YES && votes));
+      plead(seat, verb, name, ruling -> poll.count(ruling == Plain.YES && votes));
     }
   }
 

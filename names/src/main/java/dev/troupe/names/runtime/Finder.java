@@ -32,7 +32,8 @@ record Finder(
     return switch (sighting) {
       case Sighting.GivenUp givenUp -> new Reason.Shutdown("given up after " + givenUp.reason());
       case Sighting.Unsure _ -> Reason.NO_CONNECTION;
-      case Sighting.Vacant _, Sighting.Busy _, Sighting.Found _ -> Reason.NO_PROCESS;
+      case Sighting.Vacant _, Sighting.Busy _, Sighting.Dormant _, Sighting.Found _ ->
+          Reason.NO_PROCESS;
     };
   }
 

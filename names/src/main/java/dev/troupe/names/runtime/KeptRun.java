@@ -3,6 +3,7 @@ package dev.troupe.names.runtime;
 import dev.troupe.names.Kept;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
+import dev.troupe.names.resource.Resource;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -15,7 +16,6 @@ import dev.troupe.state.author.Author;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. */
@@ -35,8 +35,12 @@ final class KeptRun extends Tenure implements Worker, Author {
     tokenMark = desk.protocol.keeper.tokens.mark();
   }
 
-  static <M> Worker.Factory factory(
-      Desk desk, Function<String, ? extends Behavior<M>> behaviors, SpawnOptions options) {
+  /** Makes the behaviours of one kind. */
+  interface Behaviors<M> {
+    Behavior<M> make(String id, @Nullable Resource resource);
+  }
+
+  static <M> Worker.Factory factory(Desk desk, Behaviors<M> behaviors, SpawnOptions options) {
     return new Worker.Factory() {
       @Override
       public void onRestart(String name, Reason reason) {
@@ -49,10 +53,11 @@ final class KeptRun extends Tenure implements Worker, Author {
       }
 
       @Override
-      public Worker spawn(String name, Hold hold) {
+      public Worker spawn(String name, Hold hold, @Nullable Resource resource) {
         var run = new KeptRun(desk, name, hold);
         try {
-          run.pid = desk.engine.spawn(new Birth<>(behaviors, Keys.id(name)), options, run);
+          run.pid =
+              desk.engine.spawn(new Birth<>(behaviors, Keys.id(name), resource), options, run);
         } catch (IllegalStateException closed) {
           run.pid = desk.engine.nobody();
         }
@@ -166,11 +171,11 @@ final class KeptRun extends Tenure implements Worker, Author {
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
-  private record Birth<M>(Function<String, ? extends Behavior<M>> behaviors, String id)
+  private record Birth<M>(Behaviors<M> behaviors, String id, @Nullable Resource resource)
       implements Behavior<M> {
     @Override
     public void onStart(Context<M> self) throws Exception {
-      Behavior<M> behavior = behaviors.apply(id);
+      Behavior<M> behavior = behaviors.make(id, resource);
       self.become(behavior);
       behavior.onStart(self);
     }

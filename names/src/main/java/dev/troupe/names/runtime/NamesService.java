@@ -13,6 +13,8 @@ import dev.troupe.names.keeping.Keeper;
 import dev.troupe.names.keeping.Kind;
 import dev.troupe.names.keeping.Ledger;
 import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.resource.Resource;
+import dev.troupe.names.resource.Resources;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
@@ -44,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One node's names and kept processes. Thread-safe. */
-public final class NamesService implements Names, AutoCloseable {
+public final class NamesService implements Names, Resources, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NamesService.class);
   private static final String SINGLETON_ID = "singleton";
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
@@ -118,12 +120,43 @@ public final class NamesService implements Names, AutoCloseable {
   @Override
   public <M> KeepAlive<M> keepAlive(
       String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
-    return declare(kind, factory, options, false);
+    return declare(kind, (id, _) -> factory.apply(id), null, options, false);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Each resource of the kind comes from this factory.
+  public <M, R extends Resource> KeepAlive<M> keepAlive(
+      String kind,
+      Resource.Factory<R> resources,
+      Function<R, ? extends Behavior<M>> behaviors,
+      KeepAliveOptions options) {
+    KeptRun.Behaviors<M> factory =
+        (_, resource) -> behaviors.apply((R) Objects.requireNonNull(resource));
+    return declare(kind, factory, resources, options, false);
+  }
+
+  @Override
+  public CompletableFuture<Optional<NodeId>> locate(
+      String kind, String id, @Nullable NodeId likely) {
+    String name = Keys.kept(kind, Handle.checked("An id", id));
+    Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
+    return desk.<Optional<NodeId>>request(
+            request -> {
+              if (protocol.keeper.hasResource(name)) {
+                request.succeed(Optional.of(protocol.site.self()));
+              } else {
+                finder
+                    .waitingList()
+                    .add(name, new Locating(desk, name, placement, likely, request));
+              }
+            })
+        .exceptionally(_ -> Optional.empty());
   }
 
   private <M> KeepAlive<M> declare(
       String kind,
-      Function<String, ? extends Behavior<M>> factory,
+      KeptRun.Behaviors<M> factory,
+      Resource.@Nullable Factory<?> resources,
       KeepAliveOptions options,
       boolean isSingleton) {
     if (Handle.checked("A kind", kind).contains("/")) {
@@ -141,6 +174,7 @@ public final class NamesService implements Names, AutoCloseable {
             options,
             isSingleton,
             KeptRun.factory(desk, factory, spawning),
+            resources,
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));
     var handle = new Declared<M>(kind, local, desk, protocol.keeper, finder, router.routes(kind));
@@ -151,7 +185,8 @@ public final class NamesService implements Names, AutoCloseable {
   @Override
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
-    Kept<M> singleton = this.<M>declare(name, _ -> factory.get(), options, true).get(SINGLETON_ID);
+    Kept<M> singleton =
+        this.<M>declare(name, (_, _) -> factory.get(), null, options, true).get(SINGLETON_ID);
     desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
   }

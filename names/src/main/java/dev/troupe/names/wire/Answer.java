@@ -20,7 +20,9 @@ public sealed interface Answer {
     /** The name is held here, but its process is starting, restarting or stopping. */
     BUSY,
     /** The peer cannot say, or its stream has ended. */
-    UNSURE
+    UNSURE,
+    /** The name is held here for its resource, and no process runs under it. */
+    DORMANT
   }
 
   /** A byte for each plea of a petition: the ordinal of a {@link Plain}. */

@@ -17,7 +17,9 @@ public final class Pleas {
     /** Like the next two: take back my grant as {@link Question.Parting} says, if I had one. */
     WITHDRAW,
     ABANDON,
-    FORGET;
+    FORGET,
+    /** Its process has ended for good, but I keep the grant. */
+    DISAFFIRM;
 
     public static Verb releasing(Question.Parting parting) {
       return switch (parting) {

@@ -71,6 +71,8 @@ public sealed interface Question {
     /** Somebody asked for the start, and waits until the id is on disk. */
     START,
     /** Its node was lost or is handing it over. It must not run if it has been stopped since. */
-    REVIVE
+    REVIVE,
+    /** Only the name's resource is wanted. The process runs only if it would be revived anyway. */
+    LOCATE
   }
 }

@@ -7,6 +7,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Names;
+import dev.troupe.names.resource.Resources;
 import dev.troupe.names.runtime.NamesService;
 import dev.troupe.process.Processes;
 import dev.troupe.state.State;
@@ -61,6 +62,11 @@ public final class WholeNode {
 
   /** Names and kept processes. */
   public Names names() {
+    return names;
+  }
+
+  /** The resources that belong to the holds on names. */
+  public Resources resources() {
     return names;
   }
 

@@ -1,0 +1,92 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.lock.Hold;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.resource.Release;
+import dev.troupe.names.resource.Resource;
+import dev.troupe.names.wire.Keys;
+import dev.troupe.process.NodeId;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties a {@link Resource} to one hold on a name. A {@link Ward} lasts only until its process has
+ * ended for good. If the resource still needs the name then, this passes with the hold to a new
+ * ward, which is dormant; so whatever was still under way for the old one finds it gone.
+ *
+ * <p>Invariant: the resource is made before any process runs under the hold, and is told of the
+ * release once, after the last process and before the replicas.
+ */
+final class ResourceHold implements Ownership {
+  private final Keeper keeper;
+  private final String name;
+  private final Hold hold;
+  private Ward ward;
+
+  /** Null only while the factory runs. */
+  private volatile @Nullable Resource resource;
+
+  private volatile boolean ready;
+  private volatile boolean released;
+
+  ResourceHold(Ward ward) {
+    this.ward = ward;
+    keeper = ward.keeper;
+    name = ward.name();
+    hold = ward.hold();
+  }
+
+  /** Makes the resource, and tells whether it is ready. If not, the ward hears when it is. */
+  boolean open(Resource.Factory<?> factory, @Nullable NodeId previous) {
+    resource = factory.onHeld(this, previous);
+    return ready;
+  }
+
+  Resource resource() {
+    return Objects.requireNonNull(resource);
+  }
+
+  /** Whether the name stays here although no process runs under it. */
+  boolean keepsName() {
+    return !keeper.isClosing() && resource().needsName();
+  }
+
+  boolean mayMove() {
+    return resource().mayMove();
+  }
+
+  void passTo(Ward next) {
+    keeper.directory.replace(ward, next);
+    ward = next;
+  }
+
+  void release(Release why) {
+    if (!released) {
+      released = true;
+      resource().onReleased(why);
+    }
+  }
+
+  @Override
+  public String id() {
+    return Keys.id(name);
+  }
+
+  @Override
+  public boolean isValid() {
+    return keeper.holder.isValid(hold) && !released;
+  }
+
+  @Override
+  public void onReady() {
+    ready = true;
+    if (resource != null) {
+      keeper.site.soon(() -> ward.onResourceReady());
+    }
+  }
+
+  @Override
+  public void onUnused() {
+    keeper.site.soon(() -> ward.leaveIfUnused());
+  }
+}
