@@ -21,12 +21,14 @@ open module dev.troupe.cluster {
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.cluster.codec to
+      dev.troupe.topics,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.cluster.membership to
       dev.troupe.node;
   exports dev.troupe.cluster.protocol to
+      dev.troupe.topics,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
@@ -35,6 +37,7 @@ open module dev.troupe.cluster {
   exports dev.troupe.cluster.security to
       dev.troupe.node;
   exports dev.troupe.cluster.stream to
+      dev.troupe.topics,
       dev.troupe.node;
   exports dev.troupe.cluster.transport to
       dev.troupe.node;

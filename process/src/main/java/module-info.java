@@ -10,20 +10,24 @@ module dev.troupe.process {
   exports dev.troupe.process.supervision;
   exports dev.troupe.process.testing;
   exports dev.troupe.process.message to
+      dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.runtime to
+      dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.schedule to
+      dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.time to
+      dev.troupe.topics,
       dev.troupe.cluster,
       dev.troupe.state,
       dev.troupe.names,

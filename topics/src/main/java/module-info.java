@@ -7,4 +7,6 @@ open module dev.troupe.topics {
   requires org.slf4j;
 
   exports dev.troupe.topics;
+  exports dev.troupe.topics.runtime to
+      dev.troupe.node;
 }

@@ -24,8 +24,10 @@ import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.time.SystemClock;
 import dev.troupe.state.service.StateService;
+import dev.troupe.topics.runtime.TopicsService;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ final class Assembly {
   final RemoteProcesses remote;
   final StateService state;
   final NamesService names;
+  final TopicsService topics;
   final Admission admission;
   final Roots roots;
   final Departure departure;
@@ -75,6 +78,15 @@ final class Assembly {
     names =
         lifetime.own(
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.ownState()));
+    topics =
+        lifetime.own(
+            new TopicsService(
+                engine,
+                streams,
+                remote.codec(),
+                names,
+                settings.retention(),
+                new SecureRandom()::nextLong));
     admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
@@ -111,6 +123,7 @@ final class Assembly {
         admission.membership,
         state,
         names,
+        topics,
         stalls::count,
         () -> phase(lifetime),
         Optional.ofNullable(transport).map(network -> network::statistics),

@@ -24,6 +24,7 @@ import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.state.State;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Topics;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -170,7 +171,7 @@ final class RunningNode implements Node {
 
   @Override
   public <E> Topics<E> topics(String kind, Class<E> type) {
-    throw new UnsupportedOperationException();
+    return parts.topics.topics(kind, type);
   }
 
   @Override
@@ -178,8 +179,9 @@ final class RunningNode implements Node {
       String kind,
       Class<E> type,
       Function<Publisher<E>, ? extends Behavior<M>> factory,
-      KeepAliveOptions options) {
-    throw new UnsupportedOperationException();
+      KeepAliveOptions options,
+      Numbering numbering) {
+    return parts.topics.entityTopics(kind, type, factory, options, numbering);
   }
 
   @Override

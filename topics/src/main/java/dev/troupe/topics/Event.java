@@ -17,7 +17,8 @@ public sealed interface Event<E> {
 
   /**
    * The subscriber has caught up, at this position. It comes after the subscription's first replay,
-   * and again after each {@link Suspended} or {@link Gap}.
+   * and again after each {@link Suspended} or {@link Gap}, unless that is for one {@linkplain
+   * Cause#UNREADABLE unreadable} message.
    */
   record Live<E>(String topic, Position position) implements Event<E> {}
 

@@ -3,12 +3,12 @@ package dev.troupe.topics;
 import java.util.HexFormat;
 
 /**
- * A place in a topic: that of a message, or for offset 0 the place before the first.
+ * A place in a topic: that of a message, or the place before an epoch's first.
  *
  * @param epoch a random number that stands for an unbroken run of the topic. It changes only if the
  *     owner's node or lease is lost, or if nobody has used the topic for as long as messages are
  *     retained.
- * @param offset counts the messages of the epoch, without holes
+ * @param offset rises by one with each message of the epoch; see {@link Numbering}
  */
 public record Position(long epoch, long offset) {
   private static final int EPOCH_DIGITS = 16;

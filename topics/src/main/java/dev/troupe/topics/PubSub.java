@@ -27,5 +27,15 @@ public interface PubSub {
       String kind,
       Class<E> type,
       Function<Publisher<E>, ? extends Behavior<M>> factory,
-      KeepAliveOptions options);
+      KeepAliveOptions options,
+      Numbering numbering);
+
+  /** The same, with offsets {@linkplain Numbering#FROM_ONE from one}. */
+  default <M, E> EntityTopics<M, E> entityTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options) {
+    return entityTopics(kind, type, factory, options, Numbering.FROM_ONE);
+  }
 }

@@ -9,10 +9,13 @@ public sealed interface Receipt {
    */
   record Accepted(Position position, boolean repeat) implements Receipt {}
 
-  /** It was not published, because this node or the topic is too far behind. Try again later. */
+  /**
+   * This request published nothing, because its node or the topic is too far behind. Try again
+   * later.
+   */
   record Overloaded() implements Receipt {}
 
-  /** It was not published, because the entity {@linkplain Publisher#reject would not}. */
+  /** This request published nothing, because the entity {@linkplain Publisher#reject would not}. */
   record Rejected(String why) implements Receipt {}
 
   /** No answer came in time, so it may or may not be published. Try again with the same key. */

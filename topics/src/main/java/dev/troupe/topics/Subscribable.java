@@ -29,18 +29,20 @@ public interface Subscribable<E> {
   <M> Feed feed(Pid<M> forwarder, Function<Update<E>, ? extends M> toMessage);
 
   /**
-   * The position of the newest message that has reached this node. Store it when somebody is
-   * allowed in, and pass it to {@link From#notBefore}.
+   * The position of the newest message, as the owner gives it after this call. Store it when
+   * somebody is allowed in, and pass it to {@link From#notBefore}.
    *
    * @return fails with {@link TopicUnavailableException} within 5 s if the owner is out of reach
    */
   CompletableFuture<Position> head();
 
   /**
-   * Asks the subscribing nodes who has a subscription or a feed just now.
+   * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for
+   * this.
    *
    * @param limit the most names to list, up to 10,000
-   * @return fails with {@link TopicUnavailableException} within 5 s if the owner is out of reach
+   * @return fails with {@link TopicUnavailableException} if the owner or one of those nodes is out
+   *     of reach
    */
   CompletableFuture<Subscribers> subscribers(int limit);
 }

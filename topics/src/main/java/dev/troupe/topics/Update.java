@@ -1,6 +1,5 @@
 package dev.troupe.topics;
 
-import dev.troupe.process.Reason;
 import java.util.List;
 
 /**
@@ -27,13 +26,14 @@ public sealed interface Update<E>
   /**
    * The answer to a fetch.
    *
+   * @param asked the position that the reader had
    * @param after the position before the first message
    * @param head the offset of the owner's newest message
    * @param messages each is {@link Event.Published} or {@link Unreadable}
    */
-  record Page<E>(String topic, Position after, long head, List<Update<E>> messages)
+  record Page<E>(String topic, Position asked, Position after, long head, List<Update<E>> messages)
       implements Update<E> {}
 
   /** A fetch has to wait, since the owner is out of the reader's reach. */
-  record Delayed<E>(String topic, Reason reason) implements Update<E> {}
+  record Delayed<E>(String topic) implements Update<E> {}
 }

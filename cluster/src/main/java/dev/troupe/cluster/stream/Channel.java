@@ -5,5 +5,7 @@ public enum Channel {
   /** Messages and signals between processes. */
   PROCESSES,
   /** Messages between the nodes' protocols. */
-  PROTOCOLS
+  PROTOCOLS,
+  /** Messages between the owners of topics and their relays. */
+  TOPICS
 }

@@ -3,6 +3,7 @@ package dev.troupe.cluster.stream;
 import dev.troupe.cluster.stream.Ending.Cause;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.BriefLock;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.stream;
 
+import dev.troupe.process.schedule.BriefLock;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -7,6 +7,7 @@ import dev.troupe.names.runtime.NamesService;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.service.StateService;
+import dev.troupe.topics.runtime.TopicsService;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ public record Subject(
     Membership membership,
     StateService state,
     NamesService names,
+    TopicsService topics,
     ToLongFunction<Cause> stalls,
     Supplier<Phase> phase,
     Optional<Supplier<StreamStatistics>> streams,

@@ -9,6 +9,7 @@ import dev.troupe.node.inspect.Subject;
 import dev.troupe.node.stall.Cause;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.StateMetrics;
+import dev.troupe.topics.runtime.TopicsService;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -43,6 +44,7 @@ public final class Meters implements MeterBinder {
     subject.streams().ifPresent(streams -> streams(new Source<>(registry, streams)));
     state(new Source<>(registry, subject.state().state()::metrics));
     names(registry);
+    topics(new Source<>(registry, subject.topics()::counts));
   }
 
   private void processes(MeterRegistry registry) {
@@ -111,6 +113,14 @@ public final class Meters implements MeterBinder {
     kept.gauge(
         "kept.given.up", it -> it.givenUp().stream().mapToInt(NamesService.GivenUp::count).sum());
     kept.counter("kept.escalations", NamesService::escalations);
+  }
+
+  private static void topics(Source<TopicsService.Counts> topics) {
+    topics.gauge("topics.owned", TopicsService.Counts::owned);
+    topics.gauge("topics.relays", TopicsService.Counts::relays);
+    topics.gauge("topics.subscribers", TopicsService.Counts::subscribers);
+    topics.gauge("topics.log.bytes", TopicsService.Counts::logBytes);
+    topics.counter("topics.refused", TopicsService.Counts::refused);
   }
 
   private static String word(Enum<?> constant) {

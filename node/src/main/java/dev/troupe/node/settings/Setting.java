@@ -22,6 +22,8 @@ public enum Setting {
   REPAIR_AFTER_S("repair-after-s"),
   WORKERS("workers"),
   MAILBOX_BUDGET_MB("mailbox-budget-mb"),
+  RETENTION_MB("retention-mb"),
+  RETENTION_S("retention-s"),
   INSECURE_PLAINTEXT("insecure-plaintext"),
   UNSAFE_SINGLE_COPY("unsafe-single-copy");
 

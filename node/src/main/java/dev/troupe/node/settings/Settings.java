@@ -1,6 +1,7 @@
 package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.topics.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ public record Settings(
     Optional<Duration> repairAfter,
     Optional<Integer> workers,
     Optional<Long> mailboxBudgetBytes,
+    Retention retention,
     boolean singleCopy) {
   private static final List<Setting> TLS =
       List.of(Setting.TLS_CERTIFICATE, Setting.TLS_KEY, Setting.TLS_AUTHORITY);
@@ -59,7 +61,19 @@ public record Settings(
         sheet.get(Setting.REPAIR_AFTER_S, text -> Duration.ofSeconds(number(text, 1 << 24))),
         sheet.get(Setting.WORKERS, text -> number(text, 1_024)),
         sheet.get(Setting.MAILBOX_BUDGET_MB, text -> (long) number(text, 1 << 24) << 20),
+        retention(sheet),
         sheet.get(Setting.UNSAFE_SINGLE_COPY, Settings::flag).orElse(false));
+  }
+
+  private static Retention retention(SettingsSheet sheet) {
+    int week = (int) Duration.ofDays(7).toSeconds();
+    return new Retention(
+        sheet
+            .get(Setting.RETENTION_MB, text -> (long) number(text, 1 << 20) << 20)
+            .orElse(Retention.DEFAULT.bytes()),
+        sheet
+            .get(Setting.RETENTION_S, text -> Duration.ofSeconds(number(text, week)))
+            .orElse(Retention.DEFAULT.age()));
   }
 
   private static Optional<Network> network(SettingsSheet sheet) {

@@ -56,8 +56,11 @@ public final class SeenParts {
     }
   }
 
-  /** Whether a string or bytes has been seen before. From now on it has. */
-  boolean isRepeatedLeaf(Object leaf, long weight) {
+  /**
+   * Whether a part that is not looked into, such as a string, has been seen before. From now on it
+   * has.
+   */
+  public boolean isRepeatedLeaf(Object leaf, long weight) {
     if (!includesLeaves || !considers(weight)) {
       return false;
     }

@@ -94,6 +94,9 @@ final class Census {
 
   private int saving(Letter letter) {
     int alone = letter.bytes - Letter.OVERHEAD_BYTES;
+    if (letter.content instanceof LazyMessage lazy) {
+      return seen.isRepeatedLeaf(lazy.source, alone) ? alone : 0;
+    }
     return alone - seen.weighNewParts(letter.content, alone);
   }
 }

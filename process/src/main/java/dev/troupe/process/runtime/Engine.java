@@ -84,6 +84,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return Turn.ofCaller().process;
   }
 
+  /** How many messages wait for the process that the calling thread is running, or else 0. */
+  public static int backlogOfCaller() {
+    return Turn.ofCaller().process instanceof Process<?> process ? process.backlog() : 0;
+  }
+
   /**
    * Runs a brief effect on others as a send would run: if the calling thread's process is dead, or
    * an attachment objects, this throws instead. The effect is given that process's attachment of a
@@ -181,7 +186,14 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   @SuppressWarnings("unchecked") // A letter unwraps it.
   public <M> void deliverLazily(AnyPid<M> local, Supplier<? extends M> message, int bytes) {
     local.deliver(
-        local instanceof Process<?> ? (M) new LazyMessage(message) : message.get(), bytes);
+        local instanceof Process<?> ? (M) new LazyMessage(message, message) : message.get(), bytes);
+  }
+
+  /**
+   * Whether a pid is that of a process of this node, as opposed to one that takes a single reply.
+   */
+  public boolean hasMailbox(Pid<?> pid) {
+    return pid instanceof Process<?> process && process.engine == this;
   }
 
   /** What a local process has room for. A dead one takes anything. */

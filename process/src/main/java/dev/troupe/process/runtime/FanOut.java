@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,16 @@ public final class FanOut<M> {
     this.message = message;
     this.bytes = bytes;
     this.shared = Letter.message(message, bytes);
+  }
+
+  /**
+   * For a message that the application's code has yet to make, as in {@link Engine#deliverLazily}.
+   * The receivers must be {@linkplain Engine#hasMailbox processes with mailboxes}.
+   *
+   * @param source weighs about {@code bytes}, and counts once against the node's budget
+   */
+  public static FanOut<Object> lazy(Engine engine, Object source, Supplier<?> make, int bytes) {
+    return new FanOut<>(engine, new LazyMessage(source, make), bytes);
   }
 
   /** Delivers to one more receiver. */

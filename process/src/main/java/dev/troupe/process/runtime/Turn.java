@@ -143,6 +143,9 @@ final class Turn {
   /** Checks a message. Passing on the one in hand costs nothing. */
   int weigh(Object message) {
     Letter letter = handling;
+    if (letter != null && letter.content instanceof LazyMessage lazy) {
+      return lazy.weigh(message);
+    }
     return letter != null && letter.content == message && letter.isMessage()
         ? letter.bytes - Letter.OVERHEAD_BYTES
         : Messages.weigh(message);

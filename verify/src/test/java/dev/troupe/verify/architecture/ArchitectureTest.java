@@ -28,6 +28,7 @@ class ArchitectureTest {
           "cluster",
           "state",
           "names",
+          "topics",
           "node",
           "testkit",
           "tidewire",

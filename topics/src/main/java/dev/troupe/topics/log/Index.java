@@ -1,0 +1,99 @@
+package dev.troupe.topics.log;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For a run of consecutive offsets: where each message is stored, the hash of its key, and when it
+ * expires. It has a fixed capacity; when it is full, the rows that are still needed go to a new
+ * one.
+ */
+final class Index {
+  /** The hash of a message that has no key. */
+  static final long NO_KEY = 0;
+
+  private static final int HANDLE = 0;
+  private static final int KEY = 1;
+  private static final int EXPIRY = 2;
+  private static final int COLUMNS = 3;
+
+  /** So few keys are quicker to scan than to hash. */
+  private static final int FEW = 16;
+
+  private final long first;
+  private final long[] rows;
+
+  /** A hash table with open addressing. Each cell is empty, or the number of a row plus one. */
+  private int @Nullable [] byKey;
+
+  private int count;
+
+  /** With room for {@code capacity} offsets from {@code first} on. */
+  Index(long first, int capacity) {
+    this.first = first;
+    rows = new long[capacity * COLUMNS];
+  }
+
+  int capacity() {
+    return rows.length / COLUMNS;
+  }
+
+  boolean isFull() {
+    return count == capacity();
+  }
+
+  void add(long handle, long key, long expiresAt) {
+    int row = count++;
+    rows[row * COLUMNS + HANDLE] = handle;
+    rows[row * COLUMNS + KEY] = key;
+    rows[row * COLUMNS + EXPIRY] = expiresAt;
+    if (key != NO_KEY && capacity() > FEW) {
+      byKey = byKey != null ? byKey : new int[Integer.highestOneBit(capacity() * 3)];
+      byKey[cellOf(key, byKey)] = row + 1;
+    }
+  }
+
+  /** The highest offset that has this key, or 0 if none has. */
+  long find(long key) {
+    int rowPlusOne = count;
+    if (byKey != null) {
+      rowPlusOne = byKey[cellOf(key, byKey)];
+    } else if (capacity() > FEW) {
+      return 0;
+    }
+    while (rowPlusOne > 0 && rows[(rowPlusOne - 1) * COLUMNS + KEY] != key) {
+      rowPlusOne--;
+    }
+    return rowPlusOne == 0 ? 0 : first + rowPlusOne - 1;
+  }
+
+  long handle(long offset) {
+    return rows[cell(offset, HANDLE)];
+  }
+
+  void setHandle(long offset, long handle) {
+    rows[cell(offset, HANDLE)] = handle;
+  }
+
+  long key(long offset) {
+    return rows[cell(offset, KEY)];
+  }
+
+  long expiresAt(long offset) {
+    return rows[cell(offset, EXPIRY)];
+  }
+
+  private int cell(long offset, int column) {
+    return (int) Objects.checkIndex(offset - first, count) * COLUMNS + column;
+  }
+
+  /** The cell that has this key, or the empty one where it belongs. */
+  private int cellOf(long key, int[] table) {
+    int mask = table.length - 1;
+    int cell = (int) (key >>> Integer.SIZE) & mask;
+    while (table[cell] != 0 && rows[(table[cell] - 1) * COLUMNS + KEY] != key) {
+      cell = (cell + 1) & mask;
+    }
+    return cell;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.log.LogHeader;
+import dev.troupe.topics.log.LogStore;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.wire.Answer;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicMessage;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * A topic's new owner goes on with its predecessor's epoch. It asks for the header, serves from
+ * then on, and copies the messages newest first. If the header does not come it begins a new epoch,
+ * and if the copy fails the rest counts as evicted.
+ */
+record Adoption(OwnedTopic topic, Link predecessor, LogStore store, Supplier<TopicLog> newEpoch) {
+  void start() {
+    predecessor.ask(new Question.Adopt(topic.name()), this::onHeader);
+  }
+
+  private void onHeader(Answer answer) {
+    if (answer instanceof Answer.Header(LogHeader header, List<Bytes> newestFirst)) {
+      var log = new TopicLog(store, header);
+      log.addCopied(newestFirst);
+      topic.open(log);
+      copyMore(header.head().epoch());
+    } else {
+      topic.open(newEpoch.get());
+    }
+  }
+
+  private void copyMore(long epoch) {
+    long next = topic.nextToCopy();
+    if (next == 0) {
+      predecessor.send(new TopicMessage.Copied(topic.name(), epoch));
+      return;
+    }
+    predecessor.ask(
+        new Question.Copy(topic.name(), new Position(epoch, next)),
+        answer -> {
+          topic.addCopied(answer instanceof Answer.Messages(List<Bytes> some) ? some : List.of());
+          copyMore(epoch);
+        });
+  }
+}

@@ -1,0 +1,84 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.topics.Position;
+import dev.troupe.topics.wire.Link;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that are attached to one topic. Its topic guards it.
+ *
+ * <p>Nothing is queued here for a node that cannot keep up. Its attachment is <i>paused</i>: it is
+ * sent no frames, and later the head, from which its readers see what to fetch.
+ */
+final class Attachments {
+  /** One node. */
+  static final class Attachment {
+    final Link link;
+    final long number;
+    boolean paused;
+    boolean awaitsClearLink;
+
+    /** A fetch that has yet to be answered. */
+    @Nullable Position fetch;
+
+    private Attachment(Link link, long number) {
+      this.link = link;
+      this.number = number;
+    }
+  }
+
+  private static final Attachment[] NONE = {};
+
+  private Attachment[] all = NONE;
+
+  /** The caller must not change the array. Later changes here do not change it either. */
+  Attachment[] all() {
+    return all;
+  }
+
+  boolean isEmpty() {
+    return all.length == 0;
+  }
+
+  @Nullable Attachment find(Link link, long number) {
+    for (Attachment attachment : all) {
+      if (attachment.link == link && attachment.number == number) {
+        return attachment;
+      }
+    }
+    return null;
+  }
+
+  /** A node has one relay for a topic, so this replaces the link's earlier attachment. */
+  Attachment findOrAdd(Link link, long number) {
+    if (find(link, number) instanceof Attachment known) {
+      return known;
+    }
+    removeIf(earlier -> earlier.link == link);
+    all = Arrays.copyOf(all, all.length + 1);
+    all[all.length - 1] = new Attachment(link, number);
+    return all[all.length - 1];
+  }
+
+  /** Returns whether any was removed. */
+  boolean removeIf(Predicate<Attachment> gone) {
+    for (Attachment attachment : all) {
+      if (gone.test(attachment)) {
+        all = Arrays.stream(all).filter(gone.negate()).toArray(Attachment[]::new);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether the topic is too busy for most nodes. One slow node must not hold up the others. */
+  boolean areMostlyPaused() {
+    int paused = 0;
+    for (Attachment attachment : all) {
+      paused += attachment.paused ? 1 : 0;
+    }
+    return 2 * paused > all.length;
+  }
+}

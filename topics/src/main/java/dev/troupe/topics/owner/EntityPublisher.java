@@ -1,0 +1,100 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.Clock;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Ticket;
+import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.wire.Frame;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one run of an entity publishes with. It decides which requests are refused for overload. */
+final class EntityPublisher<E> implements Publisher<E> {
+  /** Refusing is far cheaper than a fan-out, so the entity's mailbox stays well below its bound. */
+  static final int MOST_BACKLOG = 2000;
+
+  /**
+   * On a strained node a reader may wait long for its turn, and the busiest topics would overflow
+   * its mailbox meanwhile. So there each message spends so much of a second's credit.
+   */
+  private static final long COST_UNDER_STRAIN = Duration.ofMillis(1).toNanos() / 2;
+
+  private static final long CREDIT = Duration.ofSeconds(1).toNanos();
+
+  private final OwnedTopic topic;
+  private final Codec codec;
+  private final Submissions submissions;
+  private final Clock clock;
+  private long creditSpentUntil = Long.MIN_VALUE;
+
+  EntityPublisher(OwnedTopic topic, Codec codec, Submissions submissions, Clock clock) {
+    this.topic = topic;
+    this.codec = codec;
+    this.submissions = submissions;
+    this.clock = clock;
+  }
+
+  @Override
+  public String id() {
+    return topic.id();
+  }
+
+  @Override
+  public Position publish(E message) {
+    return append(null, message, clock.now());
+  }
+
+  @Override
+  public Receipt publish(E message, Ticket ticket) {
+    long now = clock.now();
+    Key key = ticket.key();
+    Receipt receipt;
+    if (key != null
+        && act(() -> Optional.ofNullable(topic.find(key, now))).orElse(null)
+            instanceof Position first) {
+      receipt = new Receipt.Accepted(first, true);
+    } else if (isOverloaded(now)) {
+      receipt = new Receipt.Overloaded();
+    } else {
+      receipt = new Receipt.Accepted(append(key, message, now), false);
+    }
+    submissions.answer(ticket, receipt);
+    return receipt;
+  }
+
+  @Override
+  public void reject(Ticket ticket, String why) {
+    submissions.answer(ticket, new Receipt.Rejected(Objects.requireNonNull(why, "why")));
+  }
+
+  private Position append(@Nullable Key key, E message, long now) {
+    var frame = new Frame(key, message, codec);
+    return act(() -> topic.publish(key, frame, now));
+  }
+
+  private boolean isOverloaded(long now) {
+    if (Engine.backlogOfCaller() > MOST_BACKLOG || topic.isAheadOfItsRelays()) {
+      return true;
+    }
+    if (submissions.isStrained()) {
+      if (creditSpentUntil > now + CREDIT) {
+        return true;
+      }
+      creditSpentUntil = Math.max(creditSpentUntil, now) + COST_UNDER_STRAIN;
+    }
+    return false;
+  }
+
+  /** Like a send, this is refused to an entity that has been killed or has lost its lease. */
+  private static <T> T act(Supplier<T> effect) {
+    return Engine.actWith(Void.class, _ -> effect.get());
+  }
+}

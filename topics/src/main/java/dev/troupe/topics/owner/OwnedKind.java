@@ -1,0 +1,166 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.resource.Release;
+import dev.troupe.names.resource.Resource;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.Clock;
+import dev.troupe.topics.Numbering;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.log.LogStore;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.wire.Answer;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicMessage;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The topics of one kind that this node owns, or has owned a moment ago. Thread-safe. */
+public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic.Surroundings {
+  /**
+   * What all kinds of a node share.
+   *
+   * @param random makes epochs and seeds
+   */
+  public record Parts(
+      Engine engine,
+      Codec codec,
+      Links links,
+      LogStore store,
+      Submissions submissions,
+      LongSupplier random) {}
+
+  private static final int TOPICS_A_STEP = 256;
+
+  private final String kind;
+  private final Numbering numbering;
+  private final Parts parts;
+  private final Map<String, OwnedTopic> byId = new ConcurrentHashMap<>();
+  private final SealedLogs sealedLogs;
+
+  public OwnedKind(String kind, Numbering numbering, Parts parts) {
+    this.kind = kind;
+    this.numbering = numbering;
+    this.parts = parts;
+    sealedLogs = new SealedLogs(clock());
+  }
+
+  /** For a new run of a topic's entity. */
+  public <E> Publisher<E> publisher(OwnedTopic topic) {
+    return new EntityPublisher<>(topic, parts.codec(), parts.submissions(), clock());
+  }
+
+  @Override
+  public OwnedTopic onHeld(Ownership ownership, @Nullable NodeId previous) {
+    var topic = new OwnedTopic(this, ownership);
+    byId.put(ownership.id(), topic);
+    TopicLog own = sealedLogs.takeBack(ownership.id());
+    if (parts.engine().id().equals(previous)) {
+      topic.open(own != null ? own : newEpoch());
+    } else if (previous != null && parts.links().to(previous) instanceof Link predecessor) {
+      new Adoption(topic, predecessor, parts.store(), this::newEpoch).start();
+    } else {
+      topic.open(newEpoch());
+    }
+    return topic;
+  }
+
+  @Override
+  public void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release) {
+    byId.remove(topic.id(), topic);
+    if (log != null && !(release instanceof Release.Unused)) {
+      sealedLogs.add(topic.id(), log, release instanceof Release.Moved);
+    }
+  }
+
+  @Override
+  public boolean isDrained() {
+    return !sealedLogs.isAwaited();
+  }
+
+  /** Returns false if this node does not own that topic. */
+  public boolean onMessage(Link from, TopicMessage.ToOwner message) {
+    OwnedTopic topic = byId.get(message.topic().id());
+    if (topic != null) {
+      topic.onMessage(from, message);
+    }
+    return topic != null;
+  }
+
+  public Answer handOver(String id) {
+    return sealedLogs.handOver(id);
+  }
+
+  public Answer readBackFrom(String id, Position newest) {
+    return sealedLogs.readBackFrom(id, newest);
+  }
+
+  public void onCopied(String id, long epoch) {
+    sealedLogs.onCopied(id, epoch);
+  }
+
+  public Answer attachedNodes(String id) {
+    return byId.get(id) instanceof OwnedTopic topic
+            && topic.attachedNodes() instanceof List<NodeId> nodes
+        ? new Answer.Nodes(nodes)
+        : new Answer.Unknown();
+  }
+
+  /** Frees what is needed no longer, a few topics at a time. */
+  public void sweep() {
+    sealedLogs.dropExpired();
+    sweep(byId.values().iterator());
+  }
+
+  public int ownedCount() {
+    return byId.size();
+  }
+
+  public int sealedCount() {
+    return sealedLogs.size();
+  }
+
+  @Override
+  public String kind() {
+    return kind;
+  }
+
+  @Override
+  public Clock clock() {
+    return parts.engine().clock();
+  }
+
+  @Override
+  public long retention() {
+    return parts.store().age();
+  }
+
+  private void sweep(Iterator<OwnedTopic> rest) {
+    for (int count = 0; count < TOPICS_A_STEP && rest.hasNext(); count++) {
+      rest.next().sweep();
+    }
+    if (rest.hasNext() && !parts.engine().isClosed()) {
+      parts.engine().execute(() -> sweep(rest));
+    }
+  }
+
+  private TopicLog newEpoch() {
+    long start =
+        switch (numbering) {
+          case FROM_ONE -> 0;
+          case FROM_TIME_OF_DAY -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        };
+    return new TopicLog(
+        parts.store(), new Position(parts.random().getAsLong(), start), parts.random().getAsLong());
+  }
+}

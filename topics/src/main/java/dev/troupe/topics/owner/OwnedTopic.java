@@ -1,0 +1,295 @@
+package dev.troupe.topics.owner;
+
+import dev.troupe.names.resource.Ownership;
+import dev.troupe.names.resource.Release;
+import dev.troupe.names.resource.Resource;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.process.time.Clock;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.log.TopicLog;
+import dev.troupe.topics.owner.Attachments.Attachment;
+import dev.troupe.topics.wire.Frame;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicName;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One topic on the node that holds its name. Thread-safe. All that it sends to a relay is sent
+ * under its lock, and so has one order.
+ *
+ * <p>It has no log at first, while it waits for its predecessor's header, and none after it is
+ * sealed.
+ */
+public final class OwnedTopic implements Resource {
+  /** What the topics of one kind share. */
+  interface Surroundings {
+    String kind();
+
+    Clock clock();
+
+    /** How long messages are retained, in nanoseconds. */
+    long retention();
+
+    /** The log is null if there was none yet. */
+    void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release);
+  }
+
+  /**
+   * By then the relays of a former owner have attached again, or have suspended their subscribers.
+   */
+  private static final long SETTLES_WITHIN = Duration.ofSeconds(5).toNanos();
+
+  private final Surroundings surroundings;
+  private final Ownership ownership;
+  private final BriefLock lock = new BriefLock();
+  private final Attachments attachments = new Attachments();
+  private final long heldSince;
+  private @Nullable TopicLog log;
+  private boolean isSealed;
+  private long lastUsed;
+  private boolean reportedUnused;
+
+  OwnedTopic(Surroundings surroundings, Ownership ownership) {
+    this.surroundings = surroundings;
+    this.ownership = ownership;
+    heldSince = surroundings.clock().now();
+    lastUsed = heldSince;
+  }
+
+  String id() {
+    return ownership.id();
+  }
+
+  TopicName name() {
+    return new TopicName(surroundings.kind(), id());
+  }
+
+  /** Begins to serve. Returns false if the name has been lost meanwhile. */
+  boolean open(TopicLog first) {
+    boolean opened =
+        lock.get(
+            () -> {
+              if (!isSealed) {
+                log = first;
+                Arrays.stream(attachments.all()).forEach(each -> sendHead(each, first));
+              }
+              return !isSealed;
+            });
+    if (opened) {
+      ownership.onReady();
+    }
+    return opened;
+  }
+
+  /** The offset that is to be copied from the predecessor next, or 0 if none is. */
+  long nextToCopy() {
+    return lock.get(() -> log == null ? 0 : log.nextToCopy());
+  }
+
+  /** See {@link TopicLog#addCopied}. */
+  void addCopied(List<Bytes> newestFirst) {
+    lock.run(
+        () -> {
+          if (log != null) {
+            log.addCopied(newestFirst);
+            Arrays.stream(attachments.all()).forEach(this::answerFetch);
+          }
+        });
+  }
+
+  /** The position of the retained message with this key, if there is one. */
+  @Nullable Position find(Key key, long now) {
+    lock.lock();
+    try {
+      return openLog().find(key, now);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** It takes no lock, and so may be a moment out of date. */
+  boolean isAheadOfItsRelays() {
+    return attachments.areMostlyPaused();
+  }
+
+  Position publish(@Nullable Key key, Frame frame, long now) {
+    lock.lock();
+    try {
+      Position position =
+          openLog().append(key, frame.bytes(), Frame.HEADER_BYTES, frame.entryLength(), now);
+      frame.setPosition(id(), position);
+      onUsed(now);
+      for (Attachment attachment : attachments.all()) {
+        if (!attachment.paused && attachment.link.isCongested()) {
+          attachment.paused = true;
+          attachment.link.whenClear(() -> lock.run(() -> resume(attachment)));
+        }
+        if (!attachment.paused) {
+          attachment.link.send(attachment.number, frame);
+        }
+      }
+      return position;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void onMessage(Link from, TopicMessage.ToOwner message) {
+    lock.run(() -> handle(from, message));
+  }
+
+  /** Null unless it is likely that every subscribing node is attached. */
+  @Nullable List<NodeId> attachedNodes() {
+    return lock.get(
+        () ->
+            isSealed || surroundings.clock().now() - heldSince < SETTLES_WITHIN
+                ? null
+                : Arrays.stream(attachments.all()).map(each -> each.link.node()).toList());
+  }
+
+  /** Forgets the nodes that are out of reach and the messages that have gone. */
+  void sweep() {
+    boolean unused =
+        lock.get(
+            () -> {
+              detachIf(attachment -> !attachment.link.isOpen());
+              if (log != null) {
+                log.trim();
+              }
+              boolean due = !reportedUnused && !isSealed && !isInUse();
+              reportedUnused |= due;
+              return due;
+            });
+    if (unused) {
+      ownership.onUnused();
+    }
+  }
+
+  @Override
+  public boolean needsName() {
+    return lock.get(this::isInUse);
+  }
+
+  @Override
+  public boolean mayMove() {
+    return lock.get(() -> log != null && log.nextToCopy() == 0);
+  }
+
+  @Override
+  public void onReleased(Release release) {
+    NodeId heir = release instanceof Release.Moved(NodeId node) ? node : null;
+    boolean lost = release instanceof Release.Lost;
+    TopicLog last =
+        lock.get(
+            () -> {
+              TopicLog closed = log;
+              isSealed = true;
+              log = null;
+              for (Attachment attachment : attachments.all()) {
+                attachment.link.send(new TopicMessage.Ended(attachment.number, heir, lost));
+              }
+              attachments.removeIf(_ -> true);
+              return closed;
+            });
+    if (last != null) {
+      last.addCopied(List.of());
+    }
+    surroundings.onReleased(this, last, release);
+  }
+
+  private void handle(Link from, TopicMessage.ToOwner message) {
+    long number = message.attachment();
+    Attachment known = attachments.find(from, number);
+    // A successor may be publishing already, so without the lease no head or page can be trusted.
+    if (isSealed || !ownership.isValid()) {
+      detachIf(attachment -> attachment == known);
+      from.send(new TopicMessage.Ended(number, null, !isSealed));
+      return;
+    }
+    switch (message) {
+      case TopicMessage.Attach _ -> {
+        onUsed(surroundings.clock().now());
+        resume(attachments.findOrAdd(from, number));
+      }
+      case TopicMessage.Detach _ -> detachIf(attachment -> attachment == known);
+      case TopicMessage.Pause _ when known != null -> known.paused = true;
+      case TopicMessage.Fetch fetch when known != null -> {
+        known.fetch = fetch.after();
+        answerFetch(known);
+      }
+      case TopicMessage.Pause _, TopicMessage.Fetch _ ->
+          from.send(new TopicMessage.Ended(number, null, false));
+    }
+  }
+
+  private void resume(Attachment attachment) {
+    attachment.paused = false;
+    if (log != null) {
+      sendHead(attachment, log);
+    }
+  }
+
+  private static void sendHead(Attachment attachment, TopicLog log) {
+    attachment.link.send(new TopicMessage.Head(attachment.number, log.head()));
+  }
+
+  /** A fetch waits while its link is congested, or while its first message is being copied. */
+  private void answerFetch(Attachment attachment) {
+    if (attachment.fetch == null || log == null || attachment.awaitsClearLink) {
+      return;
+    }
+    if (attachment.link.isCongested()) {
+      attachment.awaitsClearLink = true;
+      attachment.link.whenClear(() -> lock.run(() -> onLinkClear(attachment)));
+    } else if (log.readAfter(attachment.fetch) instanceof TopicLog.Slice slice) {
+      Position head = log.head();
+      var after = new Position(head.epoch(), slice.after());
+      attachment.fetch = null;
+      attachment.link.send(
+          new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
+    }
+  }
+
+  private void onLinkClear(Attachment attachment) {
+    attachment.awaitsClearLink = false;
+    answerFetch(attachment);
+  }
+
+  private void detachIf(Predicate<Attachment> gone) {
+    if (attachments.removeIf(gone)) {
+      onUsed(surroundings.clock().now());
+    }
+  }
+
+  private void onUsed(long now) {
+    lastUsed = now;
+    reportedUnused = false;
+  }
+
+  /**
+   * A subscriber may return for as long as messages are retained, and must then find the same
+   * epoch.
+   */
+  private boolean isInUse() {
+    return !attachments.isEmpty()
+        || surroundings.clock().now() - lastUsed
+            < Math.max(SETTLES_WITHIN, surroundings.retention());
+  }
+
+  private TopicLog openLog() {
+    if (log == null) {
+      throw new IllegalStateException(
+          "Topic %s has left this node. Use a Publisher only inside its entity's handlers"
+              .formatted(name()));
+    }
+    return log;
+  }
+}

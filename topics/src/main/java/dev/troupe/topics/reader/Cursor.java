@@ -1,0 +1,204 @@
+package dev.troupe.topics.reader;
+
+import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader's position in one topic. It checks all that arrives, and says when to fetch.
+ *
+ * <p>Invariant: the position moves either to the next offset, when that message is delivered, or
+ * with a {@link Event.Gap}. Only a page from the owner causes a gap or changes the epoch, since a
+ * feed may be out of date.
+ *
+ * <p>After each call whose name begins with "on", pass on every {@link #nextEvent}, and fetch if
+ * {@link #beginFetch} says so.
+ */
+public final class Cursor {
+  private static final long UNPLACED = -1;
+
+  private final String topic;
+  private final @Nullable Position limit;
+  private long epoch;
+  private long offset = UNPLACED;
+
+  /** Whether the position is known to be genuine. A client may have made it up. */
+  private boolean verified;
+
+  /** Whether the feed has spoken since it was last suspended. */
+  private boolean attached;
+
+  private boolean caughtUp;
+  private boolean needsFetch;
+  private boolean fetching;
+  private boolean delayed;
+  private boolean toldLive;
+  private boolean toldSuspended;
+  private Event.@Nullable Cause untoldGap;
+
+  public Cursor(String topic, From from) {
+    this.topic = topic;
+    limit = from.limit();
+    if (from.position() instanceof Position start) {
+      moveTo(start);
+      untoldGap = offset != start.offset() ? Event.Cause.INVALID_POSITION : null;
+    }
+  }
+
+  public String topic() {
+    return topic;
+  }
+
+  /** Whether this is certainly the topic that a position belongs to. Epochs are unique. */
+  public boolean isInEpochOf(Position position) {
+    return verified && epoch == position.epoch();
+  }
+
+  /** The feed stands at this position. */
+  public void onHead(Position head) {
+    onFeedAt(head.epoch(), head.offset());
+  }
+
+  /**
+   * The feed brings a message. Pass on the events, and then see whether to {@link #advanceTo} it.
+   */
+  public void onMessage(Position position) {
+    onFeedAt(position.epoch(), position.offset() - 1);
+  }
+
+  /**
+   * A short cut for {@link #onMessage} and {@link #advanceTo}. If it returns false, take the long
+   * way.
+   */
+  public boolean advanceIfLive(Position position) {
+    return toldLive && caughtUp && advanceTo(position);
+  }
+
+  /** Returns whether this is the next message, which must then be delivered. */
+  public boolean advanceTo(Position position) {
+    boolean isNext = position.epoch() == epoch && position.offset() == offset + 1;
+    if (isNext) {
+      assert untoldGap == null : "a gap is told before what follows it";
+      offset++;
+    }
+    return isNext;
+  }
+
+  /**
+   * The owner has answered a fetch. Pass on the events, {@link #advanceTo} the page's messages, and
+   * then call {@link #onPageEnd}.
+   *
+   * @param asked the position that the fetch was for
+   * @param after the position before the page's first message
+   * @param head the owner's newest offset
+   * @return false if the page is for an earlier cursor of the same reader, and must be ignored
+   */
+  public boolean onPage(Position asked, Position after, long head) {
+    if (asked.epoch() != epoch
+        || asked.offset() > offset
+        || (!verified && asked.offset() != offset)) {
+      return false;
+    }
+    if (after.epoch() != epoch) {
+      skipTo(after, Event.Cause.NEW_EPOCH);
+    } else if (!verified && offset > head) {
+      skipTo(after, Event.Cause.INVALID_POSITION);
+    } else if (offset < after.offset()) {
+      skipTo(after, Event.Cause.EVICTED);
+    }
+    verified = true;
+    delayed = false;
+    return true;
+  }
+
+  /** The reader has taken as much of a page as it has room for. */
+  public void onPageEnd(long head) {
+    fetching = false;
+    caughtUp = offset >= head;
+    needsFetch |= !caughtUp;
+  }
+
+  /** The feed has lost the owner. Returns whether the reader has yet to be told. */
+  public boolean onSuspended() {
+    attached = false;
+    return suspend();
+  }
+
+  /** The open fetch cannot reach the owner, though the feed may. */
+  public void onDelayed() {
+    delayed = fetching;
+  }
+
+  /** A gap, or a change between live and suspended, that the reader has yet to be told of. */
+  public <E> @Nullable Event<E> nextEvent() {
+    if (untoldGap instanceof Event.Cause cause) {
+      untoldGap = null;
+      toldLive = false;
+      return new Event.Gap<>(topic, position(), cause);
+    }
+    if (delayed && !caughtUp && suspend()) {
+      return new Event.Suspended<>(topic, Reason.NO_CONNECTION);
+    }
+    if (toldLive || !attached || !caughtUp) {
+      return null;
+    }
+    toldLive = true;
+    toldSuspended = false;
+    return new Event.Live<>(topic, position());
+  }
+
+  /** Returns the position to fetch after, if a fetch is needed and none is open. */
+  public @Nullable Position beginFetch() {
+    if (!needsFetch || fetching) {
+      return null;
+    }
+    needsFetch = false;
+    fetching = true;
+    return position();
+  }
+
+  private void onFeedAt(long feedEpoch, long feedOffset) {
+    if (offset == UNPLACED) {
+      moveTo(new Position(feedEpoch, feedOffset));
+      verified = true;
+    }
+    attached = true;
+    caughtUp = feedEpoch == epoch && (feedOffset == offset || (feedOffset < offset && verified));
+    verified |= caughtUp;
+    needsFetch |= !caughtUp;
+  }
+
+  private boolean suspend() {
+    boolean untold = !toldSuspended;
+    toldSuspended = true;
+    toldLive = false;
+    caughtUp = false;
+    return untold;
+  }
+
+  /**
+   * Frames that were dropped under the old position may be newer than the page, so it fetches
+   * again.
+   */
+  private void skipTo(Position position, Event.Cause cause) {
+    moveTo(position);
+    untoldGap = cause;
+    caughtUp = false;
+    needsFetch = true;
+  }
+
+  /** Any epoch but the limit's has begun after it, since an epoch that has ended never returns. */
+  private void moveTo(Position position) {
+    epoch = position.epoch();
+    offset =
+        limit != null && limit.epoch() == epoch
+            ? Math.max(limit.offset(), position.offset())
+            : position.offset();
+  }
+
+  private Position position() {
+    return new Position(epoch, offset);
+  }
+}

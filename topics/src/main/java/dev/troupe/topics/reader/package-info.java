@@ -1,0 +1,2 @@
+/** The reader's rules, without any I/O. */
+package dev.troupe.topics.reader;

@@ -1,0 +1,93 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.reader.Cursor;
+import dev.troupe.topics.wire.Entry;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A plain subscriber. Its cursor is kept here, so its mailbox gets only finished events. */
+final class CheckedSubscriber extends Subscriber implements PageWaiter {
+  private final Cursor cursor;
+  private final Function<Event<Object>, ?> toMessage;
+
+  CheckedSubscriber(AnyPid<Object> process, Cursor cursor, Function<Event<Object>, ?> toMessage) {
+    super(process);
+    this.cursor = cursor;
+    this.toMessage = toMessage;
+  }
+
+  @Override
+  void onEntry(Entry entry, Delivery delivery) {
+    if (hasRoom()) {
+      cursor.onMessage(entry.position());
+      tellEvents(delivery);
+      if (hasRoom() && cursor.advanceTo(entry.position())) {
+        send(entry, delivery);
+      }
+      fetchIfBehind();
+    }
+  }
+
+  @Override
+  void onHead(Update.Head<Object> head, Delivery delivery) {
+    if (hasRoom()) {
+      cursor.onHead(head.position());
+      tellEvents(delivery);
+      fetchIfBehind();
+    }
+  }
+
+  @Override
+  void onSuspended(Event.Suspended<Object> suspension, Delivery delivery) {
+    if (cursor.onSuspended()) {
+      delivery.send(process, suspension, toMessage);
+    }
+  }
+
+  @Override
+  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
+    if (hasLeft() || !cursor.onPage(asked, page.after(), page.head())) {
+      return;
+    }
+    tellEvents(delivery);
+    for (Entry entry : page.entries()) {
+      if (hasRoom() && cursor.advanceTo(entry.position())) {
+        send(entry, delivery);
+      }
+    }
+    cursor.onPageEnd(page.head());
+    tellEvents(delivery);
+    fetchIfBehind();
+  }
+
+  /** It fetches through the relay that feeds it, and so has been suspended already. */
+  @Override
+  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {}
+
+  @Override
+  public boolean isGone() {
+    return hasLeft();
+  }
+
+  private void tellEvents(Delivery delivery) {
+    for (Event<Object> event; hasRoom() && (event = cursor.nextEvent()) != null; ) {
+      delivery.send(process, event, toMessage);
+    }
+  }
+
+  private void send(Entry entry, Delivery delivery) {
+    Relay relay = relay();
+    Supplier<Event<Object>> open = () -> ProcessReader.eventOf(relay.kind.open(relay.id, entry));
+    delivery.send(process, entry, entry.weight(), open, toMessage);
+  }
+
+  private void fetchIfBehind() {
+    if (hasRoom() && cursor.beginFetch() instanceof Position after) {
+      relay().fetch(after, this);
+    }
+  }
+}

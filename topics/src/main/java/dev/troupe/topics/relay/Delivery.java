@@ -1,0 +1,65 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.FanOut;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts messages into mailboxes that only their receivers will make. Receivers in a row that would
+ * make the same share one, so a topic with 50,000 subscribers allocates next to nothing. For one
+ * thread at a time.
+ */
+final class Delivery {
+  /** About what a message weighs that holds no published one. */
+  static final int NOTICE_BYTES = 128;
+
+  private final Engine engine;
+  private @Nullable Object source;
+  private @Nullable Object toMessage;
+  private @Nullable Class<?> opener;
+  private @Nullable FanOut<Object> fanOut;
+
+  Delivery(Engine engine) {
+    this.engine = engine;
+  }
+
+  /**
+   * Sends what {@code toMessage} makes of what {@code open} makes.
+   *
+   * @param source stands for what {@code open} makes, and weighs about {@code bytes}
+   */
+  <T> void send(
+      AnyPid<Object> receiver,
+      Object source,
+      int bytes,
+      Supplier<T> open,
+      Function<T, ?> toMessage) {
+    if (fanOut == null
+        || source != this.source
+        || toMessage != this.toMessage
+        || open.getClass() != opener) {
+      finish();
+      this.source = source;
+      this.toMessage = toMessage;
+      opener = open.getClass();
+      fanOut = FanOut.lazy(engine, source, () -> toMessage.apply(open.get()), bytes);
+    }
+    fanOut.to(receiver);
+  }
+
+  /** The same for something small that is at hand. */
+  <T> void send(AnyPid<Object> receiver, T notice, Function<T, ?> toMessage) {
+    send(receiver, notice, NOTICE_BYTES, () -> notice, toMessage);
+  }
+
+  /** Ends a slice. */
+  void finish() {
+    if (fanOut != null) {
+      fanOut.finish();
+      fanOut = null;
+    }
+  }
+}

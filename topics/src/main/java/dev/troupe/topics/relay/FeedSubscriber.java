@@ -1,0 +1,50 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.Entry;
+import java.util.function.Function;
+
+/** A forwarder. It is sent the updates as they come, and nothing is checked for it. */
+final class FeedSubscriber extends Subscriber {
+  private final Function<Update<Object>, ?> toMessage;
+
+  /** One suspension is sent even to a full mailbox, but no more than one. */
+  private boolean suspended;
+
+  FeedSubscriber(AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
+    super(process);
+    this.toMessage = toMessage;
+  }
+
+  @Override
+  void onEntry(Entry entry, Delivery delivery) {
+    if (hasRoom()) {
+      Relay relay = relay();
+      delivery.send(
+          process, entry, entry.weight(), () -> relay.kind.open(relay.id, entry), toMessage);
+    }
+  }
+
+  @Override
+  void onHead(Update.Head<Object> head, Delivery delivery) {
+    if (hasRoom()) {
+      suspended = false;
+      delivery.send(process, head, toMessage);
+    }
+  }
+
+  @Override
+  void onSuspended(Event.Suspended<Object> suspension, Delivery delivery) {
+    if (!suspended) {
+      suspended = true;
+      delivery.send(process, suspension, toMessage);
+    }
+  }
+
+  @Override
+  void onRepeat() {
+    suspended = false;
+  }
+}

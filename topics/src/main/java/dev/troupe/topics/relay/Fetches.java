@@ -1,0 +1,82 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.topics.Position;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who waits for a page at one relay, by position. One fetch is open at a time, so the owner's work
+ * follows the nodes and not the readers. A reader has one place here at most.
+ *
+ * <p>A page goes to those for whom its fetch left, and to all whose next message it holds. It goes
+ * to nobody else: what it says about the epoch and the head may be older than a later reader's
+ * position.
+ */
+final class Fetches {
+  /** One waiter that a page is for. */
+  record Served(Position asked, PageWaiter waiter) {}
+
+  /** The longest wait first. */
+  private final SequencedMap<Position, List<PageWaiter>> waiting = new LinkedHashMap<>();
+
+  private Map.@Nullable Entry<Position, List<PageWaiter>> open;
+
+  void add(Position after, PageWaiter waiter) {
+    waiting.computeIfAbsent(after, _ -> new ArrayList<>(1)).add(waiter);
+  }
+
+  boolean isEmpty() {
+    return open == null && waiting.isEmpty();
+  }
+
+  /** The position to fetch after now. Null if a fetch is open, or nobody waits. */
+  @Nullable Position openNext() {
+    if (open != null || waiting.isEmpty()) {
+      return null;
+    }
+    open = waiting.pollFirstEntry();
+    return open.getKey();
+  }
+
+  /** The open fetch has been lost with its attachment. */
+  void reopen() {
+    if (open instanceof Map.Entry<Position, List<PageWaiter>> lost) {
+      open = null;
+      lost.getValue().forEach(waiter -> add(lost.getKey(), waiter));
+    }
+  }
+
+  /** Closes the open fetch. */
+  List<Served> takeServedBy(FetchedPage page) {
+    var served = new ArrayList<Served>();
+    if (open != null) {
+      addAll(open.getKey(), open.getValue(), served);
+      open = null;
+    }
+    for (int index = 0; index < page.entries().size() && !waiting.isEmpty(); index++) {
+      var before = new Position(page.after().epoch(), page.after().offset() + index);
+      if (waiting.remove(before) instanceof List<PageWaiter> waiters) {
+        addAll(before, waiters, served);
+      }
+    }
+    return served;
+  }
+
+  /** Those whose fetch is not open. */
+  List<PageWaiter> waiters() {
+    return waiting.values().stream().flatMap(List::stream).toList();
+  }
+
+  void dropThoseGone() {
+    waiting.values().forEach(waiters -> waiters.removeIf(PageWaiter::isGone));
+    waiting.values().removeIf(List::isEmpty);
+  }
+
+  private static void addAll(Position asked, List<PageWaiter> waiters, List<Served> served) {
+    waiters.forEach(waiter -> served.add(new Served(asked, waiter)));
+  }
+}

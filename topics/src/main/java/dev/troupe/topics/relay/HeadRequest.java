@@ -1,0 +1,61 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.time.Alarm;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.TopicUnavailableException;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.TopicName;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A request for the owner's head. It is a fetch after a position that no topic has, so all requests
+ * that wait at a relay share one round trip, and the page that answers them is empty.
+ */
+public final class HeadRequest implements PageWaiter {
+  /** The head, and who said so. */
+  public record Reply(Position head, NodeId owner) {}
+
+  static final Position NO_POSITION = new Position(0, Long.MAX_VALUE);
+
+  private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
+
+  private final Engine engine;
+  private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+  private final Alarm timeout;
+
+  HeadRequest(Engine engine, TopicName topic) {
+    this.engine = engine;
+    timeout = engine.clock().after(PATIENCE, () -> engine.execute(() -> fail(topic, reply)));
+    if (engine.isClosed()) {
+      fail(topic, reply);
+    }
+  }
+
+  CompletableFuture<Reply> reply() {
+    return reply;
+  }
+
+  @Override
+  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
+    timeout.cancel();
+    var result = new Reply(new Position(page.after().epoch(), page.head()), page.owner());
+    engine.execute(() -> reply.complete(result));
+  }
+
+  @Override
+  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {}
+
+  @Override
+  public boolean isGone() {
+    return reply.isDone();
+  }
+
+  private static void fail(TopicName topic, CompletableFuture<Reply> reply) {
+    reply.completeExceptionally(
+        new TopicUnavailableException(
+            "The owner of topic " + topic + " has not been reached within 4 s; try again"));
+  }
+}

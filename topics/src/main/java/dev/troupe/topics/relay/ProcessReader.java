@@ -1,0 +1,151 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.reader.Cursor;
+import dev.troupe.topics.reader.Cursors;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A {@link Reader}. Its cursors belong to its process, and it fetches through that node's relays.
+ */
+final class ProcessReader implements Reader<Object>, PageWaiter {
+  private final RelayKind kind;
+  private final AnyPid<Object> process;
+  private final Function<Update<Object>, ?> toMessage;
+  private final Cursors cursors = new Cursors();
+
+  ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
+    this.kind = kind;
+    this.process = process;
+    this.toMessage = toMessage;
+  }
+
+  /** The event for an update that stands for one message. */
+  static Event<Object> eventOf(Update<Object> message) {
+    return message instanceof Event.Published<Object> published
+        ? published
+        : new Event.Gap<>(message.topic(), positionOf(message), Event.Cause.UNREADABLE);
+  }
+
+  @Override
+  public void add(String topic, From from) {
+    if (!contains(topic)) {
+      cursors.add(new Cursor(topic, from));
+    }
+  }
+
+  @Override
+  public void remove(String topic) {
+    cursors.remove(topic);
+  }
+
+  @Override
+  public boolean contains(String topic) {
+    return cursors.get(topic) != null;
+  }
+
+  @Override
+  public List<String> topics() {
+    return cursors.all().stream().map(Cursor::topic).toList();
+  }
+
+  @Override
+  public void onUpdate(Update<Object> update, Context.Callback<Event<Object>> then)
+      throws Exception {
+    // Nearly every update is the next message of a live topic.
+    if (update instanceof Event.Published<Object> published
+        && cursors.get(published.topic(), published.position()) instanceof Cursor live
+        && live.advanceIfLive(published.position())) {
+      then.accept(published);
+    } else if (cursors.get(update.topic()) instanceof Cursor cursor) {
+      apply(cursor, update, then);
+      tellEvents(cursor, then);
+      if (isRead(cursor) && cursor.beginFetch() instanceof Position after) {
+        kind.fetch(cursor.topic(), after, this);
+      }
+    }
+  }
+
+  @Override
+  public void suspendAll(Reason reason, Context.Callback<Event<Object>> then) throws Exception {
+    for (Cursor cursor : cursors.all()) {
+      onUpdate(new Event.Suspended<>(cursor.topic(), reason), then);
+    }
+  }
+
+  @Override
+  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
+    // What a reader gets depends on what it asked, so each has its own message.
+    new Delivery(kind.engine).send(process, page, page.weight(), () -> page.open(asked), toMessage);
+  }
+
+  @Override
+  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
+    delivery.send(process, delayed, toMessage);
+  }
+
+  @Override
+  public boolean isGone() {
+    return !kind.engine.isAlive(process);
+  }
+
+  private void apply(Cursor cursor, Update<Object> update, Context.Callback<Event<Object>> then)
+      throws Exception {
+    switch (update) {
+      case Event.Published<Object> _, Update.Unreadable<Object> _ -> {
+        cursor.onMessage(positionOf(update));
+        tellEvents(cursor, then);
+        deliverIfNext(cursor, update, then);
+      }
+      case Update.Head<Object> head -> cursor.onHead(head.position());
+      case Update.Delayed<Object> _ -> cursor.onDelayed();
+      case Event.Suspended<Object> suspended -> {
+        if (cursor.onSuspended()) {
+          then.accept(suspended);
+        }
+      }
+      case Update.Page<Object> page -> {
+        if (cursor.onPage(page.asked(), page.after(), page.head())) {
+          tellEvents(cursor, then);
+          for (Update<Object> message : page.messages()) {
+            deliverIfNext(cursor, message, then);
+          }
+          cursor.onPageEnd(page.head());
+        }
+      }
+    }
+  }
+
+  private void deliverIfNext(
+      Cursor cursor, Update<Object> message, Context.Callback<Event<Object>> then)
+      throws Exception {
+    if (isRead(cursor) && cursor.advanceTo(positionOf(message))) {
+      then.accept(eventOf(message));
+    }
+  }
+
+  private void tellEvents(Cursor cursor, Context.Callback<Event<Object>> then) throws Exception {
+    for (Event<Object> event; (event = cursor.nextEvent()) != null && isRead(cursor); ) {
+      then.accept(event);
+    }
+  }
+
+  /** The application may remove a topic while it is being told of it. */
+  private boolean isRead(Cursor cursor) {
+    return cursors.get(cursor.topic()) == cursor;
+  }
+
+  private static Position positionOf(Update<Object> message) {
+    return message instanceof Event.Published<Object> published
+        ? published.position()
+        : ((Update.Unreadable<Object>) message).position();
+  }
+}

@@ -1,0 +1,296 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicMessage;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One topic on one subscribing node. All its methods are for its own steps, but {@link #onFrame}.
+ */
+final class Relay extends Upstream {
+  /** So many subscribers get a frame before the node's other work gets a turn. */
+  private static final int SLICE = 256;
+
+  /** Queued frames are measured in deliveries. This is about a quarter of a second of them. */
+  private static final long MOST_QUEUED = 1_000_000;
+
+  private static final int COST_OF_A_FRAME = 1000;
+  private static final int BYTES_A_DELIVERY = 16;
+
+  /** A subscriber that comes back at once, as after a restart, finds the relay still attached. */
+  private static final long LINGER = Duration.ofSeconds(2).toNanos();
+
+  private static final long BETWEEN_LOOKS_AT_LAGGARDS = Duration.ofMillis(10).toNanos();
+  private static final Subscriber[] NOBODY = {};
+  private static final AtomicLongFieldUpdater<Relay> QUEUED =
+      AtomicLongFieldUpdater.newUpdater(Relay.class, "queued");
+
+  private Subscriber[] subscribers = NOBODY;
+  private int size;
+
+  /** Where the last frame or head whose fan-out has begun stands. */
+  private long epoch;
+
+  private long offset;
+
+  /** Whether some subscriber must be told the next head, even if that has not moved. */
+  private boolean headIsOwed = true;
+
+  private boolean lingering;
+  private volatile boolean paused;
+  private volatile long queued;
+  private @Nullable Fetches fetches;
+
+  /** The subscribers that get nothing until their mailboxes have room. Null if there are none. */
+  private @Nullable Queue<Subscriber> laggards;
+
+  Relay(RelayKind kind, String id, int slot) {
+    super(kind, id, slot);
+  }
+
+  void add(Subscriber subscriber) {
+    if (subscriber.join(this, size)) {
+      if (size == subscribers.length) {
+        subscribers = Arrays.copyOf(subscribers, size + 1 + size / 2);
+      }
+      subscribers[size++] = subscriber;
+      kind.table.subscribers.increment();
+      tellWhereItStands(subscriber);
+    }
+    retireIfUnused();
+  }
+
+  /**
+   * The last takes its place. No step runs in the middle of a fan-out, so nobody is passed over.
+   */
+  void remove(Subscriber subscriber, int index) {
+    assert subscribers[index] == subscriber;
+    subscribers[index] = subscribers[--size];
+    subscribers[index].setIndex(index);
+    Arrays.fill(subscribers, size, size + 1, null);
+    if (size < subscribers.length / 4) {
+      subscribers = Arrays.copyOf(subscribers, 2 * size);
+    }
+    kind.table.subscribers.decrement();
+    retireIfUnused();
+  }
+
+  void tellWhereItStands(Subscriber subscriber) {
+    var delivery = new Delivery(kind.engine);
+    if (isAttached()) {
+      subscriber.onHead(new Update.Head<>(id, new Position(epoch, offset)), delivery);
+    } else if (suspension() instanceof Reason reason) {
+      subscriber.onSuspended(new Event.Suspended<>(id, reason), delivery);
+    } else {
+      headIsOwed = true;
+    }
+  }
+
+  void fetch(Position after, PageWaiter waiter) {
+    fetches = fetches != null ? fetches : new Fetches();
+    fetches.add(after, waiter);
+    if (suspension() != null) {
+      waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
+    }
+    sendFetch();
+  }
+
+  void onLagging(Subscriber subscriber) {
+    if (laggards == null) {
+      laggards = new ArrayDeque<>();
+      after(BETWEEN_LOOKS_AT_LAGGARDS, this::lookAtLaggards);
+    }
+    laggards.add(subscriber);
+  }
+
+  Subscribers listSubscribers(int limit) {
+    var names =
+        Arrays.stream(subscribers, 0, Math.min(size, limit))
+            .flatMap(subscriber -> kind.engine.labelsOf(subscriber.process).stream().limit(1));
+    return new Subscribers(size, names.toList());
+  }
+
+  /**
+   * From the thread that has the frame. If too many are queued, it asks the owner to leave some
+   * out.
+   */
+  void onFrame(long number, Entry entry) {
+    long cost = isIdle() ? 0 : COST_OF_A_FRAME + size + entry.weight() / BYTES_A_DELIVERY;
+    boolean full = cost > 0 && QUEUED.addAndGet(this, cost) > MOST_QUEUED;
+    execute(new FrameStep(number, entry, cost));
+    if (full && !paused && link() instanceof Link owner) {
+      paused = true;
+      owner.send(new TopicMessage.Pause(name(), number));
+      execute(() -> resume(number));
+    }
+  }
+
+  void onMessage(TopicMessage.ToRelay message) {
+    if (isCurrent(message.attachment())) {
+      switch (message) {
+        case TopicMessage.Head head -> onHead(head.position());
+        case TopicMessage.Page page -> onPage(page);
+        case TopicMessage.Ended ended -> onEnded(ended);
+      }
+    }
+  }
+
+  @Override
+  void onDetached() {
+    if (fetches != null) {
+      fetches.reopen();
+    }
+  }
+
+  @Override
+  void onSuspended(Reason reason) {
+    headIsOwed = true;
+    var suspended = new Event.Suspended<>(id, reason);
+    tellAll((subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
+    if (fetches != null) {
+      var delayed = new Update.Delayed<>(id);
+      inSlices(fetches.waiters(), (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
+    }
+  }
+
+  @Override
+  void onStillSearching() {
+    if (fetches != null) {
+      fetches.dropThoseGone();
+      sendFetch();
+    }
+  }
+
+  private void onHead(Position head) {
+    boolean news = headIsOwed || head.epoch() != epoch || head.offset() != offset;
+    onAttached();
+    headIsOwed = false;
+    epoch = head.epoch();
+    offset = head.offset();
+    if (news) {
+      var update = new Update.Head<>(id, head);
+      tellAll((subscriber, delivery) -> subscriber.onHead(update, delivery));
+    }
+    sendFetch();
+  }
+
+  private void onPage(TopicMessage.Page answer) {
+    if (fetches != null) {
+      var page = new FetchedPage(kind, id, Objects.requireNonNull(link()).node(), answer);
+      List<Fetches.Served> served = fetches.takeServedBy(page);
+      inSlices(served, (each, delivery) -> each.waiter().onPage(each.asked(), page, delivery));
+      sendFetch();
+    }
+  }
+
+  private void sendFetch() {
+    if (fetches != null && fetches.isEmpty()) {
+      fetches = null;
+      retireIfUnused();
+    } else if (fetches != null && isAttached() && fetches.openNext() instanceof Position after) {
+      Objects.requireNonNull(link()).send(new TopicMessage.Fetch(name(), attachment(), after));
+    }
+  }
+
+  /** The frames that were queued have been handed out. */
+  private void resume(long number) {
+    if (isCurrent(number)) {
+      Objects.requireNonNull(link()).send(new TopicMessage.Attach(name(), number));
+    }
+    paused = false;
+  }
+
+  private void lookAtLaggards() {
+    Queue<Subscriber> earlier = Objects.requireNonNull(laggards);
+    laggards = null;
+    inSlices(List.copyOf(earlier), (subscriber, _) -> subscriber.lookForRoom());
+  }
+
+  private void retireIfUnused() {
+    if (size == 0 && fetches == null && !lingering) {
+      lingering = true;
+      after(LINGER, this::onLingered);
+    }
+  }
+
+  private void onLingered() {
+    lingering = false;
+    if (size == 0 && fetches == null) {
+      retire();
+      kind.onRetired(this);
+    }
+  }
+
+  private void tellAll(BiConsumer<Subscriber, Delivery> action) {
+    inSlices(Arrays.asList(subscribers).subList(0, size), action);
+  }
+
+  /** Acts on each of a list, before any other step runs. */
+  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
+    var delivery = new Delivery(kind.engine);
+    Iterator<T> rest = all.iterator();
+    var step =
+        new Step() {
+          @Override
+          boolean run() {
+            for (int count = 0; count < SLICE && rest.hasNext(); count++) {
+              action.accept(rest.next(), delivery);
+            }
+            delivery.finish();
+            return !rest.hasNext();
+          }
+        };
+    if (!step.run()) {
+      continueWith(step);
+    }
+  }
+
+  /** The fan-out of one frame. It is the hot path, and so does without {@link #inSlices}. */
+  private final class FrameStep extends Step {
+    private final long number;
+    private final Entry entry;
+    private final long cost;
+    private final Delivery delivery = new Delivery(kind.engine);
+    private int done;
+
+    FrameStep(long number, Entry entry, long cost) {
+      this.number = number;
+      this.entry = entry;
+      this.cost = cost;
+    }
+
+    @Override
+    boolean run() {
+      if (isCurrent(number) && isAttached()) {
+        assert entry.position().epoch() == epoch : "an attachment has one epoch";
+        offset = entry.position().offset();
+        for (int end = Math.min(size, done + SLICE); done < end; done++) {
+          subscribers[done].onEntry(entry, delivery);
+        }
+        delivery.finish();
+        if (done < size) {
+          return false;
+        }
+      }
+      if (cost > 0) {
+        QUEUED.addAndGet(Relay.this, -cost);
+      }
+      return true;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.names.resource.Resources;
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.Subscription;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.reader.Cursor;
+import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicName;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The relays of one kind of topic on this node. Thread-safe. */
+public final class RelayKind {
+  final String name;
+  final Engine engine;
+  final Links links;
+  final Resources names;
+  final RelayTable table;
+  private final Class<?> type;
+  private final Codec codec;
+  private final Map<String, Relay> byId = new ConcurrentHashMap<>();
+
+  public RelayKind(
+      String name,
+      Class<?> type,
+      Codec codec,
+      Engine engine,
+      Links links,
+      Resources names,
+      RelayTable table) {
+    this.name = name;
+    this.type = type;
+    this.codec = codec;
+    this.engine = engine;
+    this.links = links;
+    this.names = names;
+    this.table = table;
+  }
+
+  public Subscription subscribe(
+      String id, Pid<?> process, From from, Function<Event<Object>, ?> toMessage) {
+    return add(id, new CheckedSubscriber(local(process), new Cursor(id, from), toMessage));
+  }
+
+  public Feed feed(String id, Pid<?> process, Function<Update<Object>, ?> toMessage) {
+    return add(id, new FeedSubscriber(local(process), toMessage));
+  }
+
+  public Reader<Object> reader(Pid<?> process, Function<Update<Object>, ?> toMessage) {
+    return new ProcessReader(this, local(process), toMessage);
+  }
+
+  /** Asks the owner for its head. */
+  public CompletableFuture<HeadRequest.Reply> head(String id) {
+    var request = new HeadRequest(engine, new TopicName(name, id));
+    fetch(id, HeadRequest.NO_POSITION, request);
+    return request.reply();
+  }
+
+  /** Tells {@code then}, on any thread, who subscribes on this node. */
+  public void listSubscribers(String id, int limit, Consumer<Subscribers> then) {
+    if (byId.get(id) instanceof Relay relay) {
+      relay.execute(() -> then.accept(relay.listSubscribers(limit)));
+    } else {
+      then.accept(new Subscribers(0, List.of()));
+    }
+  }
+
+  void fetch(String id, Position after, PageWaiter waiter) {
+    withRelay(id, relay -> relay.fetch(after, waiter));
+  }
+
+  Update<Object> open(String id, Entry entry) {
+    return entry.open(id, type, codec);
+  }
+
+  void onRetired(Relay relay) {
+    byId.remove(relay.id, relay);
+    table.remove(relay.slot);
+  }
+
+  /** Returns {@code process} if it can be sent updates. */
+  @SuppressWarnings("unchecked") // The subscriber's function makes a message of its type.
+  private AnyPid<Object> local(Pid<?> process) {
+    if (!engine.hasMailbox(process)) {
+      throw new IllegalArgumentException(
+          "%s is not a process of node %s. A process subscribes through its own node"
+              .formatted(process, engine.id()));
+    }
+    return (AnyPid<Object>) process;
+  }
+
+  private Subscriber add(String id, Subscriber subscriber) {
+    withRelay(id, relay -> relay.add(subscriber));
+    return subscriber;
+  }
+
+  /** Runs an action as a step of the topic's relay, which is made if there is none. */
+  private void withRelay(String id, Consumer<Relay> action) {
+    Relay relay = byId.computeIfAbsent(id, _ -> table.add(slot -> new Relay(this, id, slot)));
+    relay.execute(
+        () -> {
+          if (relay.isRetired()) {
+            withRelay(id, action);
+          } else {
+            relay.start();
+            action.accept(relay);
+          }
+        });
+  }
+}

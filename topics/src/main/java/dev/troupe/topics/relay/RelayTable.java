@@ -1,0 +1,103 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicMessage;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All relays of this node, by the number of their attachment. That number's low half is an index
+ * here, and its high half is new for each attempt to attach. Thread-safe.
+ */
+public final class RelayTable {
+  private static final int SLOTS_A_STEP = 1024;
+
+  private final Engine engine;
+  private final BriefLock lock = new BriefLock();
+  private final AtomicInteger attempts = new AtomicInteger();
+  private final Deque<Integer> freeSlots = new ArrayDeque<>();
+  private volatile @Nullable Relay[] slots = new Relay[64];
+  private int used;
+
+  final LongAdder subscribers = new LongAdder();
+
+  public RelayTable(Engine engine) {
+    this.engine = engine;
+  }
+
+  public void onFrame(long attachment, Entry entry) {
+    if (find(attachment) instanceof Relay relay) {
+      relay.onFrame(attachment, entry);
+    }
+  }
+
+  public void onMessage(TopicMessage.ToRelay message) {
+    if (find(message.attachment()) instanceof Relay relay) {
+      relay.execute(() -> relay.onMessage(message));
+    }
+  }
+
+  /** Tells the relays that used this link, on a worker. */
+  public void onEnded(Link link) {
+    engine.execute(() -> tellOfEnd(link, 0));
+  }
+
+  public int relayCount() {
+    return lock.get(() -> used - freeSlots.size());
+  }
+
+  public long subscriberCount() {
+    return subscribers.sum();
+  }
+
+  Relay add(IntFunction<Relay> make) {
+    return lock.get(
+        () -> {
+          int slot = freeSlots.isEmpty() ? used++ : freeSlots.pop();
+          @Nullable Relay[] roomy = slot < slots.length ? slots : Arrays.copyOf(slots, 2 * slot);
+          Relay relay = make.apply(slot);
+          roomy[slot] = relay;
+          slots = roomy;
+          return relay;
+        });
+  }
+
+  void remove(int slot) {
+    lock.run(
+        () -> {
+          slots[slot] = null;
+          freeSlots.push(slot);
+        });
+  }
+
+  long newAttachment(int slot) {
+    return (long) attempts.incrementAndGet() << Integer.SIZE | slot;
+  }
+
+  private @Nullable Relay find(long attachment) {
+    @Nullable Relay[] all = slots;
+    int slot = (int) attachment;
+    return slot >= 0 && slot < all.length ? all[slot] : null;
+  }
+
+  private void tellOfEnd(Link link, int from) {
+    @Nullable Relay[] all = slots;
+    int to = Math.min(all.length, from + SLOTS_A_STEP);
+    if (to < all.length) {
+      engine.execute(() -> tellOfEnd(link, to));
+    }
+    for (int slot = from; slot < to; slot++) {
+      if (all[slot] instanceof Relay relay && relay.link() == link) {
+        relay.execute(() -> relay.onEnded(link));
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.schedule.Fields;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs steps one at a time and in order, without a lock or a thread. Whoever finds it idle runs its
+ * step at once, and anybody else leaves theirs behind for a worker. So a small topic costs no
+ * switch of threads, and nobody ever waits for a large one. It is a superclass to spare each relay
+ * an object.
+ */
+abstract class Serial {
+  /** A piece of work that runs no code of an application. */
+  abstract static class Step {
+    private @Nullable Step next;
+
+    /** Returns false to be run again, before any other step but after the node's other work. */
+    abstract boolean run();
+  }
+
+  private static final int STEPS_A_TURN = 64;
+  private static final VarHandle NEWEST =
+      Fields.handle(MethodHandles.lookup(), "newest", Object.class);
+
+  /** Null if idle. Otherwise the newest step that has not been collected, or else this object. */
+  private volatile @Nullable Object newest;
+
+  private @Nullable Step oldest;
+
+  abstract Executor workers();
+
+  final boolean isIdle() {
+    return newest == null;
+  }
+
+  final void execute(Runnable work) {
+    execute(
+        new Step() {
+          @Override
+          boolean run() {
+            work.run();
+            return true;
+          }
+        });
+  }
+
+  final void execute(Step step) {
+    while (true) {
+      Object before = newest;
+      step.next = before instanceof Step older ? older : null;
+      if (NEWEST.compareAndSet(this, before, before == null ? this : step)) {
+        if (before == null) {
+          oldest = step;
+          runSteps(1);
+        }
+        return;
+      }
+    }
+  }
+
+  /** Only from a step: {@code step} runs after that one has ended, and before all others. */
+  final void continueWith(Step step) {
+    step.next = oldest;
+    oldest = step;
+  }
+
+  private void runSteps(int most) {
+    try {
+      Step step;
+      for (int count = 0; count < most && (step = take()) != null; count++) {
+        if (!step.run()) {
+          continueWith(step);
+          break;
+        }
+      }
+    } finally {
+      if (oldest != null || !NEWEST.compareAndSet(this, this, null)) {
+        workers().execute(() -> runSteps(STEPS_A_TURN));
+      }
+    }
+  }
+
+  private @Nullable Step take() {
+    if (oldest == null && newest != this) {
+      for (Step step = (Step) NEWEST.getAndSet(this, this); step != null; ) {
+        Step older = step.next;
+        continueWith(step);
+        step = older;
+      }
+    }
+    Step first = oldest;
+    if (first != null) {
+      oldest = first.next;
+      first.next = null;
+    }
+    return first;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import dev.troupe.process.time.Alarm;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.TopicMessage;
+import dev.troupe.topics.wire.TopicName;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relay's attachment to its topic's owner: it finds the owner, attaches, and does both again
+ * whenever that ends. It is a superclass to spare each relay an object. Its methods are for the
+ * relay's steps.
+ */
+abstract class Upstream extends Serial {
+  private enum Phase {
+    NEW,
+    ATTACHING,
+    ATTACHED,
+    RETIRED
+  }
+
+  /** A move takes far less, and P2 allows 5 s. */
+  private static final long SUSPEND_AFTER = Duration.ofSeconds(4).toNanos();
+
+  private static final long FIRST_RETRY = Duration.ofMillis(2).toNanos();
+  private static final int MOST_DOUBLINGS = 8;
+
+  final RelayKind kind;
+  final String id;
+  final int slot;
+  private Phase phase = Phase.NEW;
+  private byte failures;
+
+  /** Both are set before {@link TopicMessage.Attach} leaves. Any thread may read them. */
+  private volatile @Nullable Link link;
+
+  private volatile long attachment;
+
+  /** Why the subscribers have been suspended, if they have. */
+  private @Nullable Reason suspension;
+
+  private @Nullable Alarm suspendLater;
+
+  Upstream(RelayKind kind, String id, int slot) {
+    this.kind = kind;
+    this.id = id;
+    this.slot = slot;
+  }
+
+  /** Nothing more will come through the last attachment. */
+  abstract void onDetached();
+
+  abstract void onSuspended(Reason reason);
+
+  /** The owner has not been found for a long time, and the search goes on. */
+  abstract void onStillSearching();
+
+  @Override
+  final Executor workers() {
+    return kind.engine;
+  }
+
+  final @Nullable Link link() {
+    return link;
+  }
+
+  final long attachment() {
+    return attachment;
+  }
+
+  /** Whether what carries this number is of the present attempt. */
+  final boolean isCurrent(long number) {
+    return link != null && number == attachment;
+  }
+
+  final boolean isAttached() {
+    return phase == Phase.ATTACHED;
+  }
+
+  final boolean isRetired() {
+    return phase == Phase.RETIRED;
+  }
+
+  final @Nullable Reason suspension() {
+    return suspension;
+  }
+
+  final TopicName name() {
+    return new TopicName(kind.name, id);
+  }
+
+  /** Begins to attach, unless it has begun. */
+  final void start() {
+    if (phase == Phase.NEW) {
+      beginAttaching();
+      locate(null);
+    }
+  }
+
+  final void retire() {
+    if (link instanceof Link owner) {
+      owner.send(new TopicMessage.Detach(name(), attachment));
+    }
+    phase = Phase.RETIRED;
+    link = null;
+    cancelSuspension();
+  }
+
+  /** The owner has sent its head. */
+  final void onAttached() {
+    phase = Phase.ATTACHED;
+    failures = 0;
+    suspension = null;
+    cancelSuspension();
+  }
+
+  final void onEnded(TopicMessage.Ended ended) {
+    detach(ended.lost() ? Reason.NAME_LOST : null, ended.heir());
+  }
+
+  final void onEnded(Link ended) {
+    if (link == ended) {
+      detach(Reason.NO_CONNECTION, null);
+    }
+  }
+
+  /** Runs a step after a delay, unless the relay has retired by then. */
+  final Alarm after(long nanos, Runnable step) {
+    Runnable unlessRetired =
+        () -> {
+          if (!isRetired()) {
+            step.run();
+          }
+        };
+    return kind.engine
+        .clock()
+        .after(nanos, () -> kind.engine.execute(() -> execute(unlessRetired)));
+  }
+
+  /** Without a {@code failure}, the subscribers are told only if attaching again takes long. */
+  private void detach(@Nullable Reason failure, @Nullable NodeId heir) {
+    boolean wasAttached = isAttached();
+    link = null;
+    if (wasAttached) {
+      beginAttaching();
+      onDetached();
+      locate(heir);
+    } else {
+      after(FIRST_RETRY << failures, () -> locate(heir));
+      failures = (byte) Math.min(MOST_DOUBLINGS, failures + 1);
+    }
+    if (failure != null && wasAttached) {
+      suspend(failure);
+    }
+  }
+
+  private void beginAttaching() {
+    phase = Phase.ATTACHING;
+    suspendLater = after(SUSPEND_AFTER, () -> suspend(Reason.NO_CONNECTION));
+  }
+
+  private void suspend(Reason reason) {
+    if (phase == Phase.ATTACHING && suspension == null) {
+      suspension = reason;
+      cancelSuspension();
+      onSuspended(reason);
+    }
+  }
+
+  private void cancelSuspension() {
+    if (suspendLater != null) {
+      suspendLater.cancel();
+      suspendLater = null;
+    }
+  }
+
+  private void locate(@Nullable NodeId likely) {
+    var _ =
+        kind.names
+            .locate(kind.name, id, likely)
+            .whenComplete(
+                (owner, failure) ->
+                    execute(() -> attachTo(failure == null ? owner.orElse(null) : null)));
+  }
+
+  private void attachTo(@Nullable NodeId owner) {
+    if (isRetired() || kind.engine.isClosed()) {
+      return;
+    }
+    Link next = owner == null ? null : kind.links.to(owner);
+    attachment = kind.table.newAttachment(slot);
+    link = next;
+    if (next == null || !next.send(new TopicMessage.Attach(name(), attachment))) {
+      detach(null, null);
+      onStillSearching();
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.troupe.topics.runtime;
+
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.Kept;
+import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.Subscription;
+import dev.troupe.topics.Ticket;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.owner.OwnedKind;
+import dev.troupe.topics.relay.HeadRequest;
+import dev.troupe.topics.relay.RelayKind;
+import dev.troupe.topics.wire.TopicName;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A kind of entity with topics, as the application sees it. */
+@SuppressWarnings("unchecked") // Below this, messages are untyped. Decoding checks their class.
+record DeclaredTopics<M, E>(KeepAlive<M> entities, RelayKind relays, OwnedKind.Parts parts)
+    implements EntityTopics<M, E> {
+  private static final int RECEIPT_BYTES = 128;
+
+  @Override
+  public EntityTopic<M, E> get(String id) {
+    return new Handle<>(this, entities.get(id));
+  }
+
+  @Override
+  public <R> Reader<E> reader(Pid<R> process, Function<Update<E>, ? extends R> toMessage) {
+    return (Reader<E>) relays.reader(process, untyped(toMessage));
+  }
+
+  /** The same object, since subscribers that share it share their messages. */
+  private static <T> Function<T, ?> untyped(Function<?, ?> toMessage) {
+    return (Function<T, ?>) Objects.requireNonNull(toMessage, "toMessage");
+  }
+
+  private record Handle<M, E>(DeclaredTopics<M, E> kind, Kept<M> entity)
+      implements EntityTopic<M, E> {
+    @Override
+    public String id() {
+      return entity.id();
+    }
+
+    @Override
+    public <R> Subscription subscribe(
+        Pid<R> subscriber, From from, Function<Event<E>, ? extends R> toMessage) {
+      return kind.relays.subscribe(id(), subscriber, from, untyped(toMessage));
+    }
+
+    @Override
+    public <R> Feed feed(Pid<R> forwarder, Function<Update<E>, ? extends R> toMessage) {
+      return kind.relays.feed(id(), forwarder, untyped(toMessage));
+    }
+
+    @Override
+    public CompletableFuture<Position> head() {
+      return kind.relays.head(id()).thenApply(HeadRequest.Reply::head);
+    }
+
+    @Override
+    public CompletableFuture<Subscribers> subscribers(int limit) {
+      var survey =
+          new Survey(
+              kind.parts.engine(),
+              kind.parts.links(),
+              new TopicName(kind.entities.kind(), id()),
+              limit);
+      return kind.relays.head(id()).thenCompose(reply -> survey.askThrough(reply.owner()));
+    }
+
+    @Override
+    public <R> void submit(
+        @Nullable Key key,
+        Function<Ticket, ? extends M> request,
+        Pid<R> replyTo,
+        Function<Receipt, ? extends R> toMessage) {
+      Engine engine = kind.parts.engine();
+      if (!engine.hasMailbox(replyTo)) {
+        throw new IllegalArgumentException(
+            replyTo + " is not a process of this node. Use the submit() that returns a future");
+      }
+      AnyPid<R> process = AnyPid.of(replyTo);
+      kind.parts
+          .submissions()
+          .submit(
+              entity,
+              key,
+              request,
+              receipt ->
+                  engine.deliverLazily(process, () -> toMessage.apply(receipt), RECEIPT_BYTES));
+    }
+
+    @Override
+    public CompletableFuture<Receipt> submit(
+        @Nullable Key key, Function<Ticket, ? extends M> request) {
+      var future = new CompletableFuture<Receipt>();
+      Engine engine = kind.parts.engine();
+      kind.parts
+          .submissions()
+          .submit(entity, key, request, receipt -> engine.execute(() -> future.complete(receipt)));
+      return future;
+    }
+
+    @Override
+    public String toString() {
+      return "topic " + kind.entities.kind() + "/" + id();
+    }
+  }
+}

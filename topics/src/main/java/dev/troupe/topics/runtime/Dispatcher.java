@@ -1,0 +1,72 @@
+package dev.troupe.topics.runtime;
+
+import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.relay.RelayTable;
+import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.wire.Answer;
+import dev.troupe.topics.wire.Entry;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicMessage;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Passes what the links bring to the part that it is for. A kind may not be declared here yet. */
+record Dispatcher(Map<String, LocalKind> kinds, RelayTable relays, Submissions submissions)
+    implements Link.Listener {
+  @Override
+  public void onFrame(long attachment, Entry entry) {
+    relays.onFrame(attachment, entry);
+  }
+
+  @Override
+  public void onToRelay(TopicMessage.ToRelay message) {
+    relays.onMessage(message);
+  }
+
+  @Override
+  public void onToOwner(Link from, TopicMessage.ToOwner message) {
+    LocalKind kind = kinds.get(message.topic().kind());
+    if (kind == null || !kind.owned().onMessage(from, message)) {
+      from.send(new TopicMessage.Ended(message.attachment(), null, false));
+    }
+  }
+
+  @Override
+  public void onOutcome(TopicMessage.Outcome outcome) {
+    submissions.onReceipt(outcome.ticket(), outcome.receipt());
+  }
+
+  @Override
+  public void onCopied(TopicMessage.Copied copied) {
+    if (kinds.get(copied.topic().kind()) instanceof LocalKind kind) {
+      kind.owned().onCopied(copied.topic().id(), copied.epoch());
+    }
+  }
+
+  @Override
+  public void onQuestion(Question question, Consumer<Answer> reply) {
+    LocalKind kind = kinds.get(question.topic().kind());
+    String id = question.topic().id();
+    if (kind == null) {
+      boolean counts = question instanceof Question.ListSubscribers;
+      reply.accept(
+          counts ? new Answer.Listed(new Subscribers(0, List.of())) : new Answer.Unknown());
+      return;
+    }
+    switch (question) {
+      case Question.Adopt _ -> reply.accept(kind.owned().handOver(id));
+      case Question.Copy copy -> reply.accept(kind.owned().readBackFrom(id, copy.newest()));
+      case Question.ListNodes _ -> reply.accept(kind.owned().attachedNodes(id));
+      case Question.ListSubscribers list ->
+          kind.relays()
+              .listSubscribers(id, list.limit(), found -> reply.accept(new Answer.Listed(found)));
+    }
+  }
+
+  @Override
+  public void onEnded(Link link) {
+    relays.onEnded(link);
+  }
+}

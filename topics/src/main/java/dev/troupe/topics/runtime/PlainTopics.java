@@ -1,0 +1,93 @@
+package dev.troupe.topics.runtime;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.process.Pid;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Subscribers;
+import dev.troupe.topics.Subscription;
+import dev.troupe.topics.Topic;
+import dev.troupe.topics.Topics;
+import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.Frame;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A kind of topic to which anybody may publish, made of {@linkplain PlainEntity entities} that let
+ * them.
+ */
+record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type, Codec codec)
+    implements Topics<E> {
+  @Override
+  public Topic<E> get(String id) {
+    return new Handle<>(topics.get(id), type, codec);
+  }
+
+  @Override
+  public <M> Reader<E> reader(Pid<M> process, Function<Update<E>, ? extends M> toMessage) {
+    return topics.reader(process, toMessage);
+  }
+
+  private record Handle<E>(EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec)
+      implements Topic<E> {
+    @Override
+    public String id() {
+      return topic.id();
+    }
+
+    @Override
+    public <M> Subscription subscribe(
+        Pid<M> subscriber, From from, Function<Event<E>, ? extends M> toMessage) {
+      return topic.subscribe(subscriber, from, toMessage);
+    }
+
+    @Override
+    public <M> Feed feed(Pid<M> forwarder, Function<Update<E>, ? extends M> toMessage) {
+      return topic.feed(forwarder, toMessage);
+    }
+
+    @Override
+    public CompletableFuture<Position> head() {
+      return topic.head();
+    }
+
+    @Override
+    public CompletableFuture<Subscribers> subscribers(int limit) {
+      return topic.subscribers(limit);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> publish(E message) {
+      return submit(null, message);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> publish(Key key, E message) {
+      return submit(Objects.requireNonNull(key, "key"), message);
+    }
+
+    @Override
+    public String toString() {
+      return topic.toString();
+    }
+
+    /**
+     * It is encoded here once for nothing, so that a bad message fails in its sender and not in the
+     * topic.
+     */
+    private CompletableFuture<Receipt> submit(@Nullable Key key, E message) {
+      var _ = new Frame(key, message, codec);
+      return topic.submit(key, ticket -> new PlainEntity.Publish(type.cast(message), ticket));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.troupe.topics.runtime;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.stream.Streams;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.resource.Resources;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Numbering;
+import dev.troupe.topics.PubSub;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Retention;
+import dev.troupe.topics.Topics;
+import dev.troupe.topics.log.LogStore;
+import dev.troupe.topics.owner.OwnedKind;
+import dev.troupe.topics.owner.OwnedTopic;
+import dev.troupe.topics.relay.RelayKind;
+import dev.troupe.topics.relay.RelayTable;
+import dev.troupe.topics.submit.Submissions;
+import dev.troupe.topics.wire.Links;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/** One node's topics. Thread-safe. */
+public final class TopicsService implements PubSub, AutoCloseable {
+  /**
+   * Figures for metrics.
+   *
+   * @param owned topics that this node owns
+   * @param sealed logs that it keeps for their next owners
+   * @param submissions requests to publish that await their receipts
+   * @param refused such requests that have been refused for overload so far
+   * @param logBytes the memory outside the heap that retained messages have taken at their peak
+   */
+  public record Counts(
+      int owned,
+      int sealed,
+      int relays,
+      long subscribers,
+      int submissions,
+      long refused,
+      long logBytes) {}
+
+  private static final long BETWEEN_SWEEPS = Duration.ofSeconds(10).toNanos();
+
+  /** The entity of a plain topic keeps nothing, so it need not run while nobody publishes. */
+  private static final KeepAliveOptions PLAIN =
+      KeepAliveOptions.DEFAULT.withIdleTimeout(Duration.ofMinutes(1));
+
+  private final OwnedKind.Parts parts;
+  private final Resources names;
+  private final RelayTable relays;
+  private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
+
+  /**
+   * Takes the topics' channel, before the node goes on the network.
+   *
+   * @param random gives numbers that nobody can guess, from any thread
+   */
+  public TopicsService(
+      Engine engine,
+      Streams streams,
+      Codec codec,
+      Resources names,
+      Retention retention,
+      LongSupplier random) {
+    this.names = names;
+    var links = new Links(engine, codec.register(PlainEntity.Publish.class));
+    var submissions = new Submissions(engine, links);
+    parts =
+        new OwnedKind.Parts(
+            engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
+    relays = new RelayTable(engine);
+    links.serve(streams, new Dispatcher(kinds, relays, submissions));
+  }
+
+  @Override
+  public <E> Topics<E> topics(String kind, Class<E> type) {
+    EntityTopics<PlainEntity.Publish, E> topics =
+        entityTopics(kind, type, publisher -> new PlainEntity<>(publisher, type), PLAIN);
+    return new PlainTopics<>(topics, type, parts.codec());
+  }
+
+  @Override
+  public <M, E> EntityTopics<M, E> entityTopics(
+      String kind,
+      Class<E> type,
+      Function<Publisher<E>, ? extends Behavior<M>> factory,
+      KeepAliveOptions options,
+      Numbering numbering) {
+    Objects.requireNonNull(factory, "factory");
+    parts.codec().register(type);
+    var owned = new OwnedKind(kind, Objects.requireNonNull(numbering, "numbering"), parts);
+    var local =
+        new LocalKind(
+            owned,
+            new RelayKind(kind, type, parts.codec(), parts.engine(), parts.links(), names, relays));
+    if (kinds.putIfAbsent(kind, local) != null) {
+      throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
+    }
+    try {
+      KeepAlive<M> entities =
+          names.<M, OwnedTopic>keepAlive(
+              kind, owned, topic -> factory.apply(owned.publisher(topic)), options);
+      sweepLater(owned);
+      return new DeclaredTopics<>(entities, local.relays(), parts);
+    } catch (RuntimeException refused) {
+      kinds.remove(kind, local);
+      throw refused;
+    }
+  }
+
+  /** Figures for metrics. */
+  public Counts counts() {
+    return new Counts(
+        kinds.values().stream().mapToInt(kind -> kind.owned().ownedCount()).sum(),
+        kinds.values().stream().mapToInt(kind -> kind.owned().sealedCount()).sum(),
+        relays.relayCount(),
+        relays.subscriberCount(),
+        parts.submissions().openCount(),
+        parts.submissions().refusedCount(),
+        parts.store().allocatedBytes());
+  }
+
+  /** Ends the requests that are still open. */
+  @Override
+  public void close() {
+    parts.submissions().abandonAll();
+  }
+
+  private void sweepLater(OwnedKind kind) {
+    Engine engine = parts.engine();
+    Runnable sweep =
+        () -> {
+          kind.sweep();
+          sweepLater(kind);
+        };
+    engine.clock().after(BETWEEN_SWEEPS, () -> engine.execute(sweep));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.troupe.topics.submit;
+
+import dev.troupe.names.NameUnavailableException;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.message.Messages;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Ticket;
+import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.TopicMessage;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's open requests to publish. Each costs one row, and one timer serves them all.
+ * Thread-safe.
+ *
+ * <p>The rows are also the node's admission control. Requests that await their receipts show every
+ * queue on their way, also those in the network and on other nodes, so new ones are refused while
+ * too many are open. A request counts for a second at most, so that one topic that does not answer
+ * cannot use up the places of all.
+ */
+public final class Submissions {
+  /** About a sixth of a second of a node's best rate. */
+  static final int PLACES = 16_384;
+
+  /** A large request takes several, or the open ones would congest the streams between nodes. */
+  static final int BYTES_A_PLACE = 1024;
+
+  private static final long COUNTS_FOR = Duration.ofSeconds(1).toNanos();
+  private static final long PATIENCE = Duration.ofSeconds(3).toNanos();
+  private static final long BETWEEN_SWEEPS = Duration.ofMillis(100).toNanos();
+
+  private record Open(long since, int places, Consumer<Receipt> then) {}
+
+  private final Engine engine;
+  private final Links links;
+  private final Map<Long, Open> open = new ConcurrentHashMap<>();
+  private final AtomicLong tickets = new AtomicLong();
+  private final AtomicInteger placesTaken = new AtomicInteger();
+  private final AtomicBoolean sweepIsDue = new AtomicBoolean();
+  private final LongAdder refused = new LongAdder();
+
+  public Submissions(Engine engine, Links links) {
+    this.engine = engine;
+    this.links = links;
+  }
+
+  /**
+   * Sends a request, unless too many are open. {@code then} runs once, on any thread, and must be
+   * brief.
+   */
+  public <M> void submit(
+      Recipient<M> entity,
+      @Nullable Key key,
+      Function<Ticket, ? extends M> request,
+      Consumer<Receipt> then) {
+    if (placesTaken.get() >= PLACES) {
+      refused.increment();
+      then.accept(new Receipt.Overloaded());
+      return;
+    }
+    long number = tickets.incrementAndGet();
+    M message = request.apply(new Ticket(engine.id(), number, key));
+    int places = 1 + Math.min(PLACES / 4, Messages.weigh(message) / BYTES_A_PLACE);
+    placesTaken.addAndGet(places);
+    open.put(number, new Open(engine.nanoTime(), places, then));
+    sweepLater();
+    try {
+      entity.send(message);
+    } catch (NameUnavailableException tooManyWait) {
+      onReceipt(number, new Receipt.Overloaded());
+    } catch (RuntimeException notSent) {
+      close(number);
+      throw notSent;
+    }
+  }
+
+  /** Sends a receipt to whoever made the ticket, if their node is within reach. */
+  public void answer(Ticket ticket, Receipt receipt) {
+    if (links.to(ticket.node()) instanceof Link link) {
+      link.send(new TopicMessage.Outcome(ticket.number(), receipt));
+    }
+  }
+
+  /** Ends a request, unless it has ended. */
+  public void onReceipt(long ticket, Receipt receipt) {
+    if (close(ticket) instanceof Open request) {
+      if (receipt instanceof Receipt.Overloaded) {
+        refused.increment();
+      }
+      request.then().accept(receipt);
+    }
+  }
+
+  /** Whether queues are building up, though perhaps only for a moment. */
+  public boolean isStrained() {
+    return placesTaken.get() > PLACES / 8;
+  }
+
+  public int openCount() {
+    return open.size();
+  }
+
+  /** How many have ended as {@link Receipt.Overloaded} so far. */
+  public long refusedCount() {
+    return refused.sum();
+  }
+
+  /** Ends all open requests as unconfirmed. */
+  public void abandonAll() {
+    open.keySet().forEach(number -> onReceipt(number, new Receipt.Unconfirmed()));
+  }
+
+  private @Nullable Open close(long number) {
+    Open request = open.remove(number);
+    if (request != null) {
+      placesTaken.addAndGet(-request.places());
+    }
+    return request;
+  }
+
+  private void sweepLater() {
+    if (engine.isClosed()) {
+      abandonAll();
+    } else if (!sweepIsDue.get() && sweepIsDue.compareAndSet(false, true)) {
+      engine.clock().after(BETWEEN_SWEEPS, () -> engine.execute(this::sweep));
+    }
+  }
+
+  private void sweep() {
+    long now = engine.nanoTime();
+    open.forEach(
+        (number, request) -> {
+          long age = now - request.since();
+          if (age >= PATIENCE) {
+            onReceipt(number, new Receipt.Unconfirmed());
+          } else if (age >= COUNTS_FOR
+              && request.places() > 0
+              && open.replace(number, request, new Open(request.since(), 0, request.then()))) {
+            placesTaken.addAndGet(-request.places());
+          }
+        });
+    sweepIsDue.set(false);
+    if (!open.isEmpty()) {
+      sweepLater();
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.troupe.topics.wire;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.Input;
+import dev.troupe.cluster.codec.Output;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One published message on a subscribing node. If it has come as bytes, it is decoded by the first
+ * subscriber that looks at it, so the network's thread never runs an application's constructor.
+ */
+public final class Entry {
+  private static final Logger LOG = LoggerFactory.getLogger(Entry.class);
+
+  /** About what the objects around a message weigh. */
+  private static final int OVERHEAD_BYTES = 160;
+
+  private final Position position;
+  private final int weight;
+  private final byte @Nullable [] encoded;
+  private volatile @Nullable Update<Object> opened;
+
+  /** For a message that was published on this node, and weighs so much. */
+  public Entry(Event.Published<Object> published, int weight) {
+    this.position = published.position();
+    this.weight = OVERHEAD_BYTES + weight;
+    encoded = null;
+    opened = published;
+  }
+
+  /** For what {@link #encode} has written. It will be held both encoded and decoded. */
+  public Entry(Position position, byte[] encoded) {
+    this.position = position;
+    this.weight = OVERHEAD_BYTES + 2 * encoded.length;
+    this.encoded = encoded;
+  }
+
+  static void encode(@Nullable Key key, Object message, Codec codec, Output out) {
+    out.writeByte(key != null ? 1 : 0);
+    if (key != null) {
+      codec.encode(key, out);
+    }
+    codec.encode(message, out);
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  /** About how many bytes of the heap it takes. */
+  public int weight() {
+    return weight;
+  }
+
+  /** The message, or word that it is unreadable. Call it only in a subscriber's turn. */
+  public Update<Object> open(String topic, Class<?> type, Codec codec) {
+    Update<Object> update = opened;
+    if (update == null) {
+      update = decode(Objects.requireNonNull(encoded), topic, type, codec);
+      opened = update;
+    }
+    return update;
+  }
+
+  private Update<Object> decode(byte[] bytes, String topic, Class<?> type, Codec codec) {
+    try {
+      Input in = new Input().wrap(bytes, 0, bytes.length);
+      Key key = in.readByte() != 0 ? codec.decode(in, Key.class) : null;
+      return new Event.Published<>(topic, position, key, codec.decode(in, type));
+    } catch (DecodeException failure) {
+      LOG.warn(
+          "The subscribers of topic '{}' on this node get a gap at {}: {}. Deploy a new type everywhere before you publish it",
+          topic,
+          position,
+          failure.getMessage());
+      return new Update.Unreadable<>(topic, position);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package dev.troupe.topics.wire;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.Output;
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.message.Messages;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message on its way from an owner to the relays. It is encoded once, and the same bytes go to
+ * the log and to every node. For one thread at a time.
+ *
+ * <p>On the wire it is the byte {@link #TAG}, then attachment, epoch and offset in 8 bytes each,
+ * and then the {@link Entry}.
+ */
+public final class Frame {
+  /** Where the entry begins in {@link #bytes}. */
+  public static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
+
+  static final int TAG = 1;
+
+  /** It travels in one piece, so a larger one would hold up a stream for too long. */
+  private static final int MOST_BYTES = 16 << 20;
+
+  private final Output out = new Output();
+  private final @Nullable Key key;
+  private final Object message;
+  private final int weight;
+  private @Nullable Entry entry;
+
+  /**
+   * Checks and encodes a message.
+   *
+   * @throws InvalidMessageException if it is mutable, cannot be encoded, or is too large
+   */
+  public Frame(@Nullable Key key, Object message, Codec codec) {
+    this.key = key;
+    this.message = message;
+    weight = Messages.weigh(message);
+    out.writeByte(TAG).writeLong(0).writeLong(0).writeLong(0);
+    Entry.encode(key, message, codec, out);
+    if (entryLength() > MOST_BYTES) {
+      throw new InvalidMessageException(
+          "A published message may take 16 MiB, and this one takes %d bytes; publish it in pieces"
+              .formatted(entryLength()));
+    }
+  }
+
+  public byte[] bytes() {
+    return out.array();
+  }
+
+  public int entryLength() {
+    return out.size() - HEADER_BYTES;
+  }
+
+  /** Says where it has been published. It can be sent after that. */
+  public void setPosition(String topic, Position position) {
+    entry = new Entry(new Event.Published<>(topic, position, key, message), weight);
+    overwrite(1, position.epoch());
+    overwrite(2, position.offset());
+  }
+
+  Entry entry() {
+    return Objects.requireNonNull(entry);
+  }
+
+  Output addressedTo(long attachment) {
+    overwrite(0, attachment);
+    return out;
+  }
+
+  private void overwrite(int field, long value) {
+    int at = 1 + field * Long.BYTES;
+    out.overwriteInt(at, (int) (value >>> Integer.SIZE));
+    out.overwriteInt(at + Integer.BYTES, (int) value);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.troupe.topics.wire;
+
+import dev.troupe.process.NodeId;
+import java.util.function.Consumer;
+
+/**
+ * The way to one node, perhaps this one. What is sent arrives once and in order, or the link ends.
+ * No method blocks. Thread-safe.
+ */
+public interface Link {
+  /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
+  interface Listener {
+    void onFrame(long attachment, Entry entry);
+
+    void onToRelay(TopicMessage.ToRelay message);
+
+    void onToOwner(Link from, TopicMessage.ToOwner message);
+
+    void onOutcome(TopicMessage.Outcome outcome);
+
+    void onCopied(TopicMessage.Copied copied);
+
+    /** {@code reply} is to be called once, on any thread. */
+    void onQuestion(Question question, Consumer<Answer> reply);
+
+    /** Comes after the link has begun to refuse sends. */
+    void onEnded(Link link);
+  }
+
+  NodeId node();
+
+  /** Returns false if the link has ended. */
+  boolean send(TopicMessage message);
+
+  void send(long attachment, Frame frame);
+
+  /** {@code then} runs once, on any thread, within 5 s. It must be brief. */
+  void ask(Question question, Consumer<Answer> then);
+
+  boolean isOpen();
+
+  /** Whether so much waits to be sent that what can be left out should be. */
+  boolean isCongested();
+
+  /** Runs a task on a worker once the link is not congested, or has ended. */
+  void whenClear(Runnable task);
+}

@@ -1,0 +1,68 @@
+package dev.troupe.topics.wire;
+
+import dev.troupe.cluster.protocol.Intake;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.runtime.Engine;
+import java.util.function.Consumer;
+
+/**
+ * The link from a node to itself. What an owner sends is handed over at once, so a local subscriber
+ * costs no extra step. What is sent to an owner waits for a worker, since the sender may be running
+ * under that owner's lock.
+ */
+final class LocalLink implements Link {
+  private final Engine engine;
+  private final Listener listener;
+
+  /** A relay or a question has a few requests here at most. */
+  private final Intake later;
+
+  LocalLink(Engine engine, Listener listener) {
+    this.engine = engine;
+    this.listener = listener;
+    later = new Intake(engine);
+  }
+
+  @Override
+  public NodeId node() {
+    return engine.id();
+  }
+
+  @Override
+  public boolean send(TopicMessage message) {
+    switch (message) {
+      case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
+      case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
+      case TopicMessage.ToOwner toOwner -> later.add(() -> listener.onToOwner(this, toOwner));
+      case TopicMessage.Copied copied -> listener.onCopied(copied);
+      case TopicMessage.Asked _, TopicMessage.Answered _ ->
+          throw new IllegalArgumentException("Questions go through ask()");
+    }
+    return true;
+  }
+
+  @Override
+  public void send(long attachment, Frame frame) {
+    listener.onFrame(attachment, frame.entry());
+  }
+
+  @Override
+  public void ask(Question question, Consumer<Answer> then) {
+    later.add(() -> listener.onQuestion(question, then));
+  }
+
+  @Override
+  public boolean isOpen() {
+    return true;
+  }
+
+  @Override
+  public boolean isCongested() {
+    return false;
+  }
+
+  @Override
+  public void whenClear(Runnable task) {
+    engine.execute(task);
+  }
+}

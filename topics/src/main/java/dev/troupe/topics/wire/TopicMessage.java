@@ -1,0 +1,63 @@
+package dev.troupe.topics.wire;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that goes between nodes, apart from {@linkplain Frame frames}. Each attempt of a relay to
+ * attach has a number of its own, {@code attachment}, so that nothing is mistaken for part of a
+ * later one.
+ */
+public sealed interface TopicMessage {
+  /** From a relay. */
+  sealed interface ToOwner extends TopicMessage {
+    TopicName topic();
+
+    long attachment();
+  }
+
+  /** From an owner. These and its frames have one order. */
+  sealed interface ToRelay extends TopicMessage {
+    long attachment();
+  }
+
+  /** Asks for {@link Head} and then every frame. It also ends a {@link Pause}. */
+  record Attach(TopicName topic, long attachment) implements ToOwner {}
+
+  /** The relay has more frames queued than it should. The owner leaves out the next ones. */
+  record Pause(TopicName topic, long attachment) implements ToOwner {}
+
+  record Detach(TopicName topic, long attachment) implements ToOwner {}
+
+  /** Asks for a {@link Page}. A relay has one of these open at most. */
+  record Fetch(TopicName topic, long attachment, Position after) implements ToOwner {}
+
+  record Head(long attachment, Position position) implements ToRelay {}
+
+  /** Messages that follow {@code after}, and the offset of the owner's newest. */
+  record Page(long attachment, Position after, long head, List<Bytes> messages)
+      implements ToRelay {}
+
+  /**
+   * The sender does not own the topic, or does so no longer.
+   *
+   * @param heir who is likely to own it next
+   * @param lost whether it gave the topic up against its will
+   */
+  record Ended(long attachment, @Nullable NodeId heir, boolean lost) implements ToRelay {}
+
+  /** How the request with this ticket's number has ended. */
+  record Outcome(long ticket, Receipt receipt) implements TopicMessage {}
+
+  /** A topic's next owner needs nothing more of this epoch. */
+  record Copied(TopicName topic, long epoch) implements TopicMessage {}
+
+  /** See {@link Link#ask}. */
+  record Asked(long number, Question question) implements TopicMessage {}
+
+  record Answered(long number, Answer answer) implements TopicMessage {}
+}
