@@ -159,6 +159,11 @@ public final class Cursor {
     return position();
   }
 
+  /** Whether a fetch is open that is likely to be answered soon. */
+  public boolean expectsPage() {
+    return fetching && !delayed;
+  }
+
   private void onFeedAt(long feedEpoch, long feedOffset) {
     if (offset == UNPLACED) {
       moveTo(new Position(feedEpoch, feedOffset));

@@ -17,10 +17,14 @@ import java.util.function.Function;
  * A {@link Reader}. Its cursors belong to its process, and it fetches through that node's relays.
  */
 final class ProcessReader implements Reader<Object>, PageWaiter {
+  /** Otherwise the pages of a thousand topics could overflow a mailbox together. */
+  private static final int MOST_OPEN_FETCHES = 8;
+
   private final RelayKind kind;
   private final AnyPid<Object> process;
   private final Function<Update<Object>, ?> toMessage;
   private final Cursors cursors = new Cursors();
+  private int openFetches;
 
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     this.kind = kind;
@@ -45,6 +49,7 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
   @Override
   public void remove(String topic) {
     cursors.remove(topic);
+    fetchForAll();
   }
 
   @Override
@@ -68,8 +73,10 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
     } else if (cursors.get(update.topic()) instanceof Cursor cursor) {
       apply(cursor, update, then);
       tellEvents(cursor, then);
-      if (isRead(cursor) && cursor.beginFetch() instanceof Position after) {
-        kind.fetch(cursor.topic(), after, this);
+      if (update instanceof Update.Page || update instanceof Update.Delayed) {
+        fetchForAll();
+      } else if (isRead(cursor)) {
+        fetchFor(cursor);
       }
     }
   }
@@ -121,6 +128,19 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
           cursor.onPageEnd(page.head());
         }
       }
+    }
+  }
+
+  private void fetchForAll() {
+    List<Cursor> all = cursors.all();
+    openFetches = (int) all.stream().filter(Cursor::expectsPage).count();
+    all.forEach(this::fetchFor);
+  }
+
+  private void fetchFor(Cursor cursor) {
+    if (openFetches < MOST_OPEN_FETCHES && cursor.beginFetch() instanceof Position after) {
+      openFetches++;
+      kind.fetch(cursor.topic(), after, this);
     }
   }
 

@@ -1,0 +1,256 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.InvalidMessageException;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Publisher;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Ticket;
+import dev.troupe.topics.Topic;
+import dev.troupe.topics.Topics;
+import dev.troupe.topics.Update;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Topics between three nodes, with real threads and sockets. The simulator has neither. */
+@Timeout(180)
+class TopicsTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  record Headline(String text) {}
+
+  record Say(String author, String text, Ticket ticket) {}
+
+  record Said(String author, String text) {}
+
+  record FromRoom(Update<Said> update) {}
+
+  record Room(Publisher<Said> topic) implements Behavior<Say> {
+    @Override
+    public void onMessage(Context<Say> self, Say say) {
+      if (say.text().isBlank()) {
+        topic.reject(say.ticket(), "say something");
+      } else {
+        topic.publish(new Said(say.author(), say.text()), say.ticket());
+      }
+    }
+  }
+
+  private static List<Node> nodes = List.of();
+  private static final List<Topics<Headline>> NEWS = new ArrayList<>();
+  private static final List<EntityTopics<Say, Said>> ROOMS = new ArrayList<>();
+
+  /** What no subscriber should have been told. */
+  private final Queue<Object> surprises = new ConcurrentLinkedQueue<>();
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    List<Plan> plans = Plans.threeOnLoopback();
+    var cluster = ClusterFolder.init(folder, plans);
+    nodes =
+        plans.stream()
+            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).set("mailbox-budget-mb", "64"))
+            .map(builder -> builder.messages(Say.class, FromRoom.class).start())
+            .toList();
+    for (Node node : nodes) {
+      Topics<Headline> news = node.topics("news", Headline.class); // On every node that uses them.
+      EntityTopics<Say, Said> rooms = node.entityTopics("room", Said.class, Room::new, KeepAliveOptions.DEFAULT);
+      NEWS.add(news);
+      ROOMS.add(rooms);
+    }
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+  }
+
+  @AfterAll
+  static void close() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aSubscriberGetsWhatAnotherNodePublishes() {
+    BlockingQueue<String> screen = new LinkedBlockingQueue<>();
+    Node node = nodes.get(0);
+    Topics<Headline> news = NEWS.get(0);
+    Pid<Event<Headline>> ticker =
+        node.spawn(
+            (_, event) ->
+                screen.add(
+                    switch (event) {
+                      case Event.Published<Headline> it -> it.message().text();
+                      case Event.Live<Headline> _ -> "(up to date)";
+                      case Event.Suspended<Headline> _ -> "(reconnecting)";
+                      case Event.Gap<Headline> _ -> "(some were missed)";
+                    }));
+    news.get("sport").subscribe(ticker, From.now(), event -> event);
+    await().atMost(PATIENCE).until(() -> screen.contains("(up to date)"));
+
+    news = NEWS.get(1);
+    Receipt receipt = news.get("sport").publish(new Headline("2:1")).join(); // From any node.
+
+    assertThat(receipt).isInstanceOf(Receipt.Accepted.class);
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(screen).endsWith("(up to date)", "2:1"));
+    assertThat(news.get("sport").subscribers(10).join().total()).isEqualTo(1);
+  }
+
+  @Test
+  void aMutableMessageIsRefusedInItsPublisher() {
+    Topic<Object> topic = nodes.get(0).topics("anything", Object.class).get("at all");
+
+    assertThatThrownBy(() -> topic.publish(new ArrayList<String>())).isInstanceOf(InvalidMessageException.class);
+  }
+
+  @Test
+  void anEntityDecidesWhatIsPublished() {
+    EntityTopics<Say, Said> rooms = ROOMS.get(2);
+    var key = new Key("ada", "17");
+    rooms.get("lobby").entity().start().join();
+
+    Receipt receipt = rooms.get("lobby").submit(key, ticket -> new Say("ada", "hi", ticket)).join();
+
+    assertThat(say(ROOMS.get(0).get("lobby"), key, "hi")).isEqualTo(((Receipt.Accepted) receipt).position());
+    assertThat(rooms.get("lobby").submit(null, ticket -> new Say("ada", " ", ticket)).join())
+        .isEqualTo(new Receipt.Rejected("say something"));
+  }
+
+  @Test
+  void aLargeMessageToACrowdCountsOnceAgainstTheMailboxes() {
+    EntityTopic<Say, Said> room = ROOMS.get(0).get("crowd");
+    Position start = room.head().join();
+    var counts = new ArrayList<AtomicLong>();
+    for (int i = 0; i < 20_000; i++) {
+      counts.add(subscribe(i % 2, "crowd", start, MailboxLimit.DEFAULT));
+    }
+
+    for (int i = 1; i <= 3; i++) {
+      say(room, new Key("ada", "" + i), i + " " + "x".repeat(100_000));
+    }
+
+    awaitAll(counts, 3);
+  }
+
+  @Test
+  void subscribersOfEveryKindMissNothingWhileTheRoomMovesUnderLoad() {
+    EntityTopic<Say, Said> room = ROOMS.get(0).get("busy");
+    Position start = room.head().join();
+    var counts = new ArrayList<AtomicLong>();
+    int posts = 1500;
+
+    for (int i = 1; i <= posts; i++) {
+      say(ROOMS.get(i % 3).get("busy"), new Key("ada", "" + i), i + " ");
+      counts.add(
+          switch (i % 10) {
+            case 0 -> readThroughAForwarder(i % 3, i / 3 % 3, "busy", start);
+            case 1 -> subscribe(i % 3, "busy", start, new MailboxLimit(64, 1 << 20));
+            default -> subscribe(i % 3, "busy", start, MailboxLimit.DEFAULT);
+          });
+      if (i % 100 == 0) {
+        var _ = room.entity().moveTo("n" + i / 100 % 3);
+      }
+    }
+
+    awaitAll(counts, posts);
+  }
+
+  /** Tries until it is accepted. */
+  private static Position say(EntityTopic<Say, Said> room, Key key, String text) {
+    while (true) {
+      if (room.submit(key, ticket -> new Say("ada", text, ticket)).join() instanceof Receipt.Accepted accepted) {
+        return accepted.position();
+      }
+    }
+  }
+
+  private AtomicLong subscribe(int node, String room, Position after, MailboxLimit mailbox) {
+    var count = new AtomicLong();
+    Pid<Event<Said>> pid =
+        nodes.get(node).spawn((_, event) -> check(event, count), SpawnOptions.DEFAULT.withMailbox(mailbox));
+    ROOMS.get(node).get(room).subscribe(pid, From.after(after), event -> event);
+    return count;
+  }
+
+  private AtomicLong readThroughAForwarder(int node, int forwardersNode, String room, Position after) {
+    var count = new AtomicLong();
+    var session = new Session(ROOMS.get(node), room, From.after(after), event -> check(event, count));
+    Pid<FromRoom> reader = nodes.get(node).spawn(session);
+    // A pid is used on another node by sending it there.
+    String name = "reader-" + reader;
+    nodes.get(node).name(name, FromRoom.class).register(reader).join();
+    var there = nodes.get(forwardersNode).name(name, FromRoom.class).whereIs().join();
+    List<Pid<FromRoom>> sessions = List.of(there.orElseThrow());
+    Node home = nodes.get(forwardersNode);
+    EntityTopics<Say, Said> rooms = ROOMS.get(forwardersNode);
+
+    Pid<FromRoom> user = home.spawn((self, update) -> self.sendAll(sessions, update));
+    rooms.get(room).feed(user, FromRoom::new);
+    return count;
+  }
+
+  /** Each post begins with its number. */
+  private void check(Event<Said> event, AtomicLong count) {
+    boolean wrong =
+        event instanceof Event.Published<Said> post
+            ? !post.message().text().startsWith(count.incrementAndGet() + " ")
+            : event instanceof Event.Gap;
+    if (wrong) {
+      surprises.add(event);
+    }
+  }
+
+  private void awaitAll(List<AtomicLong> counts, int posts) {
+    await().atMost(PATIENCE).until(() -> !surprises.isEmpty() || counts.stream().allMatch(it -> it.get() >= posts));
+    assertThat(surprises.stream().limit(3)).isEmpty();
+  }
+
+  private static final class Session implements Behavior<FromRoom> {
+    private final EntityTopics<Say, Said> rooms;
+    private final String room;
+    private final From from;
+    private final Context.Callback<Event<Said>> client;
+    private Reader<Said> reader;
+
+    Session(EntityTopics<Say, Said> rooms, String room, From from, Context.Callback<Event<Said>> client) {
+      this.rooms = rooms;
+      this.room = room;
+      this.from = from;
+      this.client = client;
+    }
+
+    @Override
+    public void onStart(Context<FromRoom> self) {
+      reader = rooms.reader(self.pid(), FromRoom::new);
+      reader.add(room, from);
+    }
+
+    @Override
+    public void onMessage(Context<FromRoom> self, FromRoom message) throws Exception {
+      reader.onUpdate(message.update(), client); // The client gets events: once, in order, or a gap.
+    }
+  }
+}
