@@ -12,6 +12,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.
 - [Counting a lost node once](counting-a-lost-node-once.md): how a supervisor tells many deaths of one cause from a loop.
 
+**Topics**
+- [Topics](topics.md): one way to fall behind, where a relay runs, and the log.
+
 **Between nodes**
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.
 - [One connection for a pair](one-connection-for-a-pair.md): how pings, messages and repair share it.

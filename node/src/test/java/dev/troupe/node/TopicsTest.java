@@ -3,6 +3,7 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.process.Behavior;
@@ -76,12 +77,16 @@ class TopicsTest {
     var cluster = ClusterFolder.init(folder, plans);
     nodes =
         plans.stream()
-            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).set("mailbox-budget-mb", "64"))
+            .map(
+                plan ->
+                    Node.fromFile(cluster.configuration(plan.name()))
+                        .set("mailbox-budget-mb", "64"))
             .map(builder -> builder.messages(Say.class, FromRoom.class).start())
             .toList();
     for (Node node : nodes) {
       Topics<Headline> news = node.topics("news", Headline.class); // On every node that uses them.
-      EntityTopics<Say, Said> rooms = node.entityTopics("room", Said.class, Room::new, KeepAliveOptions.DEFAULT);
+      EntityTopics<Say, Said> rooms =
+          node.entityTopics("room", Said.class, Room::new, KeepAliveOptions.DEFAULT);
       NEWS.add(news);
       ROOMS.add(rooms);
     }
@@ -115,7 +120,9 @@ class TopicsTest {
     Receipt receipt = news.get("sport").publish(new Headline("2:1")).join(); // From any node.
 
     assertThat(receipt).isInstanceOf(Receipt.Accepted.class);
-    await().atMost(PATIENCE).untilAsserted(() -> assertThat(screen).endsWith("(up to date)", "2:1"));
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(screen).endsWith("(up to date)", "2:1"));
     assertThat(news.get("sport").subscribers(10).join().total()).isEqualTo(1);
   }
 
@@ -123,7 +130,8 @@ class TopicsTest {
   void aMutableMessageIsRefusedInItsPublisher() {
     Topic<Object> topic = nodes.get(0).topics("anything", Object.class).get("at all");
 
-    assertThatThrownBy(() -> topic.publish(new ArrayList<String>())).isInstanceOf(InvalidMessageException.class);
+    assertThatThrownBy(() -> topic.publish(new ArrayList<String>()))
+        .isInstanceOf(InvalidMessageException.class);
   }
 
   @Test
@@ -134,7 +142,8 @@ class TopicsTest {
 
     Receipt receipt = rooms.get("lobby").submit(key, ticket -> new Say("ada", "hi", ticket)).join();
 
-    assertThat(say(ROOMS.get(0).get("lobby"), key, "hi")).isEqualTo(((Receipt.Accepted) receipt).position());
+    assertThat(say(ROOMS.get(0).get("lobby"), key, "hi"))
+        .isEqualTo(((Receipt.Accepted) receipt).position());
     assertThat(rooms.get("lobby").submit(null, ticket -> new Say("ada", " ", ticket)).join())
         .isEqualTo(new Receipt.Rejected("say something"));
   }
@@ -181,7 +190,8 @@ class TopicsTest {
   /** Tries until it is accepted. */
   private static Position say(EntityTopic<Say, Said> room, Key key, String text) {
     while (true) {
-      if (room.submit(key, ticket -> new Say("ada", text, ticket)).join() instanceof Receipt.Accepted accepted) {
+      if (room.submit(key, ticket -> new Say("ada", text, ticket)).join()
+          instanceof Receipt.Accepted accepted) {
         return accepted.position();
       }
     }
@@ -190,14 +200,18 @@ class TopicsTest {
   private AtomicLong subscribe(int node, String room, Position after, MailboxLimit mailbox) {
     var count = new AtomicLong();
     Pid<Event<Said>> pid =
-        nodes.get(node).spawn((_, event) -> check(event, count), SpawnOptions.DEFAULT.withMailbox(mailbox));
+        nodes
+            .get(node)
+            .spawn((_, event) -> check(event, count), SpawnOptions.DEFAULT.withMailbox(mailbox));
     ROOMS.get(node).get(room).subscribe(pid, From.after(after), event -> event);
     return count;
   }
 
-  private AtomicLong readThroughAForwarder(int node, int forwardersNode, String room, Position after) {
+  private AtomicLong readThroughAForwarder(
+      int node, int forwardersNode, String room, Position after) {
     var count = new AtomicLong();
-    var session = new Session(ROOMS.get(node), room, From.after(after), event -> check(event, count));
+    var session =
+        new Session(ROOMS.get(node), room, From.after(after), event -> check(event, count));
     Pid<FromRoom> reader = nodes.get(node).spawn(session);
     // A pid is used on another node by sending it there.
     String name = "reader-" + reader;
@@ -224,10 +238,13 @@ class TopicsTest {
   }
 
   private void awaitAll(List<AtomicLong> counts, int posts) {
-    await().atMost(PATIENCE).until(() -> !surprises.isEmpty() || counts.stream().allMatch(it -> it.get() >= posts));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !surprises.isEmpty() || counts.stream().allMatch(it -> it.get() >= posts));
     assertThat(surprises.stream().limit(3)).isEmpty();
   }
 
+  @SuppressWarnings("NullAway.Init") // The reader is made in onStart.
   private static final class Session implements Behavior<FromRoom> {
     private final EntityTopics<Say, Said> rooms;
     private final String room;
@@ -235,7 +252,11 @@ class TopicsTest {
     private final Context.Callback<Event<Said>> client;
     private Reader<Said> reader;
 
-    Session(EntityTopics<Say, Said> rooms, String room, From from, Context.Callback<Event<Said>> client) {
+    Session(
+        EntityTopics<Say, Said> rooms,
+        String room,
+        From from,
+        Context.Callback<Event<Said>> client) {
       this.rooms = rooms;
       this.room = room;
       this.from = from;
@@ -250,7 +271,8 @@ class TopicsTest {
 
     @Override
     public void onMessage(Context<FromRoom> self, FromRoom message) throws Exception {
-      reader.onUpdate(message.update(), client); // The client gets events: once, in order, or a gap.
+      reader.onUpdate(
+          message.update(), client); // The client gets events: once, in order, or a gap.
     }
   }
 }
