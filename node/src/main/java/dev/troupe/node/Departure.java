@@ -3,8 +3,12 @@ package dev.troupe.node;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.names.runtime.NamesService;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The ways in which a node prepares to go. None can be taken back. */
 final class Departure {
@@ -16,6 +20,7 @@ final class Departure {
   private final NamesService names;
   private final Membership membership;
   private final Lifetime lifetime;
+  private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
   private volatile boolean begun;
 
   Departure(NamesService names, Membership membership, Lifetime lifetime) {
@@ -28,9 +33,24 @@ final class Departure {
     return begun;
   }
 
+  void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+    tasks.add(task);
+  }
+
   CompletableFuture<Void> drain() {
     begun = true;
-    return names.drain().thenRun(() -> {});
+    return CompletableFuture.allOf(
+        Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A task that throws fails the drain, but only once the rest of it is done. */
+  private static CompletableFuture<?> begin(Supplier<? extends CompletableFuture<?>> task) {
+    try {
+      return task.get();
+    } catch (RuntimeException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   CompletableFuture<Void> leave() {

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A running node: its processes, and its part in a cluster's names and state. Thread-safe.
@@ -101,6 +102,13 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
    * It keeps its seats and its data. Close it afterwards.
    */
   CompletableFuture<Void> drain();
+
+  /**
+   * Adds a task of the application's to every drain, such as sending its clients elsewhere. It is
+   * begun once the node is no longer ready, and must not block. Kept-alive processes are handed
+   * over meanwhile, and the drain ends when both are done.
+   */
+  void onDrain(Supplier<? extends CompletableFuture<?>> task);
 
   /**
    * Drains, then hands over its seats and data too and leaves for good. Close it afterwards. Fails,

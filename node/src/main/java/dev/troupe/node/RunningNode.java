@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -102,6 +103,11 @@ final class RunningNode implements Node {
   @Override
   public CompletableFuture<Void> drain() {
     return parts.departure.drain();
+  }
+
+  @Override
+  public void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+    parts.departure.onDrain(Objects.requireNonNull(task, "task"));
   }
 
   @Override

@@ -12,18 +12,27 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
+import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Kind;
 import dev.troupe.state.Presence;
+import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
+import dev.troupe.state.Write;
+import dev.troupe.topics.EntityTopic;
+import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
@@ -32,7 +41,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Chat {
   /** The messages that cross nodes, for the node to register. */
   public static final List<Class<?>> MESSAGES =
-      List.of(RoomMessage.class, UserMessage.class, UserMessage.Welcome.class, Notice.class);
+      List.of(Room.Publish.class, UserMessage.class, FromUser.class, Notice.Answer.class);
 
   /** The most characters in the name of a user or a room. */
   public static final int MAX_NAME_LENGTH = 64;
@@ -46,32 +55,49 @@ public final class Chat {
   /** A user in so many rooms is refused another. */
   public static final int MAX_ROOMS_OF_USER = 1000;
 
-  static final Duration PATIENCE = Duration.ofSeconds(15);
+  /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
+  public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
 
+  /** About as fast as other nodes can sign clients in, beside their other work. */
+  private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
+
+  /** Of no epoch, so a member who has joined here may read all that is retained. */
+  private static final Position LONG_AGO = new Position(0, 0);
+
+  private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final Duration TO_CHECK_MEMBERSHIP = Duration.ofSeconds(1);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
+  private static final Kind<SharedSet<Position>, Set<Position>> JOINS = Kind.set(Position.class);
 
-  /** A client that cannot keep up is told of a gap, instead of filling the node's memory. */
+  /** A client that cannot keep up loses its session, instead of filling the node's memory. */
   private static final SpawnOptions SESSION =
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
-  private final Admission admission;
+  private final Node node;
+  private final Hooks hooks;
+  private final Admission admission = new Admission();
   private final Strays strays;
   private final State state;
-  private final KeepAlive<RoomMessage> rooms;
+  private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
 
-  /** Starts the service, with a {@code limit} for each room, user and session. */
+  /** Starts the service without hooks, and with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
-    this(node, limit, Porter.REST);
+    this(node, limit, Hooks.NONE);
+  }
+
+  /** The same, with hooks. */
+  public Chat(Node node, RestartLimit limit, Hooks hooks) {
+    this(node, limit, hooks, Porter.REST);
   }
 
   /** The same, with a user following its sessions once there has been calm for so long. */
-  public Chat(Node node, RestartLimit limit, Duration beforeAMove) {
-    admission = new Admission(node.nanoTime());
+  public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
+    this.node = node;
+    this.hooks = hooks;
     strays = new Strays(beforeAMove, node.nanoTime());
     state = node.state();
     KeepAliveOptions options =
@@ -79,10 +105,16 @@ public final class Chat {
             .withPlacement(Placement.NEAR_CALLER)
             .withRestartLimit(limit)
             .withRest(new Backoff(limit.period(), limit.period().multipliedBy(8), 0));
-    rooms = node.keepAlive(ROOM, name -> new Room(name, admission), options);
+    rooms =
+        node.entityTopics(
+            ROOM,
+            Post.class,
+            topic -> new Room(topic, hooks),
+            options.withIdleTimeout(PASSIVATE_ROOMS_AFTER));
     users = node.keepAlive(USER, name -> new User(this, name), options);
     sessions = node.supervise(sessionSupervisor(limit));
-    node.spawn(new Porter(node.cluster(), admission, strays));
+    node.spawn(new Porter(node.cluster(), users, admission, strays));
+    node.onDrain(() -> dismissAll(TO_DISMISS_ALL));
   }
 
   /**
@@ -98,9 +130,33 @@ public final class Chat {
     return sessions.startChild(client);
   }
 
+  /**
+   * Tells one client after another to {@linkplain Client#onDismissed go elsewhere}, a thousand a
+   * second, or faster if that would take longer than {@code within}. A drain does this by itself.
+   */
+  public CompletableFuture<Void> dismissAll(Duration within) {
+    return sessions
+        .children(MAX_SESSIONS)
+        .thenAcceptAsync(all -> dismiss(all.listed(), within), Thread::startVirtualThread);
+  }
+
+  @SuppressWarnings("unchecked") // A listed pid has lost its type.
+  private void dismiss(List<Children.Entry> all, Duration within) {
+    long between =
+        Math.min(BETWEEN_DISMISSALS.toNanos(), within.toNanos() / Math.max(1, all.size()));
+    long due = node.nanoTime();
+    for (Children.Entry session : all) {
+      if (session.pid() instanceof Pid<?> pid) {
+        ((Pid<SessionMessage>) pid).send(new Session.Local.Dismiss());
+      }
+      due += between;
+      LockSupport.parkNanos(due - node.nanoTime());
+    }
+  }
+
   /** The process of a room, for placing or inspecting it. */
   public Kept<?> room(String name) {
-    return rooms.get(name);
+    return rooms.entities().get(name);
   }
 
   /** The process of a user, for placing or inspecting it. */
@@ -108,9 +164,17 @@ public final class Chat {
     return users.get(name);
   }
 
-  /** The rooms that a user is a member of. The user follows whatever is written here. */
-  public SharedSet<String> roomsOf(String user) {
-    return state.set(roomsKey(user), String.class);
+  /**
+   * The rooms that a user is a member of, each with its position when the user joined. The user
+   * follows whatever is written here.
+   */
+  public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
+    return roomsOf(state, user);
+  }
+
+  /** Imports a membership, in one write and without asking the room or the hooks. */
+  public Write enroll(String user, String room) {
+    return roomsOf(user).at(room).add(LONG_AGO);
   }
 
   /** The sessions that a user has. */
@@ -120,7 +184,7 @@ public final class Chat {
 
   /** How many users and rooms run on this node. */
   public int usersAndRooms() {
-    return users.localCount() + rooms.localCount();
+    return users.localCount() + rooms.entities().localCount();
   }
 
   /** Whether {@code text} may name a user or a room. */
@@ -138,19 +202,17 @@ public final class Chat {
    * do, since it may lack a join that has just been acknowledged, or was made beyond a cut.
    */
   CompletableFuture<Boolean> isSurelyOutside(String user, String room) {
-    String key = roomsKey(user);
-    List<String> homes = state.homes(key);
+    List<String> homes = state.homes(roomsKey(user));
     var outside = new CompletableFuture<Boolean>();
     var awaited = new AtomicInteger(homes.size());
     for (String home : homes) {
       var _ =
-          state
-              .replica(home)
-              .set(key, String.class)
-              .contains(room)
+          roomsOf(state.replica(home), user)
+              .at(room)
+              .read()
               .whenComplete(
-                  (member, failure) -> {
-                    if (failure != null || member) {
+                  (joins, failure) -> {
+                    if (failure != null || !joins.isEmpty()) {
                       outside.complete(false);
                     } else if (awaited.decrementAndGet() == 0) {
                       outside.complete(true);
@@ -158,6 +220,22 @@ public final class Chat {
                   });
     }
     return outside.completeOnTimeout(false, TO_CHECK_MEMBERSHIP.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** The members whose users have a feed of the room. */
+  CompletableFuture<Notice.Members> members(long tag, String room) {
+    return topicOf(room)
+        .subscribers(MAX_LISTED)
+        .thenApply(
+            found -> {
+              var names = found.names().stream().map(name -> name.substring(USER.length() + 1));
+              return new Notice.Members(tag, names.distinct().toList(), found.total());
+            });
+  }
+
+  private static SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(
+      State replica, String user) {
+    return replica.map(roomsKey(user), String.class, JOINS);
   }
 
   private static String roomsKey(String user) {
@@ -172,17 +250,20 @@ public final class Chat {
     return strays;
   }
 
-  KeepAlive<RoomMessage> rooms() {
-    return rooms;
+  Hooks hooks() {
+    return hooks;
+  }
+
+  EntityTopic<Room.Publish, Post> topicOf(String room) {
+    return rooms.get(room);
+  }
+
+  Reader<Post> reader(Pid<SessionMessage> session) {
+    return rooms.reader(session, User.FORWARD);
   }
 
   KeepAlive<UserMessage> users() {
     return users;
-  }
-
-  /** Spread out, so that those who failed together do not return together. */
-  static Duration retryDelay() {
-    return Duration.ofMillis(ThreadLocalRandom.current().nextInt(100, 300));
   }
 
   private DynamicSupervisorSpec<Client, SessionMessage> sessionSupervisor(RestartLimit limit) {

@@ -2,27 +2,50 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.util.Map;
+import java.util.Optional;
 
-/** What is behind a session: a socket, a bot or a benchmark's recorder. */
+/**
+ * What is behind a session: a socket or a benchmark's recorder. Unless said otherwise its methods
+ * run in the session. If one blocks for long the session's mailbox overflows, and if it throws the
+ * session crashes. Neither harms anyone else.
+ */
 public interface Client {
   /** Whose session it is. */
   String user();
 
+  /**
+   * For each room, the position of the last event that the client has had. Every session asks once,
+   * when it first signs in. A room that is not listed is read from the user's join. A client that
+   * is new returns nothing, and reads all its rooms from now.
+   */
+  default Optional<Map<String, Position>> positions() {
+    return Optional.empty();
+  }
+
   /** The session has started or restarted, and takes {@link Request}s at this pid. */
   void onStart(Pid<SessionMessage> session);
 
-  /**
-   * Runs in the session, one notice at a time. If it blocks for long the session's mailbox
-   * overflows, and if it throws the session crashes. Neither harms anyone else.
-   */
+  /** A post, or a change in whether posts arrive. The event's topic is the room's name. */
+  void onEvent(Event<Post> event) throws Exception;
+
+  /** Anything else that the session has to say. */
   void onNotice(Notice notice) throws Exception;
 
-  /** Runs in the session, as the last thing after a {@link Request.Close}. */
+  /** Comes before each replayed event. It may block until the client can take more. */
+  default void awaitCapacity() {}
+
+  /** The node is being drained. The client should close, and sign in on another node. */
+  default void onDismissed() {}
+
+  /** The last thing after a {@link Request.Close}. */
   default void onClose() {}
 
   /**
-   * The session has died, so posts and answers may have been missed. Runs in the supervisor and
-   * must not block.
+   * The session has died, so its open requests get no answer. Runs in the supervisor and must not
+   * block.
    *
    * @param restarting false if it has failed too often, and stays down
    */

@@ -1,32 +1,18 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Reason;
+import dev.troupe.topics.Position;
 import java.util.List;
 
-/** What a session tells its client. */
-public sealed interface Notice extends SessionMessage {
-  /**
-   * A post.
-   *
-   * @param number one more than that of the room's last post, or greater still after a {@link Gap}
-   * @param tag as the poster chose it
-   */
-  record Said(String room, long number, String author, String text, long tag)
-      implements Notice, UserMessage {}
-
+/** What a session tells its client, apart from the events of its rooms. */
+public sealed interface Notice {
   /** The session has reached its user, who is a member of these rooms. None is live yet. */
   record SignedIn(List<String> rooms) implements Notice {}
 
-  /** The session has lost its user: a {@link Gap} in every room. It signs in again by itself. */
+  /** The session has lost its user, which suspends every room. It signs in again by itself. */
   record Interrupted(Reason reason) implements Notice {}
 
-  /** From here on every post of the room arrives. */
-  record Live(String room) implements Notice {}
-
-  /** Posts may have been missed, and more may be, until the room is {@link Live} again. */
-  record Gap(String room, Reason reason) implements Notice {}
-
-  /** The user is no longer a member. A few posts that were on their way may still follow. */
+  /** The user is no longer a member. No event of the room follows, unless it joins again. */
   record Left(String room) implements Notice {}
 
   /** A watched user has so many sessions. */
@@ -38,8 +24,12 @@ public sealed interface Notice extends SessionMessage {
     long tag();
   }
 
-  /** The room has numbered the post and sent it to its members. */
-  record Accepted(long tag, long number) implements Answer {}
+  /**
+   * The room has published the post.
+   *
+   * @param repeat whether it had done so for an earlier request with the same key
+   */
+  record Accepted(long tag, Position position, boolean repeat) implements Answer {}
 
   /** A join or a leave has taken effect. */
   record Done(long tag) implements Answer {}
@@ -64,6 +54,8 @@ public sealed interface Notice extends SessionMessage {
     /** The room's name is empty, too long or holds control characters. */
     BAD_NAME,
     /** The user is in {@link Chat#MAX_ROOMS_OF_USER} rooms. */
-    TOO_MANY_ROOMS
+    TOO_MANY_ROOMS,
+    /** The service's {@link Hooks} do not allow it. */
+    FORBIDDEN
   }
 }

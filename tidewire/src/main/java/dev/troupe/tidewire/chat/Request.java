@@ -1,17 +1,30 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.topics.Key;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a client asks of its session. A request with a {@code tag}, which the client chooses, gets
  * one {@link Notice.Answer} with the same tag.
  */
 public sealed interface Request extends SessionMessage {
   /**
-   * Posts to a room that is {@link Notice.Live}.
+   * Posts to a room that is live.
    *
+   * @param key if not null, the user's posts with this key are published once, for as long as the
+   *     room retains the first
    * @param madeAt by {@link dev.troupe.process.Processes#nanoTime}. A post that has waited too long
    *     for its session is refused, which sheds load where it enters.
    */
-  record Post(long tag, String room, String text, long madeAt) implements Request {}
+  record Say(long tag, String room, String text, @Nullable String key, long madeAt)
+      implements Request {
+    /** Refuses a key that is too long. */
+    public Say {
+      if (key != null && key.length() > Key.MAX_LENGTH) {
+        throw new IllegalArgumentException("A key has at most " + Key.MAX_LENGTH + " characters");
+      }
+    }
+  }
 
   /** Makes the user a member. Done means that this is on disk and the room is live. */
   record Join(long tag, String room) implements Request {}
@@ -19,9 +32,7 @@ public sealed interface Request extends SessionMessage {
   /** Ends a membership. Done means that this is on disk. */
   record Leave(long tag, String room) implements Request {}
 
-  /**
-   * Asks for the members that a room is serving. After a {@link Notice.Gap} some may be missing.
-   */
+  /** Asks for the members that a room is serving. Just after a fault some may be missing. */
   record ListMembers(long tag, String room) implements Request {}
 
   /** Asks for {@link Notice.Online} now and at every change, until the session ends or restarts. */

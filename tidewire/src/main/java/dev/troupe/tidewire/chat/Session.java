@@ -3,41 +3,60 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
-import dev.troupe.process.Monitor;
-import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.Recipient;
+import dev.troupe.process.Timer;
 import dev.troupe.tidewire.chat.Notice.Answer;
-import dev.troupe.tidewire.chat.Notice.Interrupted;
-import dev.troupe.tidewire.chat.Notice.Live;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
-import dev.troupe.tidewire.chat.Notice.SignedIn;
-import dev.troupe.tidewire.chat.Notice.Unconfirmed;
-import dev.troupe.tidewire.chat.RoomMessage.Say;
-import dev.troupe.tidewire.chat.RoomMessage.Who;
-import dev.troupe.tidewire.chat.UserMessage.Change;
-import dev.troupe.tidewire.chat.UserMessage.Open;
-import dev.troupe.tidewire.chat.UserMessage.Welcome;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Receipt;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** One connection of one user: carries out its client's requests, and passes on its notices. */
+/** One connection of one user: reads its rooms, and carries out its client's requests. */
+@SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
 final class Session implements Behavior<SessionMessage> {
-  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
-  private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
+  /** The client hears nothing of a user that has moved or crashed, and is back in this time. */
+  private static final Duration GRACE = Duration.ofSeconds(4);
 
-  record SignIn() implements SessionMessage {}
+  private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
+  private static final int LONGEST_RETRY_MILLIS = 300;
+
+  /** A member who joins while the session runs reads the room from its join. */
+  private static final Optional<Map<String, Position>> FROM_JOINS = Optional.of(Map.of());
+
+  /** Messages that never leave the node. */
+  sealed interface Local extends SessionMessage {
+    record FindUser() implements Local {}
+
+    record GraceOver(Reason reason) implements Local {}
+
+    record Receipted(long tag, Receipt receipt) implements Local {}
+
+    record Dismiss() implements Local {}
+  }
 
   private final Chat chat;
   private final Client client;
-  private boolean watching;
-  private boolean present;
+  private Reading reading;
   private @Nullable Pid<UserMessage> user;
+  private @Nullable Timer grace;
   private @Nullable Watches watches;
+
+  /** By room. It is nearly always empty, and then takes no memory. */
+  private Map<String, Change> changes = Map.of();
+
+  private boolean signedIn;
+  private boolean everSignedIn;
+  private short retryMillis;
 
   Session(Chat chat, Client client) {
     this.chat = chat;
@@ -46,178 +65,193 @@ final class Session implements Behavior<SessionMessage> {
 
   @Override
   public void onStart(Context<SessionMessage> self) {
+    reading = new Reading(client, chat.reader(self.pid()));
     client.onStart(self.pid());
-
-    signIn(self);
+    findUser(self);
   }
 
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
-      case Notice notice -> {
-        if (user != null) {
-          client.onNotice(notice);
+      case FromUser.Forwarded(var update) -> {
+        reading.onUpdate(update);
+        if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
+          change.review();
         }
       }
-      case Request.Post post -> post(self, post);
+      case Request.Say say -> say(self, say);
+      case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
+      case FromUser.Memberships(var all) -> onMemberships(self, all);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
-      case Request.ListMembers(long tag, var room) -> {
-        if (admit(tag, room) != null) {
-          ask(self, tag, chat.rooms().get(room), reply -> new Who(tag, reply));
-        }
-      }
+      case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
+      case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
       case Request.Watch(var other) -> watches().add(self.pid(), other);
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
+      case Local.FindUser _ -> findUser(self);
+      case Local.GraceOver(var reason) -> interrupt(reason);
+      case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         client.onClose();
         self.stop();
       }
-      case SignIn _ -> signIn(self);
-      case Cue cue -> onCue(self, cue);
     }
   }
 
+  /** The user has ended, or is out of reach. In that case 3 of the promised 5 s have passed. */
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
-    if (user == null || user.equals(down.pid())) { // Not if that one has a successor by now.
-      interrupt(self, down.reason());
+    setUser(null);
+    if (down.reason() == Reason.NO_CONNECTION) {
+      interrupt(down.reason());
+    } else if (signedIn && grace == null) {
+      grace = self.sendAfter(GRACE, new Local.GraceOver(down.reason()));
     }
+    findUserSoon(self);
   }
 
-  void interrupt(Context<SessionMessage> self, Reason reason) throws Exception {
-    watching = false;
-    if (user != null) {
-      user = null;
-      client.onNotice(new Interrupted(reason));
-      signIn(self);
-    }
-  }
-
-  CompletableFuture<Pid<UserMessage>> reachUser() {
-    return chat.users().get(client.user()).reach();
-  }
-
-  /** The session is monitoring {@code found}, and gets its notices. */
-  void belongTo(Context<SessionMessage> self, Pid<UserMessage> found) {
-    user = found;
-    if (!found.node().equals(self.pid().node())) {
-      chat.strays().add(found, self.processes().nanoTime());
-    }
-  }
-
-  private void onCue(Context<SessionMessage> self, Cue cue) throws Exception {
-    if (cue instanceof Cue.Pause(var moving, var reply)) {
-      reply.send(moving.equals(user));
-      if (moving.equals(user)) {
-        Runnable onTrouble = () -> chat.strays().onTrouble(self.processes().nanoTime());
-        self.become(new Interlude(self, this, moving, onTrouble));
-      }
-    } else if (cue instanceof Cue.Resumed resumed && resumed.successor().equals(user)) {
-      client.onNotice(new Live(resumed.room()));
-    }
-  }
-
-  private void signIn(Context<SessionMessage> self) {
+  /** The monitor comes first, so the session learns of it if the user stops sending. */
+  private void findUser(Context<SessionMessage> self) {
     self.onComplete(
-        reachUser(),
-        found -> signIn(self, found),
-        _ -> self.sendAfter(Chat.retryDelay(), new SignIn()));
-  }
-
-  /** The monitor comes first, so nothing that the user sends afterwards is lost unnoticed. */
-  private void signIn(Context<SessionMessage> self, Pid<UserMessage> found) {
-    Monitor monitor = self.monitor(found);
-    watching = true;
-    self.<UserMessage, Welcome>ask(
-        found,
-        reply -> new Open(self.pid(), reply),
-        Chat.PATIENCE,
-        outcome -> {
-          if (outcome instanceof Outcome.Replied<Welcome>(var welcome) && watching) {
-            enter(self, welcome);
-          } else {
-            monitor.cancel();
-            self.sendAfter(Chat.retryDelay(), new SignIn());
+        chat.users().get(client.user()).reach(),
+        found -> {
+          self.monitor(found);
+          found.send(new UserMessage.Open(self.pid()));
+          setUser(found);
+          if (!found.node().equals(self.pid().node())) {
+            chat.strays().add(client.user(), self.processes().nanoTime());
           }
-        });
+        },
+        _ -> findUserSoon(self));
   }
 
-  private void enter(Context<SessionMessage> self, Welcome welcome) throws Exception {
-    if (!present) {
-      present = true; // The entry goes by itself when this process does.
+  /** At once the first time. The waits are spread, so that those who failed together part. */
+  private void findUserSoon(Context<SessionMessage> self) {
+    if (retryMillis == 0) {
+      findUser(self);
+    } else {
+      int millis = ThreadLocalRandom.current().nextInt(retryMillis / 2, retryMillis);
+      self.sendAfter(Duration.ofMillis(millis), new Local.FindUser());
+    }
+    retryMillis = (short) Math.clamp(2L * retryMillis, 10, LONGEST_RETRY_MILLIS);
+  }
+
+  private void setUser(@Nullable Pid<UserMessage> present) {
+    user = present;
+    changes.values().forEach(change -> change.onUser(present));
+  }
+
+  private void onMemberships(Context<SessionMessage> self, List<Membership> all) throws Exception {
+    retryMillis = 0;
+    endGrace();
+    reading.follow(all, everSignedIn ? FROM_JOINS : client.positions());
+    if (!everSignedIn) {
+      everSignedIn = true; // The entry goes by itself when this process does.
       var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
     }
-    belongTo(self, welcome.user());
-    client.onNotice(new SignedIn(welcome.rooms()));
-    for (String room : welcome.live()) {
-      client.onNotice(new Live(room));
+    if (!signedIn) {
+      signedIn = true;
+      client.onNotice(new Notice.SignedIn(all.stream().map(Membership::room).toList()));
+    }
+    for (Change change : List.copyOf(changes.values())) {
+      change.review();
     }
   }
 
-  private void post(Context<SessionMessage> self, Request.Post post) throws Exception {
-    long tag = post.tag();
-    Pid<UserMessage> author = admit(tag, post.room());
-    if (author == null) {
-      return;
+  private void interrupt(Reason reason) throws Exception {
+    endGrace();
+    if (signedIn) {
+      signedIn = false;
+      reading.suspendAll(reason);
+      client.onNotice(new Notice.Interrupted(reason));
     }
-    Runnable answered = chat.admission().admit(post, self.processes().nanoTime());
-    if (answered == null) {
-      client.onNotice(new Refused(tag, Refusal.OVERLOADED));
-      return;
-    }
-    self.<RoomMessage, Answer>ask(
-        chat.rooms().get(post.room()),
-        reply -> new Say(author, post.text(), tag, reply),
-        ANSWER_WITHIN,
-        outcome -> {
-          answered.run();
-          if (outcome instanceof Outcome.Replied<Answer>(Refused refused)
-              && refused.why() == Refusal.UNAVAILABLE) {
-            explainRefusal(self, refused, post.room());
-          } else {
-            report(tag, outcome);
-          }
-        });
   }
 
-  /** A room knows only who has attached so far. Who is a member, only shared state can say. */
-  private void explainRefusal(Context<SessionMessage> self, Refused refused, String room) {
-    self.onComplete(
-        chat.isSurelyOutside(client.user(), room),
-        outside ->
-            client.onNotice(outside ? new Refused(refused.tag(), Refusal.NOT_IN_ROOM) : refused));
+  private void endGrace() {
+    if (grace != null) {
+      grace.cancel();
+      grace = null;
+    }
+  }
+
+  private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
+    long tag = say.tag();
+    if (!admits(tag, say.room())) {
+      return;
+    }
+    if (!reading.isMember(say.room())) {
+      self.onComplete(
+          chat.isSurelyOutside(client.user(), say.room()),
+          outside -> refuse(tag, outside ? Refusal.NOT_IN_ROOM : Refusal.UNAVAILABLE));
+    } else if (!reading.isLive(say.room())) {
+      refuse(tag, Refusal.UNAVAILABLE);
+    } else if (chat.admission().isTooLate(say.madeAt(), self.processes().nanoTime())) {
+      refuse(tag, Refusal.OVERLOADED);
+    } else {
+      var post = new Post(client.user(), say.text(), tag);
+      chat.topicOf(say.room())
+          .submit(
+              say.key() == null ? null : new Key(client.user(), say.key()),
+              ticket -> new Room.Publish(post, ticket),
+              self.pid(),
+              receipt -> new Local.Receipted(tag, receipt));
+    }
+  }
+
+  private static Answer answer(long tag, Receipt receipt) {
+    return switch (receipt) {
+      case Receipt.Accepted(var position, boolean repeat) ->
+          new Notice.Accepted(tag, position, repeat);
+      case Receipt.Overloaded _ -> new Refused(tag, Refusal.OVERLOADED);
+      case Receipt.Rejected _ -> new Refused(tag, Refusal.FORBIDDEN);
+      case Receipt.Unconfirmed _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
+    };
   }
 
   private void change(Context<SessionMessage> self, long tag, String room, boolean join)
       throws Exception {
-    Pid<UserMessage> member = admit(tag, room);
-    if (member != null) {
-      ask(self, tag, member, reply -> new Change(room, join, tag, reply));
+    if (changes.containsKey(room)) {
+      self.postpone();
+    } else if (admits(tag, room)) {
+      var change = new Change(self, tag, room, reading, answer -> onChanged(self, room, answer));
+      changes = changes.isEmpty() ? new HashMap<>() : changes;
+      changes.put(room, change);
+      change.onUser(user);
+      if (join) {
+        change.join(chat, client.user());
+      } else {
+        change.leave();
+      }
     }
   }
 
-  /** The user on whose behalf a request may go ahead, or null once it has been refused. */
-  private @Nullable Pid<UserMessage> admit(long tag, String room) throws Exception {
-    if (user != null && Chat.isName(room)) {
-      return user;
+  private void onChanged(Context<SessionMessage> self, String room, Answer answer)
+      throws Exception {
+    changes.remove(room);
+    changes = changes.isEmpty() ? Map.of() : changes;
+    client.onNotice(answer);
+    self.become(this); // Takes up the next change of that room.
+  }
+
+  private void listMembers(Context<SessionMessage> self, long tag, String room) throws Exception {
+    if (admits(tag, room)) {
+      self.onComplete(
+          chat.members(tag, room), client::onNotice, _ -> refuse(tag, Refusal.UNAVAILABLE));
     }
-    client.onNotice(new Refused(tag, user == null ? Refusal.UNAVAILABLE : Refusal.BAD_NAME));
-    return null;
   }
 
-  private <M> void ask(
-      Context<SessionMessage> self, long tag, Recipient<M> whom, Function<Pid<Answer>, M> request) {
-    self.ask(whom, request, ANSWER_WITHIN, outcome -> report(tag, outcome));
+  /** Whether a request may go ahead. If not, it has been refused. */
+  private boolean admits(long tag, String room) throws Exception {
+    if (signedIn && Chat.isName(room)) {
+      return true;
+    }
+    refuse(tag, signedIn ? Refusal.BAD_NAME : Refusal.UNAVAILABLE);
+    return false;
   }
 
-  private void report(long tag, Outcome<Answer> outcome) throws Exception {
-    client.onNotice(
-        switch (outcome) {
-          case Outcome.Replied<Answer>(var answer) -> answer;
-          case Outcome.Failed<Answer>(var reason) -> new Unconfirmed(tag, reason);
-        });
+  private void refuse(long tag, Refusal why) throws Exception {
+    client.onNotice(new Refused(tag, why));
   }
 
   private Watches watches() {

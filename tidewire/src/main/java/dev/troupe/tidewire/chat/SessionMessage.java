@@ -2,4 +2,4 @@ package dev.troupe.tidewire.chat;
 
 /** All that a session accepts. A client sends it {@link Request}s only. */
 public sealed interface SessionMessage
-    permits Request, Notice, Cue, Session.SignIn, Watches.Changed {}
+    permits Request, FromUser, Session.Local, Watches.Changed, Change.Expired {}

@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -14,7 +13,7 @@ final class Strays {
   private static final int MOST = 1_000_000;
 
   private final long rest;
-  private final SequencedMap<Pid<UserMessage>, Long> due = new LinkedHashMap<>();
+  private final SequencedMap<String, Long> due = new LinkedHashMap<>();
   private long restUntil;
 
   /** None is due before it has been listed for {@code rest}, with no trouble in that time. */
@@ -23,7 +22,7 @@ final class Strays {
     restUntil = now;
   }
 
-  synchronized void add(Pid<UserMessage> user, long now) {
+  synchronized void add(String user, long now) {
     if (due.size() < MOST) {
       due.putIfAbsent(user, now + rest);
     }
@@ -33,7 +32,7 @@ final class Strays {
     restUntil = now + rest;
   }
 
-  synchronized @Nullable Pid<UserMessage> takeDue(long now) {
+  synchronized @Nullable String takeDue(long now) {
     boolean any = !due.isEmpty() && now - restUntil >= 0 && now - due.firstEntry().getValue() >= 0;
     return any ? due.pollFirstEntry().getKey() : null;
   }

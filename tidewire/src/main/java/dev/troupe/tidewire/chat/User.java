@@ -1,93 +1,54 @@
 package dev.troupe.tidewire.chat;
 
 import static java.util.function.Predicate.not;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
-import dev.troupe.names.Kept;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
-import dev.troupe.process.Monitor;
-import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.state.SharedSet;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.tidewire.chat.Notice.Done;
-import dev.troupe.tidewire.chat.Notice.Gap;
-import dev.troupe.tidewire.chat.Notice.Left;
-import dev.troupe.tidewire.chat.Notice.Live;
+import dev.troupe.tidewire.chat.FromUser.Forwarded;
+import dev.troupe.tidewire.chat.FromUser.Memberships;
+import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
-import dev.troupe.tidewire.chat.Notice.Said;
-import dev.troupe.tidewire.chat.Notice.Unconfirmed;
-import dev.troupe.tidewire.chat.RoomMessage.Attach;
-import dev.troupe.tidewire.chat.RoomMessage.Attached;
-import dev.troupe.tidewire.chat.RoomMessage.Detach;
-import dev.troupe.tidewire.chat.UserMessage.Change;
-import dev.troupe.tidewire.chat.UserMessage.Invite;
+import dev.troupe.tidewire.chat.UserMessage.BelongsHere;
 import dev.troupe.tidewire.chat.UserMessage.Open;
-import dev.troupe.tidewire.chat.UserMessage.Reattach;
-import dev.troupe.tidewire.chat.UserMessage.RoomsChanged;
-import dev.troupe.tidewire.chat.UserMessage.Welcome;
-import java.util.ArrayList;
+import dev.troupe.tidewire.chat.UserMessage.Save;
+import dev.troupe.tidewire.chat.UserMessage.Stored;
+import dev.troupe.topics.Feed;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a user attached to its rooms, and passes their posts to its sessions.
+ * Has a feed of each of a user's rooms, and passes their updates to its sessions. It holds no
+ * position, so it may crash or move at any time.
  *
  * <p>Shared state alone says which rooms those are. The user subscribes instead of reading once,
  * since a join may have been saved on the other side of a partition.
  */
 final class User implements Behavior<UserMessage> {
-  private static final int MAX_UNANSWERED = 1000;
-
-  private static final class Membership {
-    final Kept<RoomMessage> room;
-
-    /** The room's process that was last asked to attach. */
-    @Nullable Pid<RoomMessage> asked;
-
-    /** Null once it has fired. */
-    @Nullable Monitor monitor;
-
-    boolean asking;
-    boolean live;
-
-    Membership(Kept<RoomMessage> room) {
-      this.room = room;
-    }
-
-    boolean isIdle() {
-      return !asking && !live;
-    }
-
-    void unwatch() {
-      if (monitor != null) {
-        monitor.cancel();
-        monitor = null;
-      }
-    }
-  }
+  /** One object, so that all of a room's users on a node share each message. */
+  static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
   private final Chat chat;
   private final String name;
   private List<Pid<SessionMessage>> sessions = List.of();
-  private final List<Membership> memberships = new ArrayList<>(2);
-
-  /** Joins and leaves that are on disk, and are answered once they have taken effect here. */
-  private final List<Change> unanswered = new ArrayList<>(0);
-
+  private List<Membership> memberships = List.of();
+  private Map<String, Feed> feeds = Map.of();
   private boolean knowsRooms;
-
-  /** How many joins and leaves are being written. */
-  private short saving;
 
   User(Chat chat, String name) {
     this.chat = chat;
@@ -96,196 +57,100 @@ final class User implements Behavior<UserMessage> {
 
   @Override
   public void onStart(Context<UserMessage> self) {
-    chat.roomsOf(name)
-        .subscribe(self.pid(), change -> new RoomsChanged(change.added(), change.removed()));
+    chat.roomsOf(name).subscribe(self.pid(), User::stored);
   }
 
   @Override
   public void onMessage(Context<UserMessage> self, UserMessage message) {
     switch (message) {
-      case Said said -> self.sendAll(sessions, said);
-      case Open _ when !knowsRooms -> self.postpone();
-      case Open open -> open(self, open);
-      case Change change -> save(self, change);
-      case RoomsChanged changed -> follow(self, changed);
-      case Invite invite -> Parting.consider(self, this, chat.user(name), invite);
-      case Reattach(var room) ->
-          find(room).filter(Membership::isIdle).ifPresent(found -> attach(self, found));
+      case Forwarded update -> self.sendAll(sessions, update);
+      case Open _, Save _ when !knowsRooms -> self.postpone();
+      case Open(var session) -> open(self, session);
+      case Save save -> save(self, save);
+      case Stored stored -> follow(self, stored);
+      case BelongsHere(var reply) ->
+          reply.send(
+              !sessions.isEmpty()
+                  && sessions.stream().allMatch(each -> each.node().equals(reply.node())));
     }
   }
 
   @Override
   public void onDown(Context<UserMessage> self, Down down) {
     sessions = sessions.stream().filter(not(down.pid()::equals)).collect(toUnmodifiableList());
-    for (Membership membership : memberships) {
-      if (down.monitor().equals(membership.monitor)) {
-        lose(self, membership, down.reason());
-      }
-    }
   }
 
-  List<Pid<SessionMessage>> sessions() {
-    return sessions;
-  }
-
-  /** Whether every room is live, and no join or leave is under way. */
-  boolean isSettled() {
-    return knowsRooms
-        && saving == 0
-        && unanswered.isEmpty()
-        && memberships.stream().allMatch(each -> each.live);
-  }
-
-  /** The rooms of a settled user, by name. */
-  Map<String, Pid<RoomMessage>> rooms() {
-    return memberships.stream()
-        .collect(toMap(each -> each.room.id(), each -> Objects.requireNonNull(each.asked)));
-  }
-
-  private void admit(Context<UserMessage> self, Pid<SessionMessage> session) {
+  private void open(Context<UserMessage> self, Pid<SessionMessage> session) {
     if (!sessions.contains(session)) {
       sessions = Stream.concat(sessions.stream(), Stream.of(session)).collect(toUnmodifiableList());
       self.monitor(session);
     }
+    session.send(new Memberships(memberships));
+    feeds.values().forEach(Feed::repeatHead);
   }
 
-  private void open(Context<UserMessage> self, Open open) {
-    boolean known = sessions.contains(open.session());
-    admit(self, open.session());
-    var rooms = memberships.stream().map(each -> each.room.id()).toList();
-    var live = memberships.stream().filter(each -> each.live).map(each -> each.room.id()).toList();
-    open.reply().send(new Welcome(self.pid(), rooms, live, known));
+  private static Stored stored(SharedMap.Change<String, Set<Position>> change) {
+    var updated = change.updated().entrySet().stream();
+    return new Stored(
+        updated.map(each -> Membership.of(each.getKey(), each.getValue())).toList(),
+        change.removed());
   }
 
-  private void save(Context<UserMessage> self, Change change) {
-    boolean full = memberships.size() >= Chat.MAX_ROOMS_OF_USER;
-    if (full && change.join() && find(change.room()).isEmpty()) {
-      change.reply().send(new Refused(change.tag(), Refusal.TOO_MANY_ROOMS));
-      return;
+  private void follow(Context<UserMessage> self, Stored stored) {
+    var rooms = new LinkedHashMap<String, Membership>();
+    memberships.forEach(each -> rooms.put(each.room(), each));
+    var kept = new HashMap<>(feeds);
+    for (String room : stored.left()) {
+      rooms.remove(room);
+      Optional.ofNullable(kept.remove(room)).ifPresent(Feed::cancel);
     }
-    SharedSet<String> rooms = chat.roomsOf(name);
-    var write = change.join() ? rooms.add(change.room()) : rooms.remove(change.room());
-    saving++;
-    self.onComplete(
-        write.outcome(),
-        outcome -> {
-          saving--;
-          switch (outcome) {
-            case WriteOutcome.Acknowledged _ -> answerInTime(change);
-            case WriteOutcome.Refused(var why, var _) -> {
-              boolean busy = why == WriteOutcome.Why.OVERLOADED;
-              var refusal = busy ? Refusal.OVERLOADED : Refusal.UNAVAILABLE;
-              change.reply().send(new Refused(change.tag(), refusal));
-            }
-            case WriteOutcome.Unknown _ ->
-                change.reply().send(new Unconfirmed(change.tag(), Reason.TIMEOUT));
-          }
-        });
-  }
-
-  private void follow(Context<UserMessage> self, RoomsChanged changed) {
-    for (String room : changed.left()) {
-      find(room).ifPresent(membership -> leave(self, membership));
-    }
-    for (String room : changed.joined()) {
-      memberships.add(new Membership(chat.rooms().get(room)));
-      attach(self, memberships.getLast());
-    }
-    if (!knowsRooms) {
-      knowsRooms = true;
-      self.become(this); // Takes up the sessions that were postponed.
-    }
-  }
-
-  private void attach(Context<UserMessage> self, Membership membership) {
-    membership.asking = true;
-    self.onComplete(
-        membership.room.reach(),
-        room -> {
-          if (memberships.contains(membership)) {
-            attach(self, membership, room);
-          }
-        },
-        _ -> attachLater(self, membership));
-  }
-
-  /** The monitor comes first, so nothing that the room sends afterwards is lost unnoticed. */
-  private void attach(Context<UserMessage> self, Membership membership, Pid<RoomMessage> room) {
-    membership.asked = room;
-    membership.monitor = self.monitor(room);
-    self.<RoomMessage, Attached>ask(
-        room,
-        reply -> new Attach(self.pid(), name, reply),
-        Chat.PATIENCE,
-        outcome -> {
-          if (outcome instanceof Outcome.Replied<Attached>(var attached)
-              && membership.monitor != null) {
-            announce(self, membership.room.id(), attached);
-            membership.asking = false;
-            membership.live = true;
-            answer();
-          } else {
-            attachLater(self, membership);
-          }
-        });
-  }
-
-  /** A predecessor's sessions are taken over with the first room only, or they could miss posts. */
-  private void announce(Context<UserMessage> self, String room, Attached attached) {
-    if (attached.absence().isEmpty()) {
-      self.sendAll(sessions, new Live(room));
-      return;
-    }
-    Absence absence = attached.absence().get();
-    if (memberships.stream().noneMatch(each -> each.live)) {
-      absence.estate().sessions().forEach(session -> admit(self, session));
-    }
-    self.sendAll(sessions, new Cue.Resumed(self.pid(), room, absence));
-  }
-
-  private void attachLater(Context<UserMessage> self, Membership membership) {
-    membership.asking = false;
-    membership.unwatch();
-    self.sendAfter(Chat.retryDelay(), new Reattach(membership.room.id()));
-  }
-
-  private void lose(Context<UserMessage> self, Membership membership, Reason reason) {
-    membership.monitor = null;
-    if (membership.live) {
-      membership.live = false;
-      self.sendAll(sessions, new Gap(membership.room.id(), reason));
-      attach(self, membership);
-    }
-  }
-
-  private void leave(Context<UserMessage> self, Membership membership) {
-    memberships.remove(membership);
-    membership.unwatch();
-    if (membership.asked != null) {
-      membership.asked.send(new Detach(self.pid()));
-    }
-    self.sendAll(sessions, new Left(membership.room.id()));
-    answer();
-  }
-
-  private void answerInTime(Change change) {
-    if (unanswered.size() == MAX_UNANSWERED) {
-      unanswered.removeFirst(); // Its session gives up waiting by itself.
-    }
-    unanswered.add(change);
-    answer();
-  }
-
-  private void answer() {
-    for (Change change : List.copyOf(unanswered)) {
-      if (find(change.room()).map(found -> change.join() && found.live).orElse(!change.join())) {
-        unanswered.remove(change);
-        change.reply().send(new Done(change.tag()));
+    for (Membership joined : stored.updated()) {
+      rooms.put(joined.room(), joined);
+      if (kept.get(joined.room()) instanceof Feed feed) {
+        feed.repeatHead(); // If it has left and joined again, the sessions begin the room afresh.
+      } else {
+        kept.put(joined.room(), chat.topicOf(joined.room()).feed(self.pid(), FORWARD));
       }
     }
+    memberships = List.copyOf(rooms.values());
+    feeds = Map.copyOf(kept);
+    self.sendAll(sessions, new Memberships(memberships));
+    if (!knowsRooms) {
+      knowsRooms = true;
+      self.become(this); // Takes up what was postponed.
+    }
   }
 
-  private Optional<Membership> find(String room) {
-    return memberships.stream().filter(each -> each.room.id().equals(room)).findAny();
+  /**
+   * Writes even what seems to hold already, since that cancels earlier writes that are in doubt.
+   */
+  private void save(Context<UserMessage> self, Save save) {
+    String room = save.room();
+    Position head = save.head();
+    if (head != null && !feeds.containsKey(room) && feeds.size() >= Chat.MAX_ROOMS_OF_USER) {
+      save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
+      return;
+    }
+    var rooms = chat.roomsOf(name);
+    Write write =
+        head == null ? rooms.remove(room) : rooms.at(room).add(joinedAt(room).orElse(head));
+    self.onComplete(write.outcome(), outcome -> save.reply().send(answer(save.tag(), outcome)));
+  }
+
+  private Optional<Position> joinedAt(String room) {
+    return memberships.stream()
+        .filter(each -> each.room().equals(room))
+        .findAny()
+        .map(Membership::joinedAt);
+  }
+
+  private static Answer answer(long tag, WriteOutcome outcome) {
+    return switch (outcome) {
+      case WriteOutcome.Acknowledged _ -> new Notice.Done(tag);
+      case WriteOutcome.Refused(var why, var _) ->
+          new Refused(
+              tag, why == WriteOutcome.Why.OVERLOADED ? Refusal.OVERLOADED : Refusal.UNAVAILABLE);
+      case WriteOutcome.Unknown _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
+    };
   }
 }

@@ -2,39 +2,28 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** All that a user accepts: these, and {@link Notice.Said}. */
+/** All that a user accepts. */
 sealed interface UserMessage
-    permits Notice.Said,
+    permits FromUser.Forwarded,
         UserMessage.Open,
-        UserMessage.Change,
-        UserMessage.RoomsChanged,
-        UserMessage.Reattach,
-        UserMessage.Invite {
-  /** Asks for every notice from the reply on. */
-  record Open(Pid<SessionMessage> session, Pid<Welcome> reply) implements UserMessage {}
+        UserMessage.Save,
+        UserMessage.Stored,
+        UserMessage.BelongsHere {
+  /** Asks for {@link FromUser.Memberships} now and at every change, and for all updates. */
+  record Open(Pid<SessionMessage> session) implements UserMessage {}
 
-  /** The reply to {@link Open}; {@code known} if the session was getting the notices already. */
-  record Welcome(Pid<UserMessage> user, List<String> rooms, List<String> live, boolean known) {}
-
-  /** A join, or a leave. */
-  record Change(String room, boolean join, long tag, Pid<Answer> reply) implements UserMessage {}
+  /** Stores a join at the room's position {@code head}, or a leave if that is null. */
+  record Save(long tag, String room, @Nullable Position head, Pid<Answer> reply)
+      implements UserMessage {}
 
   /** News from shared state. */
-  record RoomsChanged(Set<String> joined, Set<String> left) implements UserMessage {}
+  record Stored(List<Membership> updated, Set<String> left) implements UserMessage {}
 
-  record Reattach(String room) implements UserMessage {}
-
-  /** Asks the user to move to the asker's node. See {@link Parting}. */
-  record Invite(Pid<Excuse> reply) implements UserMessage {}
-
-  /** Why a user stays. */
-  enum Excuse {
-    /** Not all of its sessions are on that node. */
-    NEEDED_ELSEWHERE,
-    /** It is joining, leaving or attaching, or a session is slow. */
-    BUSY
-  }
+  /** Asks whether the user has sessions, and all of them on the asker's node. */
+  record BelongsHere(Pid<Boolean> reply) implements UserMessage {}
 }

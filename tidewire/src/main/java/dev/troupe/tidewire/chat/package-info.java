@@ -2,13 +2,12 @@
  * The chat service: one process for each session, user and room. A post travels {@code session ->
  * room -> each member's user -> each of that user's sessions}.
  *
- * <p>Invariant: between a {@link dev.troupe.tidewire.chat.Notice.Live} and the next {@link
- * dev.troupe.tidewire.chat.Notice.Gap}, a client gets every post of that room, once and in order.
- * It needs no acknowledgements or buffers. A receiver monitors its sender <em>before</em> asking to
- * be sent to, and Troupe loses no message without firing that monitor.
+ * <p>Invariant: a client gets every post of its rooms once and in order, or a {@link
+ * dev.troupe.topics.Event.Gap} before the hole, and none from before its user joined. {@link
+ * dev.troupe.topics} sees to that. A room is an entity with a topic, a user forwards feeds, and a
+ * session is a reader, which holds the positions and fetches what it has missed.
  *
  * <p>Start at {@link dev.troupe.tidewire.chat.Chat}; then read {@code Room}, {@code User} and
- * {@code Session}. A user that runs apart from its sessions is fetched by their node's {@code
- * Porter}; {@code Parting} tells how, and only then does a room hold any posts.
+ * {@code Session}.
  */
 package dev.troupe.tidewire.chat;

@@ -2,13 +2,21 @@ package dev.troupe.tidewire.command;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
 import java.net.InetSocketAddress;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,6 +28,7 @@ import picocli.CommandLine.Parameters;
 final class ServeCommand implements Callable<Integer> {
   private static final int NODE_FAILED = 70;
   private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration TO_STOP = Duration.ofMinutes(3);
 
   @Mixin final Console console = new Console();
   @Mixin final SecretOption secret = new SecretOption();
@@ -39,16 +48,24 @@ final class ServeCommand implements Callable<Integer> {
       description = "How fast one connection may send. Default: ${DEFAULT-VALUE}.")
   int framesPerSecond = Limits.DEFAULT.framesPerSecond();
 
+  @Option(
+      names = "--hooks",
+      paramLabel = "JAR",
+      description = "A jar that provides Hooks as a service: who may join or post, and storage.")
+  @Nullable Path hooksJar;
+
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws InterruptedException, MalformedURLException {
     Address address = Address.parse(listen);
+    Hooks hooks = hooks();
     Server server =
         Server.start(
             Node.fromFile(settings).onFailure(_ -> {}),
             secret.tokens(),
             new InetSocketAddress(address.host(), address.port()),
-            Limits.DEFAULT.withFramesPerSecond(framesPerSecond));
-    Runtime.getRuntime().addShutdownHook(new Thread(server.gateway()::close));
+            Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
+            node -> new Chat(node, Server.RESTARTS, hooks));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeGatewayLast(server)));
     CompletableFuture<Integer> status =
         server.node().whenStopped().handle((_, failure) -> failure == null ? 0 : NODE_FAILED);
     // The other nodes may be started hours later. Meanwhile this one logs what it is waiting for.
@@ -59,5 +76,30 @@ final class ServeCommand implements Callable<Integer> {
       console.result(server.gateway().uri().toString());
     }
     return status.join();
+  }
+
+  private Hooks hooks() throws MalformedURLException {
+    if (hooksJar == null) {
+      return Hooks.NONE;
+    }
+    var loader =
+        new URLClassLoader(new URL[] {hooksJar.toUri().toURL()}, Hooks.class.getClassLoader());
+    String problem =
+        "%s is missing, or does not name its class in META-INF/services/%s"
+            .formatted(hooksJar, Hooks.class.getName());
+    return ServiceLoader.load(Hooks.class, loader)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException(problem));
+  }
+
+  /** The node's own shutdown hook drains it, and clients are served until it dismisses them. */
+  private static void closeGatewayLast(Server server) {
+    server
+        .node()
+        .whenStopped()
+        .exceptionally(_ -> null)
+        .completeOnTimeout(null, TO_STOP.toSeconds(), TimeUnit.SECONDS)
+        .join();
+    server.gateway().close();
   }
 }

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.gateway;
 
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.topics.Position;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -13,6 +14,8 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +32,9 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Outbox outbox;
   private final Allowance allowance;
   private @Nullable SocketClient client;
+
+  /** The positions of many rooms take several messages. */
+  private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
 
   Connection(Service service, Outbox outbox, Allowance allowance) {
     this.service = service;
@@ -49,7 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
       id = message.id();
       if (client == null) {
-        signIn(context.channel(), message.token());
+        signIn(context.channel(), message);
       } else if (allowance.isOverdrawn()) {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
       } else if (!client.pass(message.request(service.node().nanoTime()))) {
@@ -81,16 +87,20 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     context.close();
   }
 
-  private void signIn(Channel channel, String token) {
-    String user = service.tokens().userOf(token).orElse(null);
+  private void signIn(Channel channel, Inbound message) throws Inbound.Invalid {
+    String user = service.tokens().userOf(message.token()).orElse(null);
+    Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
+    positionsSoFar = Optional.empty();
     if (user == null) {
       outbox.close(Farewell.BAD_TOKEN);
+    } else if (message.hasMore()) {
+      positionsSoFar = positions;
     } else if (!service.node().isReady()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
     } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
-      client = new SocketClient(user, service.node(), outbox);
+      client = new SocketClient(user, positions, service.node(), outbox);
       var unused =
           service
               .chat()

@@ -2,7 +2,12 @@ package dev.troupe.tidewire.gateway;
 
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Request;
+import dev.troupe.topics.Position;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -11,6 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** One message from a client. Fields that it does not know are ignored. */
 final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
+
+  /** With slack for rooms that the user has left while the client was away. */
+  private static final int MAX_POSITIONS = 2 * Chat.MAX_ROOMS_OF_USER;
 
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
@@ -57,11 +65,43 @@ final class Inbound {
     return string("token");
   }
 
+  /** Whether another {@code sign_in} will bring more positions. */
+  boolean hasMore() {
+    return json.path("more").isBoolean() && json.path("more").booleanValue();
+  }
+
+  /** Its positions, added to those of earlier messages. Nothing if the client is new. */
+  Optional<Map<String, Position>> positions(Optional<Map<String, Position>> earlier)
+      throws Invalid {
+    if (!json.hasNonNull("positions")) {
+      return earlier;
+    }
+    var positions = new HashMap<>(earlier.orElse(Map.of()));
+    for (var room : json.path("positions").properties()) {
+      if (!Chat.isName(room.getKey())) {
+        throw new Invalid("The keys of 'positions' must be names of rooms");
+      }
+      positions.put(room.getKey(), position(room.getValue()));
+    }
+    if (!json.path("positions").isObject() || positions.size() > MAX_POSITIONS) {
+      throw new Invalid("'positions' must be an object with at most " + MAX_POSITIONS + " rooms");
+    }
+    return Optional.of(positions);
+  }
+
+  private static Position position(JsonNode text) throws Invalid {
+    try {
+      return Position.parse(text.isString() ? text.stringValue() : "");
+    } catch (IllegalArgumentException _) {
+      throw new Invalid("Each of the 'positions' must be as a post, a live or a gap gave it");
+    }
+  }
+
   Request request(long now) throws Invalid {
     return switch (string("type")) {
       case "join" -> new Request.Join(tag(), name("room"));
       case "leave" -> new Request.Leave(tag(), name("room"));
-      case "post" -> new Request.Post(tag(), name("room"), text(), now);
+      case "post" -> new Request.Say(tag(), name("room"), text(), key(), now);
       case "members" -> new Request.ListMembers(tag(), name("room"));
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
@@ -79,6 +119,10 @@ final class Inbound {
       throw new Invalid("'text' must have 1 to " + MAX_TEXT_LENGTH + " characters");
     }
     return text;
+  }
+
+  private @Nullable String key() throws Invalid {
+    return json.hasNonNull("key") ? name("key") : null;
   }
 
   private String name(String field) throws Invalid {

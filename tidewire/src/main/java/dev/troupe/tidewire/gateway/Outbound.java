@@ -2,6 +2,8 @@ package dev.troupe.tidewire.gateway;
 
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.topics.Event;
 import java.util.Locale;
 import java.util.OptionalLong;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,13 +18,9 @@ final class Outbound {
   static byte[] notice(Notice notice, String self, String node) {
     return JSON.writeValueAsBytes(
         switch (notice) {
-          case Notice.Said said -> describe(said);
           case Notice.SignedIn(var rooms) ->
               typed("signed_in").put("user", self).put("node", node).putPOJO("rooms", rooms);
           case Notice.Interrupted(var reason) -> typed("interrupted").put("reason", word(reason));
-          case Notice.Live(var room) -> typed("live").put("room", room);
-          case Notice.Gap(var room, var reason) ->
-              typed("gap").put("room", room).put("reason", word(reason));
           case Notice.Left(var room) -> typed("left").put("room", room);
           case Notice.Online(var user, int sessions) ->
               typed("presence").put("user", user).put("sessions", sessions);
@@ -30,17 +28,32 @@ final class Outbound {
         });
   }
 
-  /** A post reads the same to every client. */
-  static byte[] post(Notice.Said said) {
-    return JSON.writeValueAsBytes(describe(said));
-  }
-
-  private static ObjectNode describe(Notice.Said said) {
-    return typed("post")
-        .put("room", said.room())
-        .put("number", said.number())
-        .put("author", said.author())
-        .put("text", said.text());
+  /** An event reads the same to every client. */
+  static byte[] event(Event<Post> event) {
+    return JSON.writeValueAsBytes(
+        switch (event) {
+          case Event.Published<Post>(var room, var position, var key, var post) -> {
+            ObjectNode frame =
+                typed("post")
+                    .put("room", room)
+                    .put("number", Post.numberAt(position))
+                    .put("position", position.toString())
+                    .put("author", post.author())
+                    .put("text", post.text());
+            yield key == null ? frame : frame.put("key", key.id());
+          }
+          case Event.Live<Post>(var room, var position) ->
+              typed("live").put("room", room).put("position", position.toString());
+          // A client that does not know 'lost' must still learn that the room is out of reach.
+          case Event.Suspended<Post>(var room, var reason) ->
+              typed("gap").put("room", room).put("reason", word(reason)).put("lost", false);
+          case Event.Gap<Post>(var room, var position, var cause) ->
+              typed("gap")
+                  .put("room", room)
+                  .put("reason", lowerCase(cause))
+                  .put("lost", true)
+                  .put("position", position.toString());
+        });
   }
 
   static byte[] error(OptionalLong id, String reason, String message) {
@@ -51,7 +64,11 @@ final class Outbound {
 
   private static ObjectNode answer(Notice.Answer answer) {
     return switch (answer) {
-      case Notice.Accepted(_, long number) -> typed("accepted").put("number", number);
+      case Notice.Accepted(_, var position, boolean repeat) ->
+          typed("accepted")
+              .put("number", Post.numberAt(position))
+              .put("position", position.toString())
+              .put("repeat", repeat);
       case Notice.Done _ -> typed("done");
       case Notice.Members(_, var users, int total) ->
           typed("members").putPOJO("users", users).put("total", total);

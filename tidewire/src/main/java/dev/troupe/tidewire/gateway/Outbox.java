@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
-import dev.troupe.tidewire.chat.Notice.Said;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.topics.Event.Published;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * All that is sent to one client, from any thread and without waiting. Once one frame is dropped,
@@ -22,6 +24,12 @@ final class Outbox {
   private static final int OVERHEAD_BYTES = 200;
 
   private static final int ALWAYS_ALLOWED_BYTES = 4 << 10;
+
+  /** How far a replay may run ahead of what the kernel has taken. */
+  private static final int REPLAY_BYTES = 32 << 10;
+
+  private static final long SHORTEST_WAIT_NANOS = 1_000_000;
+  private static final long LONGEST_WAIT_NANOS = 50_000_000;
 
   /** A socket that is closed while the client is sending is reset, which can lose the farewell. */
   private static final int LINGER_SECONDS = 2;
@@ -53,29 +61,50 @@ final class Outbox {
   }
 
   /** Sends a post whose bytes count in full for this client, and once for all together. */
-  void sendShared(Said said) {
+  void sendShared(Published<Post> post) {
     if (!admitsMore()) {
       return;
     }
-    ByteBuf frame = unreadOfAll.hold(said, channel.alloc());
+    ByteBuf frame = unreadOfAll.hold(post, channel.alloc());
     int bytes = frame.readableBytes() + OVERHEAD_BYTES;
     count(bytes, OVERHEAD_BYTES);
     Runnable done =
         () -> {
           count(-bytes, -OVERHEAD_BYTES);
-          unreadOfAll.release(said);
+          unreadOfAll.release(post);
         };
     if (!onEventLoop(() -> write(frame.retainedDuplicate(), done))) {
       done.run();
     }
   }
 
+  /**
+   * Blocks until little waits for the client. A replay calls this before each post, and so goes at
+   * the client's pace instead of using up its allowance. One that reads nothing is closed.
+   */
+  void awaitCapacity() {
+    long began = System.nanoTime();
+    while (unread.get() > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing()) {
+      if (System.nanoTime() - began > limits.maxStall().toNanos()) {
+        close(Farewell.TOO_SLOW);
+      }
+      // The longer the client has taken, the less often it is worth a look.
+      LockSupport.parkNanos(
+          Math.clamp(System.nanoTime() - began, SHORTEST_WAIT_NANOS, LONGEST_WAIT_NANOS));
+    }
+  }
+
   private boolean admitsMore() {
-    boolean scarce = unreadOfAll.bytes() > limits.maxUnreadOfAll();
-    if (unread.get() > (scarce ? ALWAYS_ALLOWED_BYTES : limits.maxUnread())) {
+    if (unread.get() > allowedBytes()) {
       close(Farewell.TOO_SLOW);
     }
     return !isClosing();
+  }
+
+  private long allowedBytes() {
+    return unreadOfAll.bytes() > limits.maxUnreadOfAll()
+        ? ALWAYS_ALLOWED_BYTES
+        : limits.maxUnread();
   }
 
   /** Says why after what has been sent so far. The first reason stands. */

@@ -5,23 +5,32 @@ import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ties a session to a socket: when either ends, so does the other. A restarted session would have
- * forgotten its watches and open requests, and a close is how the client learns of that.
+ * forgotten its watches and open requests, and a close is how the client learns of that. It then
+ * signs in again with its positions.
  */
 final class SocketClient implements Client {
   private final String user;
   private final Processes processes;
   private final Outbox outbox;
   private volatile @Nullable Pid<SessionMessage> session;
+  private volatile Optional<Map<String, Position>> positions;
   private volatile boolean ended;
 
-  SocketClient(String user, Processes processes, Outbox outbox) {
+  SocketClient(
+      String user, Optional<Map<String, Position>> positions, Processes processes, Outbox outbox) {
     this.user = user;
+    this.positions = positions;
     this.processes = processes;
     this.outbox = outbox;
   }
@@ -29,6 +38,14 @@ final class SocketClient implements Client {
   @Override
   public String user() {
     return user;
+  }
+
+  /** Gives them away, since only one session is ever served. */
+  @Override
+  public Optional<Map<String, Position>> positions() {
+    var brought = positions;
+    positions = Optional.empty();
+    return brought;
   }
 
   @Override
@@ -41,12 +58,27 @@ final class SocketClient implements Client {
   }
 
   @Override
-  public void onNotice(Notice notice) {
-    if (notice instanceof Notice.Said said && Unread.isWorthSharing(said)) {
-      outbox.sendShared(said);
+  public void onEvent(Event<Post> event) {
+    if (event instanceof Event.Published<Post> post && Unread.isWorthSharing(post)) {
+      outbox.sendShared(post);
     } else {
-      outbox.send(Outbound.notice(notice, user, processes.id().name()));
+      outbox.send(Outbound.event(event));
     }
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    outbox.send(Outbound.notice(notice, user, processes.id().name()));
+  }
+
+  @Override
+  public void awaitCapacity() {
+    outbox.awaitCapacity();
+  }
+
+  @Override
+  public void onDismissed() {
+    outbox.close(Farewell.GOING_AWAY);
   }
 
   @Override

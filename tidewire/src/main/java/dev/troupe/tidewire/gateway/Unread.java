@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
-import dev.troupe.tidewire.chat.Notice.Said;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.topics.Event.Published;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Map;
@@ -24,15 +25,15 @@ final class Unread {
   private static final int LONGEST_HEADER = 10;
 
   /** A post by identity, since comparing texts would take as long as encoding them. */
-  private record Key(Said said) {
+  private record Key(Published<Post> post) {
     @Override
     public boolean equals(Object other) {
-      return other instanceof Key that && said == that.said;
+      return other instanceof Key that && post == that.post;
     }
 
     @Override
     public int hashCode() {
-      return System.identityHashCode(said);
+      return System.identityHashCode(post);
     }
   }
 
@@ -41,8 +42,8 @@ final class Unread {
   private final AtomicLong bytes = new AtomicLong();
   private final Map<Key, Shared> posts = new ConcurrentHashMap<>();
 
-  static boolean isWorthSharing(Said said) {
-    return said.text().length() >= LONG_TEXT;
+  static boolean isWorthSharing(Published<Post> post) {
+    return post.message().text().length() >= LONG_TEXT;
   }
 
   long bytes() {
@@ -54,20 +55,20 @@ final class Unread {
   }
 
   /** The post as a whole WebSocket frame, which stays valid until {@link #release}. */
-  ByteBuf hold(Said said, ByteBufAllocator allocator) {
+  ByteBuf hold(Published<Post> post, ByteBufAllocator allocator) {
     Shared shared =
         posts.compute(
-            new Key(said),
+            new Key(post),
             (_, held) ->
                 held == null
-                    ? new Shared(encode(said, allocator), 1)
+                    ? new Shared(encode(post, allocator), 1)
                     : new Shared(held.frame, held.holders + 1));
     return Objects.requireNonNull(shared).frame;
   }
 
-  void release(Said said) {
+  void release(Published<Post> post) {
     posts.computeIfPresent(
-        new Key(said),
+        new Key(post),
         (_, held) -> {
           if (held.holders > 1) {
             return new Shared(held.frame, held.holders - 1);
@@ -79,8 +80,8 @@ final class Unread {
   }
 
   /** Outside the heap and with its header, or Netty would make a copy for each client after all. */
-  private ByteBuf encode(Said said, ByteBufAllocator allocator) {
-    byte[] json = Outbound.post(said);
+  private ByteBuf encode(Published<Post> post, ByteBufAllocator allocator) {
+    byte[] json = Outbound.event(post);
     ByteBuf frame =
         allocator.directBuffer(LONGEST_HEADER + json.length).writeByte(FINAL_TEXT_FRAME);
     if (json.length <= Character.MAX_VALUE) {

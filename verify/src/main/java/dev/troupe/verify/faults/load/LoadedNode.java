@@ -6,6 +6,7 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeFailedException;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
 import dev.troupe.tidewire.gateway.Tokens;
@@ -55,7 +56,7 @@ public final class LoadedNode {
                 tokens,
                 listen,
                 Limits.DEFAULT,
-                on -> new Chat(on, Server.RESTARTS, Moves.BEFORE_A_MOVE));
+                on -> new Chat(on, Server.RESTARTS, Hooks.NONE, Moves.BEFORE_A_MOVE));
     Node node = server.node();
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);

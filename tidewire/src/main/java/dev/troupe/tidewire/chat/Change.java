@@ -1,0 +1,140 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Timer;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Done;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.UserMessage.Save;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A join or a leave, from its request until its answer. It runs inside its session.
+ *
+ * <p>Invariant: it is sent only while it is unanswered, and only to the user's present process,
+ * whose writes keep their order. So it never undoes a later change that was answered as done.
+ */
+final class Change {
+  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
+
+  /** The session's timer for its change of this room. */
+  record Expired(String room) implements SessionMessage {}
+
+  private enum Stage {
+    /** A join waits for permission, and for the room's head. */
+    PREPARING,
+    SAVING,
+    /** It is on disk, and the session has yet to see it. */
+    SAVED,
+    ANSWERED
+  }
+
+  private final Context<SessionMessage> self;
+  private final long tag;
+  private final String room;
+  private final Reading reading;
+  private final Context.Callback<Answer> onAnswer;
+  private final Timer deadline;
+  private Stage stage = Stage.PREPARING;
+
+  /** Whether a user has ended with it. A successor's refusal then does not mean "no effect". */
+  private boolean inDoubt;
+
+  /** Null for a leave. */
+  private @Nullable Position head;
+
+  /** Null while the session is looking for it. */
+  private @Nullable Pid<UserMessage> user;
+
+  Change(
+      Context<SessionMessage> self,
+      long tag,
+      String room,
+      Reading reading,
+      Context.Callback<Answer> onAnswer) {
+    this.self = self;
+    this.tag = tag;
+    this.room = room;
+    this.reading = reading;
+    this.onAnswer = onAnswer;
+    deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
+  }
+
+  void join(Chat chat, String name) {
+    Context.Callback<Throwable> unavailable = _ -> answer(new Refused(tag, Refusal.UNAVAILABLE));
+    self.onComplete(
+        chat.hooks().mayJoin(name, room),
+        allowed -> {
+          if (allowed) {
+            self.onComplete(chat.topicOf(room).head(), this::save, unavailable);
+          } else {
+            answer(new Refused(tag, Refusal.FORBIDDEN));
+          }
+        },
+        unavailable);
+  }
+
+  void leave() {
+    save(null);
+  }
+
+  /** A user that has moved or crashed may not have saved it, so its successor is asked too. */
+  void onUser(@Nullable Pid<UserMessage> present) {
+    user = present;
+    if (present != null && stage == Stage.SAVING) {
+      self.<UserMessage, Answer>ask(
+          present, reply -> new Save(tag, room, head, reply), ANSWER_WITHIN, this::onSaved);
+    }
+  }
+
+  /** Answers, if it is on disk and has taken effect in this session. */
+  void review() throws Exception {
+    if (stage == Stage.SAVED && (head != null ? reading.isLive(room) : !reading.isMember(room))) {
+      answer(new Done(tag));
+    }
+  }
+
+  void expire() throws Exception {
+    answer(
+        stage == Stage.PREPARING
+            ? new Refused(tag, Refusal.UNAVAILABLE)
+            : new Notice.Unconfirmed(tag, Reason.TIMEOUT));
+  }
+
+  private void save(@Nullable Position joinAt) {
+    if (stage == Stage.PREPARING) {
+      stage = Stage.SAVING;
+      head = joinAt;
+      onUser(user);
+    }
+  }
+
+  private void onSaved(Outcome<Answer> outcome) throws Exception {
+    if (stage != Stage.SAVING) {
+      return;
+    }
+    switch (outcome) {
+      case Outcome.Replied<Answer>(Done _) -> {
+        stage = Stage.SAVED;
+        review();
+      }
+      case Outcome.Replied<Answer>(Refused _) when inDoubt -> expire();
+      case Outcome.Replied<Answer>(var other) -> answer(other);
+      case Outcome.Failed<Answer> _ -> inDoubt = true;
+    }
+  }
+
+  private void answer(Answer answer) throws Exception {
+    if (stage != Stage.ANSWERED) {
+      stage = Stage.ANSWERED;
+      deadline.cancel();
+      onAnswer.accept(answer);
+    }
+  }
+}
