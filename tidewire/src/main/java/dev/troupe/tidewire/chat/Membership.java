@@ -5,15 +5,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Set;
 
-/** A user's place in a room, where it may read all that comes after {@code joinedAt}. */
+/**
+ * A user's place in a room, where it may read all that comes after {@code joinedAt}. A room's
+ * offsets begin at the time of day, so they compare across epochs too.
+ */
 record Membership(String room, Position joinedAt) {
   /** Joins that did not know of each other have each stored a position. The first counts. */
   static Membership of(String room, Set<Position> joins) {
-    return new Membership(room, Collections.min(joins, Comparator.comparingLong(Post::numberAt)));
+    return new Membership(room, Collections.min(joins, Comparator.comparingLong(Position::offset)));
   }
 
   /** Whether the user has left the room and joined it again since {@code earlier}. */
   boolean beganAfter(Membership earlier) {
-    return Post.numberAt(joinedAt) > Post.numberAt(earlier.joinedAt);
+    return joinedAt.offset() > earlier.joinedAt.offset();
   }
 }

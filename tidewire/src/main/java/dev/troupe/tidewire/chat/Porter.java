@@ -59,7 +59,8 @@ record Porter(Cluster cluster, KeepAlive<UserMessage> users, Admission admission
         .anyMatch(view -> cluster.reachable().size() + 1 >= view.members().size());
   }
 
-  private static CompletableFuture<Boolean> move(Kept<UserMessage> user, String here) {
+  /** Moves a user here, unless it has a session elsewhere. */
+  static CompletableFuture<Boolean> move(Kept<UserMessage> user, String here) {
     return user.<Boolean>ask(UserMessage.BelongsHere::new, PATIENCE)
         .thenCompose(
             belongs -> belongs ? user.moveTo(here) : CompletableFuture.completedFuture(false));

@@ -36,7 +36,7 @@ final class Outbound {
             ObjectNode frame =
                 typed("post")
                     .put("room", room)
-                    .put("number", Post.numberAt(position))
+                    .put("number", position.offset())
                     .put("position", position.toString())
                     .put("author", post.author())
                     .put("text", post.text());
@@ -66,7 +66,7 @@ final class Outbound {
     return switch (answer) {
       case Notice.Accepted(_, var position, boolean repeat) ->
           typed("accepted")
-              .put("number", Post.numberAt(position))
+              .put("number", position.offset())
               .put("position", position.toString())
               .put("repeat", repeat);
       case Notice.Done _ -> typed("done");

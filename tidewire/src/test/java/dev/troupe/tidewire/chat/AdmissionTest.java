@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -8,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final Admission admission = new Admission(0);
+  private final Admission admission = new Admission();
   private long now;
 
   @Test
@@ -36,47 +35,12 @@ class AdmissionTest {
     assertThat(admitted(1, 1500)).isZero();
   }
 
-  @Test
-  void anAnswerMakesRoomForTheNextPost() {
-    Runnable answered = fill();
-    assertThat(admission.admit(post(0), 0)).isNull();
-    answered.run();
-    assertThat(admission.admit(post(0), 0)).isNotNull();
-  }
-
-  @Test
-  void postsThatAreNeverAnsweredGiveUpTheirPlacesWithinASecond() {
-    fill();
-    assertThat(admission.admit(post(500 * MILLISECOND), 500 * MILLISECOND)).isNull();
-    assertThat(admission.admit(post(1000 * MILLISECOND), 1000 * MILLISECOND)).isNotNull();
-  }
-
-  @Test
-  void aLongPostTakesThePlacesOfSeveralShortOnes() {
-    String text = "x".repeat(Admission.CHARACTERS_A_PLACE * (Admission.MOST_OPEN - 1));
-    Runnable answered = requireNonNull(admission.admit(new Request.Post(1, "room", text, 0), 0));
-    assertThat(admission.admit(post(0), 0)).isNull();
-    answered.run();
-    fill();
-  }
-
-  private static Request.Post post(long madeAt) {
-    return new Request.Post(1, "room", "hello", madeAt);
-  }
-
-  private Runnable fill() {
-    for (int i = 1; i < Admission.MOST_OPEN; i++) {
-      assertThat(admission.admit(post(0), 0)).isNotNull();
-    }
-    return requireNonNull(admission.admit(post(0), 0));
-  }
-
   /** Offers one post a millisecond. */
   private int admitted(int posts, long waitedMillis) {
     int admitted = 0;
     for (int i = 0; i < posts; i++) {
       now += MILLISECOND;
-      admitted += admission.admit(post(now - waitedMillis * MILLISECOND), now) != null ? 1 : 0;
+      admitted += admission.isTooLate(now - waitedMillis * MILLISECOND, now) ? 0 : 1;
     }
     return admitted;
   }

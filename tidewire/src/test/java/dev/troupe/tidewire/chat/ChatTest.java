@@ -1,7 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
@@ -9,25 +9,23 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Notice.Accepted;
+import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
-import dev.troupe.tidewire.chat.Notice.Gap;
-import dev.troupe.tidewire.chat.Notice.Interrupted;
 import dev.troupe.tidewire.chat.Notice.Left;
-import dev.troupe.tidewire.chat.Notice.Live;
 import dev.troupe.tidewire.chat.Notice.Members;
 import dev.troupe.tidewire.chat.Notice.Online;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
-import dev.troupe.tidewire.chat.Notice.Said;
-import dev.troupe.tidewire.chat.Notice.SignedIn;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -35,75 +33,29 @@ import org.junit.jupiter.api.TestInstance;
 /** The service on one node. Each test has its own users and rooms. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ChatTest {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final RestartLimit LIMIT = new RestartLimit(3, Duration.ofSeconds(1));
 
-  private final Node node =
-      Node.builder()
-          .unsafeSingleCopy()
-          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
-          .start()
-          .awaitReady(PATIENCE);
-  private final Chat chat = new Chat(node, new RestartLimit(3, Duration.ofSeconds(1)));
+  private final Map<String, CompletableFuture<Boolean>> permissions = new ConcurrentHashMap<>();
+  private final Queue<String> archive = new ConcurrentLinkedQueue<>();
+  private final Node node = startNode();
+  private final Chat chat = new Chat(node, LIMIT, new Rules());
 
-  private final class Person implements Client {
-    final String name;
-    final BlockingQueue<Notice> notices = new LinkedBlockingQueue<>();
-    final CompletableFuture<Reason> failure = new CompletableFuture<>();
-    volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
-    volatile @Nullable Pid<SessionMessage> session;
+  private final class Rules implements Hooks {
+    @Override
+    public CompletableFuture<Boolean> mayJoin(String user, String room) {
+      return permissions.getOrDefault(room, Hooks.NONE.mayJoin(user, room));
+    }
 
-    Person(String name, String... rooms) {
-      this.name = name;
-      chat.open(this).join();
-      next(SignedIn.class);
-      for (String room : rooms) {
-        send(new Request.Join(0, room));
-        next(Done.class);
+    @Override
+    public boolean mayPost(String room, Post post) {
+      return !post.text().equals("rude");
+    }
+
+    @Override
+    public void onPublished(String room, Position position, Post post) {
+      if (room.equals("archived")) {
+        archive.add(post.text());
       }
-    }
-
-    @Override
-    public String user() {
-      return name;
-    }
-
-    @Override
-    public void onStart(Pid<SessionMessage> started) {
-      session = started;
-    }
-
-    @Override
-    public void onNotice(Notice notice) throws Exception {
-      reading.get();
-      notices.add(notice);
-    }
-
-    @Override
-    public void onFailure(Reason reason, boolean restarting) {
-      failure.complete(reason);
-    }
-
-    void send(Request request) {
-      Objects.requireNonNull(session).send(request);
-    }
-
-    void post(String room, String text) {
-      send(new Request.Post(7, room, text, node.nanoTime()));
-    }
-
-    /** Skips notices of other types. */
-    <N extends Notice> N next(Class<N> type) {
-      try {
-        for (Notice notice;
-            (notice = notices.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS)) != null; ) {
-          if (type.isInstance(notice)) {
-            return type.cast(notice);
-          }
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-      return fail(name + " got no " + type.getSimpleName());
     }
   }
 
@@ -114,101 +66,224 @@ class ChatTest {
 
   @Test
   void aPostReachesEverySessionOfEveryMemberAndItsPosterIsTold() {
-    Person ada = new Person("ada", "lobby");
-    Person phone = new Person("bob", "lobby");
-    Person laptop = new Person("bob");
-    ada.post("lobby", "hello");
-    Said said = new Said("lobby", ada.next(Accepted.class).number(), "ada", "hello", 7);
-    assertThat(List.of(phone.next(Said.class), laptop.next(Said.class))).containsOnly(said);
+    Person ada = person("ada", "lobby");
+    Person phone = person("bob", "lobby");
+    Person laptop = person("bob", "lobby");
+    Position at = ((Accepted) ada.say("lobby", "hello")).position();
+    var said = new Event.Published<>("lobby", at, null, new Post("ada", "hello", 7));
+    await().until(() -> phone.events.contains(said) && laptop.events.contains(said));
     ada.send(new Request.ListMembers(1, "lobby"));
     assertThat(ada.next(Members.class).users()).containsExactlyInAnyOrder("ada", "bob");
   }
 
   @Test
   void onlyMembersMayPost() {
-    Person cy = new Person("cy", "club");
+    Person cy = person("cy", "club");
     cy.send(new Request.Leave(1, "club"));
     cy.next(Left.class);
     cy.next(Done.class);
-    cy.post("club", "hello");
-    assertThat(cy.next(Refused.class).why()).isEqualTo(Refusal.NOT_IN_ROOM);
+    assertThat(cy.say("club", "hello")).isEqualTo(new Refused(7, Refusal.NOT_IN_ROOM));
     cy.send(new Request.Join(2, "a\0b"));
     assertThat(cy.next(Refused.class).why()).isEqualTo(Refusal.BAD_NAME);
   }
 
   @Test
-  void aMemberWhomARestartedRoomDoesNotKnowYetIsNotToldThatItIsNotInTheRoom() {
-    Person lu = new Person("lu", "study");
-    Pid<UserMessage> user = chat.users().get("lu").reach().join();
-    // The room forgets the user, as it does when it restarts, and the user has yet to notice.
-    chat.rooms().get("study").reach().join().send(new RoomMessage.Detach(user));
+  void aMemberWhoseSessionDoesNotKnowItYetIsNotToldThatItIsNotInTheRoom() {
+    Person lu = person("lu", "study");
+    // As from a user whose replica of shared state is behind.
+    lu.session().send(new FromUser.Memberships(List.of()));
 
-    lu.post("study", "hello");
-
-    assertThat(lu.next(Refused.class).why()).isEqualTo(Refusal.UNAVAILABLE);
+    assertThat(lu.say("study", "hello")).isEqualTo(new Refused(7, Refusal.UNAVAILABLE));
   }
 
   @Test
-  void aRoomsCrashIsAGapAfterWhichNumbersGoOnRising() {
-    Person di = new Person("di", "attic");
-    di.post("attic", "before");
-    long before = di.next(Said.class).number();
-    node.kill(chat.room("attic").start().join());
-    assertThat(di.next(Gap.class)).isEqualTo(new Gap("attic", Reason.KILLED));
-    di.next(Live.class);
-    di.post("attic", "after");
-    assertThat(di.next(Said.class).number()).isGreaterThan(before);
+  void aRoomsCrashShowsNoGapAndItsNumbersGoOn() {
+    Person di = person("di", "attic");
+    long before = number(di.say("attic", "before"));
+    kill(chat.room("attic").start().join());
+    assertThat(number(di.say("attic", "after"))).isEqualTo(before + 1);
+    assertThat(di.hearUpTo("after")).containsExactly("before", "after");
   }
 
   @Test
   void aRoomThatKeepsCrashingIsTriedAgainAfterARest() {
-    Person ed = new Person("ed", "cellar");
+    Person ed = person("ed", "cellar");
     for (int crash = 0; crash < 6; crash++) {
-      node.kill(chat.room("cellar").whereIs().join().orElseThrow());
-      ed.next(Gap.class);
-      ed.next(Live.class);
+      String text = "post " + crash;
+      await().atMost(PATIENCE).until(() -> ed.say("cellar", text, text) instanceof Accepted);
+      assertThat(ed.hearUpTo(text)).containsOnlyOnce(text).isSubsetOf(text, "Suspended");
+      kill(chat.room("cellar").whereIs().join().orElseThrow());
     }
   }
 
   @Test
-  void aRestartedUserFindsItsRoomsInSharedState() {
-    Person flo = new Person("flo", "garden");
+  void aRestartedUserFindsItsRoomsInSharedStateAndItsSessionsMissNothing() {
+    Person flo = person("flo", "garden");
+    Person fay = person("fay", "garden");
     node.kill(chat.user("flo").start().join());
-    assertThat(flo.next(Interrupted.class).reason()).isEqualTo(Reason.KILLED);
-    assertThat(flo.next(SignedIn.class).rooms()).containsExactly("garden");
-    assertThat(flo.next(Live.class).room()).isEqualTo("garden");
+    fay.say("garden", "meanwhile");
+    flo.send(new Request.Join(1, "shed"));
+
+    assertThat(flo.next(Notice.class)).isEqualTo(new Done(1));
+    fay.say("garden", "later");
+    assertThat(flo.hearUpTo("later")).containsExactly("meanwhile", "later");
   }
 
   @Test
-  void aClientThatStopsReadingIsToldOfTheGapAndHarmsNobody() {
-    Person gus = new Person("gus", "hall");
-    Person stuck = new Person("hal", "hall");
+  void aUserThatStaysAwayInterruptsItsSessionsWhichThenCatchUp() {
+    // A user that has crashed twice is given up, and rests for longer than its sessions wait.
+    try (Node other = startNode()) {
+      var service = new Chat(other, new RestartLimit(1, Duration.ofMillis(4500)));
+      Person max = new Person(service, "max", "loft");
+      Person mo = new Person(service, "mo", "loft");
+      for (int crash = 0; crash < 2; crash++) {
+        max.send(new Request.Join(1, "loft"));
+        max.next(Done.class);
+        other.kill(service.user("max").reach().join());
+      }
+      mo.say("loft", "meanwhile");
+
+      assertThat(max.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.KILLED));
+      assertThat(max.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of("loft")));
+      assertThat(max.hearUpTo("meanwhile")).containsExactly("meanwhile");
+    }
+  }
+
+  @Test
+  void aClientThatStopsReadingHarmsNobodyAndItsNextSessionCatchesUp() {
+    Person gus = person("gus", "hall");
+    Person stuck = person("hal", "hall");
     stuck.reading = new CompletableFuture<>();
-    for (int i = 0; i < 5000; i++) {
-      gus.post("hall", "post " + i);
-      assertThat(gus.next(Said.class).text()).isEqualTo("post " + i);
+    List<String> texts = IntStream.range(0, 5000).mapToObj(i -> "post " + i).toList();
+    for (String text : texts) {
+      gus.say("hall", text);
+      assertThat(gus.hearUpTo(text)).containsExactly(text);
     }
     assertThat(stuck.failure).succeedsWithin(PATIENCE).isEqualTo(Reason.MAILBOX_OVERFLOW);
     stuck.reading.complete(null);
-    stuck.next(Live.class);
+    assertThat(stuck.hearUpTo(texts.getLast())).isEqualTo(texts);
+  }
+
+  @Test
+  void joiningAgainMovesNothingButLeavingAndJoiningDoes() {
+    Person host = person("nat", "salon");
+    Person away = person("ned", "salon");
+    close(away);
+    host.say("salon", "owed");
+    Person other = person("ned", "salon");
+    away.signIn(chat);
+    assertThat(away.hearUpTo("owed")).containsExactly("owed");
+
+    close(away);
+    other.send(new Request.Leave(1, "salon"));
+    other.next(Done.class);
+    host.say("salon", "not for outsiders");
+    other.send(new Request.Join(2, "salon"));
+    other.next(Done.class);
+    host.say("salon", "welcome back");
+    away.signIn(chat);
+    assertThat(away.hearUpTo("welcome back")).containsExactly("Gap", "welcome back");
+  }
+
+  @Test
+  void aLeaveDoesNotOvertakeASlowJoin() {
+    Person oz = person("oz");
+    var permission = new CompletableFuture<Boolean>();
+    permissions.put("slow", permission);
+    oz.send(new Request.Join(1, "slow"));
+    oz.send(new Request.Leave(2, "slow"));
+    oz.send(new Request.Join(3, "quick"));
+    assertThat(oz.next(Answer.class)).isEqualTo(new Done(3));
+    permission.complete(true);
+
+    assertThat(List.of(oz.next(Answer.class), oz.next(Answer.class)))
+        .containsExactly(new Done(1), new Done(2));
+    assertThat(chat.roomsOf("oz").read().join()).containsOnlyKeys("quick");
+  }
+
+  @Test
+  void aJoinThatHasBeenGivenUpDoesNotTakeEffectLater() {
+    Person pia = person("pia");
+    var permission = new CompletableFuture<Boolean>();
+    permissions.put("late", permission);
+    pia.send(new Request.Join(1, "late"));
+    assertThat(pia.next(Answer.class)).isEqualTo(new Refused(1, Refusal.UNAVAILABLE));
+    permission.complete(true);
+    pia.send(new Request.Join(2, "later"));
+    pia.next(Done.class);
+
+    assertThat(chat.roomsOf("pia").read().join()).containsOnlyKeys("later");
+  }
+
+  @Test
+  void hooksDecideWhoJoinsAndPostsAndSeeEachPostOnce() {
+    Person quin = person("quin", "archived");
+    permissions.put("private", CompletableFuture.completedFuture(false));
+    quin.send(new Request.Join(1, "private"));
+    assertThat(quin.next(Answer.class)).isEqualTo(new Refused(1, Refusal.FORBIDDEN));
+    assertThat(quin.say("archived", "rude")).isEqualTo(new Refused(7, Refusal.FORBIDDEN));
+    quin.say("archived", "first", "key");
+    quin.say("archived", "first", "key");
+    quin.say("archived", "second");
+
+    assertThat(quin.hearUpTo("second")).containsExactly("first", "second");
+    await().untilAsserted(() -> assertThat(archive).containsExactly("first", "second"));
   }
 
   @Test
   void aPostThatHasWaitedTooLongIsRefused() {
-    Person ida = new Person("ida", "porch");
-    ida.send(new Request.Post(1, "porch", "stale", node.nanoTime() - 2_000_000_000L));
+    Person ida = person("ida", "porch");
+    ida.send(new Request.Say(1, "porch", "stale", null, node.nanoTime() - 2_000_000_000L));
     assertThat(ida.next(Refused.class).why()).isEqualTo(Refusal.OVERLOADED);
   }
 
   @Test
   void presenceFollowsSessions() {
-    Person jo = new Person("jo");
+    Person jo = person("jo");
     jo.send(new Request.Watch("kim"));
     assertThat(jo.next(Online.class)).isEqualTo(new Online("kim", 0));
-    Person kim = new Person("kim");
+    Person kim = person("kim");
     assertThat(jo.next(Online.class)).isEqualTo(new Online("kim", 1));
-    kim.send(new Request.Close());
+    close(kim);
     assertThat(jo.next(Online.class)).isEqualTo(new Online("kim", 0));
-    await().until(() -> !node.isAlive(Objects.requireNonNull(kim.session)));
+  }
+
+  @Test
+  void aDrainDismissesEveryClientButNotAllAtOnce() {
+    try (Node leaving = startNode()) {
+      var service = new Chat(leaving, LIMIT);
+      var people = IntStream.range(0, 200).mapToObj(i -> new Person(service, "user " + i)).toList();
+      long began = System.nanoTime();
+
+      leaving.drain().join();
+
+      await().until(() -> people.stream().allMatch(person -> person.dismissedAt.isDone()));
+      assertThat(people.stream().map(person -> person.dismissedAt.join() - began))
+          .filteredOn(nanos -> nanos < Duration.ofMillis(100).toNanos())
+          .hasSizeLessThanOrEqualTo(101);
+    }
+  }
+
+  private static Node startNode() {
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    return Node.builder().unsafeSingleCopy().messages(messages).start().awaitReady(PATIENCE);
+  }
+
+  private static long number(Answer accepted) {
+    return ((Accepted) accepted).position().offset();
+  }
+
+  private Person person(String name, String... rooms) {
+    return new Person(chat, name, rooms);
+  }
+
+  private void kill(Pid<?> process) {
+    node.kill(process);
+    node.whenDown(process).join();
+  }
+
+  private void close(Person person) {
+    person.send(new Request.Close());
+    assertThat(node.whenDown(person.session())).succeedsWithin(PATIENCE);
   }
 }

@@ -9,12 +9,11 @@ import dev.troupe.names.Placement;
 import dev.troupe.node.ClusterFolder;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
-import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.tidewire.chat.UserMessage.Excuse;
-import dev.troupe.tidewire.chat.UserMessage.Invite;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.awaitility.core.ConditionFactory;
@@ -48,11 +48,11 @@ class MovingTest {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Chat> chats = new ArrayList<>();
 
-  /** Checks that posts come without a hole or a repeat, while their room is said to be live. */
+  /** Checks that posts come without a hole or a repeat, whatever it is told between them. */
   private final class Listener implements Client {
     final String name;
     final Map<String, Long> lastOfLive = new ConcurrentHashMap<>();
-    final Queue<Notice> upsets = new ConcurrentLinkedQueue<>();
+    final Queue<Object> upsets = new ConcurrentLinkedQueue<>();
     final Queue<String> errors = new ConcurrentLinkedQueue<>();
     final Semaphore answers = new Semaphore(0);
     volatile @Nullable Pid<SessionMessage> session;
@@ -61,7 +61,7 @@ class MovingTest {
     Listener(int node, String name, List<String> rooms) {
       this.name = name;
       rooms.forEach(room -> chats.get(2).room(room).start(Placement.NEAR_CALLER).join());
-      chats.get(1).roomsOf(name).addAll(rooms).retrying(PATIENCE).join();
+      rooms.forEach(room -> chats.get(1).enroll(name, room).retrying(PATIENCE).join());
       chats.get(1).user(name).start(Placement.NEAR_CALLER).join();
       chats.get(node).open(this).join();
       awaitLive(rooms);
@@ -82,29 +82,32 @@ class MovingTest {
     }
 
     @Override
-    public void onNotice(Notice notice) {
-      switch (notice) {
-        case Notice.SignedIn _ -> signedIn = true;
-        case Notice.Live(var room) -> lastOfLive.putIfAbsent(room, 0L);
-        case Notice.Said said -> {
-          Long last = lastOfLive.replace(said.room(), said.number());
-          if (last != null && last != 0 && said.number() != last + 1) {
-            errors.add(said + " after " + last);
-          }
-        }
-        case Notice.Accepted _, Notice.Done _ -> answers.release();
-        default -> onUpset(notice);
+    public void onEvent(Event<Post> event) {
+      switch (event) {
+        case Event.Live<Post>(var room, var at) ->
+            advance(event, at, lastOfLive.getOrDefault(room, at.offset()));
+        case Event.Published<Post> post ->
+            advance(event, post.position(), lastOfLive.getOrDefault(post.topic(), 0L) + 1);
+        case Event.Suspended<Post> _ -> upsets.add(event);
+        case Event.Gap<Post> _ -> errors.add(event.toString());
       }
     }
 
-    private void onUpset(Notice notice) {
-      upsets.add(notice);
-      if (notice instanceof Notice.Gap gap) {
-        lastOfLive.remove(gap.room());
-      } else if (notice instanceof Notice.Interrupted) {
-        signedIn = false;
-        lastOfLive.clear();
-      } else {
+    private void advance(Event<Post> event, Position to, long expected) {
+      lastOfLive.put(event.topic(), to.offset());
+      if (to.offset() != expected) {
+        errors.add(event + " in place of " + expected);
+      }
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+      switch (notice) {
+        case Notice.SignedIn _ -> signedIn = true;
+        case Notice.Accepted _, Notice.Done _ -> {}
+        default -> upsets.add(notice);
+      }
+      if (notice instanceof Notice.Answer) {
         answers.release();
       }
     }
@@ -124,7 +127,8 @@ class MovingTest {
       Runnable posting =
           () -> {
             while (!end.isDone()) {
-              rooms.forEach(room -> request(new Request.Post(0, room, "hi", System.nanoTime())));
+              rooms.forEach(
+                  room -> request(new Request.Say(0, room, "hi", null, System.nanoTime())));
             }
           };
       return CompletableFuture.runAsync(posting, Thread.ofPlatform().daemon()::start);
@@ -147,7 +151,9 @@ class MovingTest {
     nodes.forEach(node -> node.awaitReady(PATIENCE));
     // Only node 2 invites by itself.
     for (int node = 0; node < nodes.size(); node++) {
-      chats.add(new Chat(nodes.get(node), LIMIT, node == 2 ? Duration.ZERO : Duration.ofHours(1)));
+      chats.add(
+          new Chat(
+              nodes.get(node), LIMIT, Hooks.NONE, node == 2 ? Duration.ZERO : Duration.ofHours(1)));
     }
   }
 
@@ -176,8 +182,9 @@ class MovingTest {
       var tablet = new Listener(0, phone.name, rooms);
       var postingToo = tablet.chatter(rooms, moved);
 
-      SOON.until(() -> invite(phone.name).join().equals(Kept.MOVED));
-      // These wait for the end of the laptop's interlude, which may be before the phone's.
+      var down = nodes.getFirst().whenDown(chats.getFirst().user(phone.name).reach().join());
+      SOON.until(() -> invite(phone.name).join());
+      assertThat(down).succeedsWithin(PATIENCE).isEqualTo(Kept.MOVED);
       laptop.request(new Request.Join(0, "bench" + round));
       phone.request(new Request.Join(0, "bed" + round));
       moved.complete(true);
@@ -191,14 +198,41 @@ class MovingTest {
   }
 
   @Test
-  void aUserWithSessionsOnTwoNodesStays() {
-    new Listener(0, "cy", List.of());
-    new Listener(1, "cy", List.of());
-    assertThat(invite("cy").join()).isEqualTo(Excuse.NEEDED_ELSEWHERE);
+  void joinsAndLeavesDuringMovesAreDoneInOrder() {
+    var fay = new Listener(0, "fay", List.of());
+    var end = new CompletableFuture<Boolean>();
+    var moves = new AtomicInteger();
+    Runnable moving =
+        () -> {
+          while (!end.isDone()) {
+            chats.getFirst().user("fay").moveTo("n" + moves.incrementAndGet() % 2).join();
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+          }
+        };
+    var mover = CompletableFuture.runAsync(moving, Thread.ofPlatform().daemon()::start);
+    while (moves.get() < 30 && !mover.isDone()) {
+      fay.request(new Request.Join(0, "fen"));
+      fay.request(new Request.Join(0, "field"));
+      fay.request(new Request.Leave(0, "fen"));
+    }
+    end.complete(true);
+    mover.join();
+
+    assertThat(fay.upsets).containsOnly(new Notice.Left("fen"));
+    SOON.untilAsserted(
+        () -> assertThat(chats.getFirst().roomsOf("fay").read().join()).containsOnlyKeys("field"));
   }
 
   @Test
-  void aDeathDuringAMoveLosesNothingUnsignalled() {
+  void aUserWithSessionsOnTwoNodesStays() {
+    new Listener(0, "cy", List.of());
+    new Listener(1, "cy", List.of());
+    assertThat(invite("cy").join()).isFalse();
+    assertThat(nodeOf("cy")).isEqualTo("n1");
+  }
+
+  @Test
+  void aDeathDuringAMoveLosesNothing() {
     List<String> rooms = List.of("den", "dock");
     var end = new CompletableFuture<Boolean>();
     var posting = new Listener(1, "dan", rooms).chatter(rooms, end);
@@ -218,7 +252,8 @@ class MovingTest {
     var last = new Listener(1, "dot", rooms);
     SOON.until(
         () -> {
-          rooms.forEach(room -> last.request(new Request.Post(0, room, "bye", System.nanoTime())));
+          rooms.forEach(
+              room -> last.request(new Request.Say(0, room, "bye", null, System.nanoTime())));
           LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
           return listeners.stream().allMatch(each -> each.lastOfLive.equals(last.lastOfLive));
         });
@@ -239,18 +274,9 @@ class MovingTest {
     assertThat(down.join()).isEqualTo(Kept.MOVED);
   }
 
-  /** From node 0. Gives an excuse, or the reason for the user's end. */
-  private CompletableFuture<Object> invite(String user) {
-    return chats
-        .getFirst()
-        .users()
-        .get(user)
-        .<Excuse>ask(Invite::new, PATIENCE)
-        .handle((excuse, failure) -> excuse != null ? excuse : reasonOf(failure));
-  }
-
-  private static Reason reasonOf(Throwable failure) {
-    return ((CallFailedException) failure).reason();
+  /** Does what node 0 would, if it moved users by itself. */
+  private CompletableFuture<Boolean> invite(String user) {
+    return Porter.move(chats.getFirst().users().get(user), "n0");
   }
 
   private String nodeOf(String user) {

@@ -15,7 +15,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -110,19 +109,21 @@ class DemoTest {
       String home = browser.see("#room-state", "runs on ").replace("runs on ", "");
 
       browser.click("[aria-label='Kill " + home + "']");
+      say(browser, "while the room is dead");
       browser.see("#events li", "#lobby came back");
       browser.see(".node[data-state=up] .chip", "lobby");
       browser.see(".note", "It is back");
-      sayAfterAKill(browser, "after the room's node");
+      say(browser, "after the room's node");
 
       browser.click("[aria-label='Start " + home + "']");
       browser.see("#tally", "5 of 5");
       String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
       browser.click("[aria-label='Kill " + mine + "']");
+      say(browser, "while my node is dead");
       browser.see(".note", "Your connection was lost. It is back");
       browser.see("#connection", "Connected to ");
       await().atMost(PATIENCE).until(() -> !browser.texts("#connection").toString().contains(mine));
-      sayAfterAKill(browser, "after my own node");
+      say(browser, "after my own node");
       assertThat(browser.texts(".node[data-state=down] .name")).containsExactly(mine);
     }
   }
@@ -149,23 +150,12 @@ class DemoTest {
     browser.see("#people .online", name);
   }
 
+  /** The page tries again by itself, so the post must come, and once only. */
   private static void say(Browser browser, String text) {
-    assertThat(tryToSay(browser, text)).isTrue();
-  }
-
-  /** The page must show either the post, or a warning that quotes it. Returns which. */
-  private static boolean tryToSay(Browser browser, String text) {
-    browser.see("#room-state", "runs on");
     browser.enter("#composer input", text);
-    browser.see(".post p, .warning", text);
-    return browser.texts(".post p").contains(text);
-  }
-
-  /** The nodes notice a death up to a heartbeat apart, so the first post may still meet it. */
-  private static void sayAfterAKill(Browser browser, String text) {
-    if (!tryToSay(browser, text)) {
-      say(browser, "once more, " + text.toUpperCase(Locale.ROOT));
-    }
+    browser.see(".post p", text);
+    await().atMost(PATIENCE).until(() -> browser.texts(".sending").isEmpty());
+    assertThat(browser.texts(".post p")).containsOnlyOnce(text);
   }
 
   private static String http(String method, String path, String host, String origin)

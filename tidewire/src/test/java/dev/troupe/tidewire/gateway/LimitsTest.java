@@ -10,6 +10,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
+import dev.troupe.state.Write;
 import dev.troupe.tidewire.chat.Chat;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,6 +135,68 @@ class LimitsTest {
   }
 
   @Test
+  void aLongReplayGoesAtTheClientsPace() throws IOException {
+    start(new Limits(100_000, AGES, AGES, AGES, 100_000, PLENTY));
+    var poster = signIn("poster", "hall");
+    var away = signIn("away", "hall");
+    away.close();
+    var said = Stream.generate(() -> poster.say("hall", "語".repeat(4000))).limit(300).toList();
+
+    var back = resume("away", away.positions());
+    back.stopReading();
+    long last = poster.say("hall", "meanwhile");
+    await().during(Duration.ofMillis(500)).until(() -> back.heard("live").isEmpty());
+    back.readOn();
+
+    back.hear("meanwhile");
+    assertThat(back.numbersHeard())
+        .containsExactlyElementsOf(Stream.concat(said.stream(), Stream.of(last)).toList());
+    assertThat(back.heard("gap")).isEmpty();
+  }
+
+  @Test
+  void aClientCannotSitOnAReplay() throws IOException {
+    start(new Limits(100_000, AGES, AGES, Duration.ofSeconds(1), PLENTY, PLENTY));
+    var poster = signIn("poster", "hall");
+    signIn("hoarder", "hall").close();
+    await().atMost(PATIENCE).until(() -> sessions().size() == 1);
+    IntStream.range(0, 300).forEach(_ -> poster.say("hall", "語".repeat(4000)));
+
+    resume("hoarder", Map.of()).stopReading();
+
+    await().atMost(PATIENCE).until(() -> sessions().size() == 1);
+  }
+
+  @Test
+  void aClientInAsManyRoomsAsCanBeGetsWhatItMissedInEach() throws IOException {
+    start(Limits.DEFAULT.withFramesPerSecond(100_000));
+    var rooms = IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList();
+    enroll("busy", rooms);
+    var poster = signIn("busy");
+    await().atMost(PATIENCE).until(() -> poster.heard("live").size() == rooms.size());
+    Map<String, String> before = poster.positions();
+    // All of these together are more than a session's mailbox holds.
+    for (int round = 1; round <= 5; round++) {
+      for (String room : rooms) {
+        long id = poster.post(room, "x".repeat(4000));
+        if (room.endsWith("99")) {
+          poster.answerTo(id);
+        }
+      }
+    }
+    await().atMost(PATIENCE).until(() -> poster.heard("post").size() == 5 * rooms.size());
+
+    var back = resume("busy", before);
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> back.heard("live").size() == rooms.size() || !back.isOpen());
+    assertThat(back.heard("post")).hasSize(5 * rooms.size());
+    assertThat(back.positions()).isEqualTo(poster.positions());
+    assertThat(back.heard("gap")).isEmpty();
+  }
+
+  @Test
   void aClientCannotSitOnWhatWaitsForIt() throws IOException {
     start(new Limits(100_000, AGES, AGES, Duration.ofSeconds(2), PLENTY, PLENTY));
     var idle = signIn("idle", "attic");
@@ -162,8 +226,8 @@ class LimitsTest {
   @Test
   void oneUserCannotJoinRoomsWithoutEnd() throws IOException {
     start(AGES, PLENTY);
-    var rooms = IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList();
-    server.chat().roomsOf("joiner").addAll(rooms).join();
+    enroll(
+        "joiner", IntStream.range(0, Chat.MAX_ROOMS_OF_USER).mapToObj(i -> "room " + i).toList());
     var joiner = signIn("joiner", "room 0");
 
     assertThat(joiner.ask("join", "one more").toString()).contains("refused", "too_many_rooms");
@@ -227,6 +291,14 @@ class LimitsTest {
 
   private Talker signIn(String user, String... rooms) {
     return Talker.signIn(server.gateway().uri(), tokens, user, rooms);
+  }
+
+  private void enroll(String user, List<String> rooms) {
+    rooms.stream().map(room -> server.chat().enroll(user, room)).toList().forEach(Write::join);
+  }
+
+  private Talker resume(String user, Map<String, String> positions) {
+    return Talker.resume(server.gateway().uri(), tokens, user, positions);
   }
 
   private List<Children.Entry> sessions() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +113,72 @@ class ProtocolTest {
   }
 
   @Test
+  void aClientThatReturnsToAnotherNodeGetsWhatItMissedAndNothingFromBeforeItsJoin() {
+    var host = servers.signIn(0, "host", "lounge", "patio");
+    host.say("lounge", "secret");
+    host.say("patio", "secret");
+    var guest = servers.signIn(1, "nomad", "lounge");
+    host.say("lounge", "heard");
+    guest.hear("heard");
+    guest.close();
+    servers.signIn(3, "nomad", "patio").close();
+    host.say("lounge", "missed");
+    host.say("patio", "missed too");
+
+    var back = servers.resume(2, "nomad", guest.positions());
+    await().atMost(PATIENCE).until(() -> back.heard("live").size() == 2);
+    assertThat(texts(back)).containsExactlyInAnyOrder("missed", "missed too");
+    assertThat(back.heard("gap")).isEmpty();
+
+    String epoch = host.positions().getOrDefault("lounge", "").split("-")[0];
+    for (String forged : List.of(epoch + "-0", epoch + "-999999", "0123456789abcdef-0")) {
+      var spy = servers.resume(2, "nomad", Map.of("lounge", forged));
+      spy.first(
+          message ->
+              type(message).equals("live") && message.path("room").asString().equals("lounge"));
+      assertThat(spy.first("gap").path("lost").asBoolean()).isTrue();
+      assertThat(texts(spy))
+          .as(forged)
+          .containsSubsequence("heard", "missed")
+          .doesNotContain("secret");
+    }
+  }
+
+  @Test
+  void aPostThatIsSentAgainWithItsKeyIsPublishedOnceFromAnyNode() {
+    var phone = servers.signIn(1, "gil", "keys");
+    var laptop = servers.signIn(2, "gil", "keys");
+    var other = servers.signIn(3, "hana", "keys");
+
+    JsonNode first = phone.post("keys", "once", "k1");
+    JsonNode again = laptop.post("keys", "once", "k1");
+    other.post("keys", "another user's", "k1");
+
+    assertThat(again.path("position")).isEqualTo(first.path("position"));
+    assertThat(again.path("repeat").asBoolean()).isTrue();
+    assertThat(phone.hear("another user's").path("key").asString()).isEqualTo("k1");
+    assertThat(texts(phone)).containsExactly("once", "another user's");
+  }
+
+  @Test
+  void badPositionsGetAnErrorAndTheClientMaySignInAgain() {
+    String token = servers.tokens.sign("ivy", PATIENCE);
+    var ivy = Talker.connect(servers.uri(1));
+    var mistakes =
+        List.of(
+            7,
+            List.of(),
+            Map.of("a", 7),
+            Map.of("a", "b"),
+            Map.of("", "0123456789abcdef-0"),
+            Map.of("a", "0123456789abcdef--1"));
+    mistakes.forEach(bad -> ivy.send(Map.of("type", "sign_in", "token", token, "positions", bad)));
+
+    ivy.offer(token).first("signed_in");
+    assertThat(ivy.heard("error")).hasSameSizeAs(mistakes);
+  }
+
+  @Test
   void presenceFollowsAUsersConnections() {
     var watcher = servers.signIn(1, "watcher");
     watcher.send(Map.of("type", "watch", "user", "eve"));
@@ -178,6 +245,8 @@ class ProtocolTest {
             "{'type':'watch','user':'" + "x".repeat(65) + "'}",
             post.formatted("7"),
             post.formatted("''"),
+            post.formatted("'a','key':7"),
+            post.formatted("'a','key':'" + "x".repeat(65) + "'"),
             post.formatted("'a','text':'b'"),
             post.formatted("'\\ud800'"),
             post.formatted("'" + "x".repeat(4001) + "'"));
@@ -318,11 +387,42 @@ class ProtocolTest {
 
   @Test
   @Order(LAST)
-  void aNodeThatIsToldToStopSendsItsClientsAway() {
-    var guest = servers.signIn(3, "guest");
+  void aNodeThatIsToldToStopSendsItsClientsAwayAndNobodyMissesAPost() {
+    // The room and the guest's user start on node 3.
+    var guest = servers.signIn(3, "guest", "ferry");
+    var poster = servers.signIn(0, "pilot", "ferry");
+    var stayer = servers.signIn(1, "stayer", "ferry");
+    var said = new ArrayList<Long>();
+    var stopped = new CompletableFuture<Boolean>();
+    var posting =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!stopped.isDone()) {
+                said.add(poster.say("ferry", "post " + said.size()));
+              }
+            });
+    guest.hear("post 20");
     servers.node(3).jvm().terminate();
 
     assertThat(guest.closeCode()).isEqualTo(1001);
+    var back = servers.resume(2, "guest", guest.positions());
+    servers.node(3).jvm().awaitExit(PATIENCE);
+    stopped.complete(true);
+    posting.join();
+    said.add(poster.say("ferry", "ashore"));
+    back.hear("ashore");
+    stayer.hear("ashore");
+
+    assertThat(stayer.numbersHeard()).isEqualTo(said);
+    assertThat(Stream.concat(guest.numbersHeard().stream(), back.numbersHeard().stream()))
+        .isEqualTo(said);
+    assertThat(said.getLast() - said.getFirst()).isEqualTo(said.size() - 1);
+    assertThat(List.of(guest, back, stayer, poster))
+        .allSatisfy(
+            client ->
+                assertThat(client.heard())
+                    .extracting(Talker::type)
+                    .doesNotContain("gap", "interrupted"));
   }
 
   /** Every accepted post that was not heard has a number between those on either side of a gap. */
@@ -358,6 +458,10 @@ class ProtocolTest {
 
   private static List<String> members(Talker asker, String room) {
     return asker.ask("members", room).path("users").valueStream().map(JsonNode::asString).toList();
+  }
+
+  private static List<String> texts(Talker talker) {
+    return talker.heard("post").stream().map(post -> post.path("text").asString()).toList();
   }
 
   private static int sessions(Talker watcher) {

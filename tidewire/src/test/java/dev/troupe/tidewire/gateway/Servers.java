@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -73,6 +74,10 @@ final class Servers implements AutoCloseable {
 
   Talker signIn(int node, String user, String... rooms) {
     return Talker.signIn(uri(node), tokens, user, rooms);
+  }
+
+  Talker resume(int node, String user, Map<String, String> positions) {
+    return Talker.resume(uri(node), tokens, user, positions);
   }
 
   String run(String... arguments) {

@@ -10,6 +10,7 @@ import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -52,6 +54,22 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     return talker;
   }
 
+  /** Signs in as a client that has been here before. */
+  static Talker resume(URI uri, Tokens tokens, String user, Map<String, String> positions) {
+    Talker talker = connect(uri);
+    String token = tokens.sign(user, PATIENCE);
+    var unsent = new ArrayList<>(positions.entrySet());
+    do {
+      var some = unsent.subList(0, Math.min(100, unsent.size()));
+      var part = some.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+      some.clear();
+      talker.send(
+          Map.of("type", "sign_in", "token", token, "positions", part, "more", !unsent.isEmpty()));
+    } while (!unsent.isEmpty());
+    talker.first("signed_in");
+    return talker;
+  }
+
   static String type(JsonNode message) {
     return message.path("type").asString();
   }
@@ -84,6 +102,13 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     long id = requests.incrementAndGet();
     send(Map.of("type", "post", "id", id, "room", room, "text", text));
     return id;
+  }
+
+  /** Posts with a key, and returns the answer. */
+  JsonNode post(String room, String text, String key) {
+    long id = requests.incrementAndGet();
+    send(Map.of("type", "post", "id", id, "room", room, "text", text, "key", key));
+    return answerTo(id);
   }
 
   /** Posts, and waits until that is accepted. */
@@ -123,6 +148,18 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
 
   List<Long> numbersHeard() {
     return heard("post").stream().map(post -> post.path("number").asLong()).toList();
+  }
+
+  /** The last position that it has been given in each room. */
+  Map<String, String> positions() {
+    var positions = new HashMap<String, String>();
+    heard().stream()
+        .filter(message -> message.has("room") && message.has("position"))
+        .forEach(
+            message ->
+                positions.put(
+                    message.path("room").asString(), message.path("position").asString()));
+    return positions;
   }
 
   int closeCode() {

@@ -46,8 +46,8 @@ const notices = {
     rooms.get(post.room)?.post(post);
     cluster.showPost(post.room);
   },
-  gap: ({room}) => rooms.get(room)?.lose("This room’s process was lost."),
-  interrupted: () => signOut("Your user’s process was lost."),
+  gap: ({room, lost, reason}) => rooms.get(room)?.suspend("This room was out of reach.", lost && reason),
+  interrupted: () => signOut("Your user’s process was out of reach."),
   closed() {
     signOut("Your connection was lost.");
     cluster.mine = null;
@@ -62,7 +62,7 @@ const notices = {
 
 function signOut(why) {
   signedIn = false;
-  rooms.forEach(room => room.lose(why));
+  rooms.forEach(room => room.suspend(why));
 }
 
 function enter(name) {
@@ -110,7 +110,7 @@ function show() {
   find("#connection").textContent = signedIn ? `Connected to ${cluster.mine}` : "Reconnecting…";
   find("#connection").classList.toggle("away", !signedIn);
   find("#composer input").placeholder = room ? `Message #${room.name}` : "";
-  find("#composer button").disabled = !room?.live;
+  find("#composer button").disabled = !room;
   find("#leave").hidden = !room;
   showHeader();
   showPeople(room?.members ?? []);
@@ -135,7 +135,9 @@ function showPeople(members) {
 }
 
 async function post(room, text) {
-  const {type, reason} = await link.ask({type: "post", room: room.name, text});
+  const sent = room.sending(text);
+  const {type, reason} = await link.post(room.name, text);
+  sent();
   if (type === "unconfirmed") {
     room.note(`This may or may not have been posted: “${text}”`, "warning");
   } else if (type !== "accepted") {

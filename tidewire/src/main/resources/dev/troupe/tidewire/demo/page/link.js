@@ -1,6 +1,13 @@
-// The client's side of docs/protocol.md: stays signed in to some node, whichever dies.
+// The client's side of docs/protocol.md: stays signed in to some node, whichever dies, and misses
+// no post that a room still retains.
 
 const RETRY_MILLIS = 300;
+const POST_PATIENCE_MILLIS = 20_000;
+const POSITIONS_A_MESSAGE = 40;
+const KEYS_REMEMBERED = 1000;
+const WORTH_RETRYING = ["unavailable", "overloaded", "too_fast", "too_early"];
+
+const pause = millis => new Promise(resolve => setTimeout(resolve, millis * (1 + Math.random())));
 
 export function call(action, body) {
   return fetch(`/api/${action}`, {method: "POST", body: JSON.stringify(body)});
@@ -15,6 +22,10 @@ export class Link {
   #socket = null;
   #waiting = new Map();
   #requests = 0;
+  /** The last position in each room, or null before the first sign-in. */
+  #positions = null;
+  /** Who has posted where with which key, oldest first. */
+  #keys = new Set();
 
   /** Notices are the protocol's, and {type: "closed"}. */
   constructor(user, onNotice) {
@@ -37,6 +48,21 @@ export class Link {
       this.send({...request, id}) ? this.#waiting.set(id, resolve) : resolve({type: "refused", reason: "unavailable"}));
   }
 
+  /** Tries again with the same key until the post is accepted, cannot be, or patience runs out. */
+  async post(room, text) {
+    const key = crypto.randomUUID();
+    const deadline = performance.now() + POST_PATIENCE_MILLIS;
+    let doubt = null;
+    for (;;) {
+      const answer = await this.ask({type: "post", room, text, key});
+      if (answer.type === "accepted") return answer;
+      if (answer.type === "unconfirmed") doubt = answer;
+      const hopeless = answer !== doubt && !WORTH_RETRYING.includes(answer.reason);
+      if (hopeless || performance.now() > deadline) return doubt ?? answer;
+      await pause(RETRY_MILLIS);
+    }
+  }
+
   async #connect() {
     try {
       const response = await call("ticket", {user: this.#user});
@@ -44,7 +70,7 @@ export class Link {
       const {url, token, rooms} = await response.json();
       this.suggested = rooms;
       this.#socket = new WebSocket(url);
-      this.#socket.onopen = () => this.send({type: "sign_in", token});
+      this.#socket.onopen = () => this.#signIn(token);
       this.#socket.onmessage = event => this.#receive(JSON.parse(event.data));
       this.#socket.onclose = () => this.#lost(RETRY_MILLIS);
     } catch {
@@ -52,15 +78,41 @@ export class Link {
     }
   }
 
+  #signIn(token) {
+    if (!this.#positions) return this.send({type: "sign_in", token});
+    const unsent = [...this.#positions];
+    do {
+      const positions = Object.fromEntries(unsent.splice(0, POSITIONS_A_MESSAGE));
+      this.send({type: "sign_in", token, positions, more: unsent.length > 0});
+    } while (unsent.length);
+  }
+
+  #keepPosition({type, room, rooms, position}) {
+    if (type === "signed_in") this.#positions = new Map([...(this.#positions ?? [])].filter(([name]) => rooms.includes(name)));
+    else if (type === "left") this.#positions?.delete(room);
+    else if (room && position) this.#positions.set(room, position);
+  }
+
+  /** A room that has died forgets its keys, so a post that was tried again may come twice. */
+  #isRepeat({type, room, author, key}) {
+    if (type !== "post" || !key) return false;
+    const id = JSON.stringify([room, author, key]);
+    if (this.#keys.has(id)) return true;
+    if (this.#keys.add(id).size > KEYS_REMEMBERED) this.#keys.delete(this.#keys.values().next().value);
+    return false;
+  }
+
   #receive(message) {
+    this.#keepPosition(message);
+    if (this.#isRepeat(message)) return;
     (this.#waiting.get(message.id) ?? this.#onNotice)(message);
     this.#waiting.delete(message.id);
   }
 
-  #lost(pause) {
+  #lost(millis) {
     this.#waiting.forEach(resolve => resolve({type: "unconfirmed", reason: "closed"}));
     this.#waiting.clear();
     this.#onNotice({type: "closed"});
-    setTimeout(() => this.#connect(), pause * (1 + Math.random()));
+    pause(millis).then(() => this.#connect());
   }
 }

@@ -2,6 +2,7 @@
 import {avatar, element, now, tinted} from "./dom.js";
 
 const MOST_LINES = 300;
+const LOSSES = {new_epoch: "It has started afresh, so its last posts before that may be missing.", other: "Some posts may be missing here."};
 
 export class Room {
   live = false;
@@ -9,7 +10,9 @@ export class Room {
   members = [];
   log = element("ol", "");
 
-  #gap = null;
+  #outage = null;
+  /** How many posts have been replayed since the room was last live. */
+  #replayed = null;
   #lastAuthor = null;
   #badge = element("span", "unread");
 
@@ -18,7 +21,7 @@ export class Room {
     this.button = tinted(element("button", "", element("span", "clipped", name), this.#badge), name);
     this.button.onclick = onChoose;
     this.entry = element("li", "", this.button);
-    this.note(`You are in #${name}. Posts are not stored, so the conversation starts here.`);
+    this.note(`You are in #${name}. The conversation starts here.`);
   }
 
   post({author, text}) {
@@ -27,6 +30,7 @@ export class Room {
     this.#add(element("li", style, avatar(author), heading, element("p", "", text)));
     this.#lastAuthor = author;
     this.unread++;
+    if (this.#replayed !== null) this.#replayed++;
   }
 
   note(text, style = "") {
@@ -34,14 +38,29 @@ export class Room {
     return this.#add(element("li", `note ${style}`, text));
   }
 
-  lose(why) {
-    if (this.live) this.#gap = {why, line: this.note(`${why} Waiting…`, "warning")};
+  /** Shows a post that is on its way, until the returned function is called. */
+  sending(text) {
+    const line = element("li", "note sending", `Sending “${text}”…`);
+    this.log.append(line);
+    return () => line.remove();
+  }
+
+  /** `loss` is the reason of a gap that cannot be filled. */
+  suspend(why, loss) {
+    if (this.live || (loss && !this.#outage)) this.#outage = {why, line: this.note(`${why} Waiting…`, "warning")};
+    if (loss) this.#outage.loss = loss;
+    this.#replayed ??= 0;
     this.live = false;
   }
 
   regain() {
-    if (this.#gap) this.#gap.line.textContent = `${this.#gap.why} It is back, but posts may be missing here.`;
-    this.#gap = null;
+    if (this.#outage) {
+      const {why, line, loss} = this.#outage;
+      const fetched = this.#replayed ? ` ${this.#replayed} ${this.#replayed === 1 ? "post was" : "posts were"} fetched.` : "";
+      line.textContent = `${why} It is back${loss ? `. ${LOSSES[loss] ?? LOSSES.other}` : ", and you have missed nothing."}${fetched}`;
+      line.classList.toggle("warning", Boolean(loss));
+    }
+    this.#outage = this.#replayed = null;
     this.live = true;
   }
 

@@ -1,0 +1,139 @@
+package dev.troupe.tidewire.chat;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A client that keeps its positions, and all that it is told. */
+final class Person implements Client {
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  final Map<String, Position> positions = new ConcurrentHashMap<>();
+  final BlockingQueue<Event<Post>> events = new LinkedBlockingQueue<>();
+  final BlockingQueue<Notice> notices = new LinkedBlockingQueue<>();
+  final CompletableFuture<Reason> failure = new CompletableFuture<>();
+  final CompletableFuture<Long> dismissedAt = new CompletableFuture<>();
+  volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
+
+  private final String name;
+  private volatile @Nullable Pid<SessionMessage> session;
+  private volatile boolean returning;
+
+  Person(Chat chat, String name, String... rooms) {
+    this.name = name;
+    signIn(chat);
+    for (String room : rooms) {
+      send(new Request.Join(0, room));
+      next(Notice.Done.class);
+    }
+  }
+
+  void signIn(Chat chat) {
+    chat.open(this).join();
+    next(Notice.SignedIn.class);
+    returning = true;
+  }
+
+  @Override
+  public String user() {
+    return name;
+  }
+
+  @Override
+  public Optional<Map<String, Position>> positions() {
+    return returning ? Optional.of(positions) : Optional.empty();
+  }
+
+  @Override
+  public void onStart(Pid<SessionMessage> started) {
+    session = started;
+  }
+
+  @Override
+  public void onEvent(Event<Post> event) throws Exception {
+    reading.get();
+    switch (event) {
+      case Event.Published<Post> post -> positions.put(post.topic(), post.position());
+      case Event.Live<Post> live -> positions.put(live.topic(), live.position());
+      case Event.Gap<Post> gap -> positions.put(gap.topic(), gap.position());
+      case Event.Suspended<Post> _ -> {}
+    }
+    events.add(event);
+  }
+
+  @Override
+  public void onNotice(Notice notice) {
+    notices.add(notice);
+  }
+
+  @Override
+  public void onDismissed() {
+    dismissedAt.complete(System.nanoTime());
+  }
+
+  @Override
+  public void onFailure(Reason reason, boolean restarting) {
+    failure.complete(reason);
+  }
+
+  Pid<SessionMessage> session() {
+    return Objects.requireNonNull(session);
+  }
+
+  void send(Request request) {
+    session().send(request);
+  }
+
+  /** Posts, and returns the answer. */
+  Notice.Answer say(String room, String text, @Nullable String key) {
+    send(new Request.Say(7, room, text, key, System.nanoTime()));
+    return next(Notice.Answer.class);
+  }
+
+  Notice.Answer say(String room, String text) {
+    return say(room, text, null);
+  }
+
+  /** Skips notices of other types. */
+  <N extends Notice> N next(Class<N> type) {
+    Notice notice = take(notices);
+    return type.isInstance(notice) ? type.cast(notice) : next(type);
+  }
+
+  /** The texts of the posts up to {@code last}, with the type's name for any event but Live. */
+  List<String> hearUpTo(String last) {
+    var heard = new ArrayList<String>();
+    while (heard.isEmpty() || !heard.getLast().equals(last)) {
+      switch (take(events)) {
+        case Event.Published<Post> post -> heard.add(post.message().text());
+        case Event.Live<Post> _ -> {}
+        case Event<Post> other -> heard.add(other.getClass().getSimpleName());
+      }
+    }
+    return heard;
+  }
+
+  private <T> T take(BlockingQueue<T> queue) {
+    try {
+      T taken = queue.poll(PATIENCE.toSeconds(), TimeUnit.SECONDS);
+      return taken != null ? taken : fail(name + " was told nothing more");
+    } catch (InterruptedException interruption) {
+      throw new IllegalStateException(interruption);
+    }
+  }
+}
