@@ -52,6 +52,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
 - [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
 - [Users follow their sessions](users-follow-their-sessions.md): why traffic stayed high after a heal, and a move that no client notices.
+- [The chat on topics](the-chat-on-topics.md): who holds a position, what a join stores, and how old clients go on working.
 
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.

@@ -18,7 +18,7 @@ Figures are single runs on shared machines, whose speed varies by a factor of tw
 | at most 16,384 posts await an answer | 2.2 M | 1.5 M | 0.9 s | crowded machine |
 | busy workers even out their queues | 2.2 M | 1.6 M | 0.34 s | same |
 
-Both rules are in the chat's `Admission`. With them the node stayed up, but in `shapes/surge` the members of the busiest room, at 29,000
+The first rule is in the chat's `Admission`, and the limit on open posts has since moved into topics. With them the node stayed up, but in `shapes/surge` the members of the busiest room, at 29,000
 posts a second, still overflowed: their 4,096 places last 140 ms. So while a node is strained, each room may post only 2,000 times a second,
 after a burst of as many. No session overflowed then. It cost throughput: 4.0-5.0 million deliveries a second, against 4.4-5.6 with the overflows.
 

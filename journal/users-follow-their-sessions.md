@@ -1,5 +1,7 @@
 # Users follow their sessions
 
+The hand-over described here has since [been replaced](the-chat-on-topics.md): sessions fetch what they miss during a move. The reasons to move, and the pace, still stand.
+
 **Problem.** On 120 machines p99 stayed near 25 ms after a zone's cut had healed, against 14 before. We guessed that the zone's users had been
 started elsewhere during the cut, and stayed there. A room sends one frame to a node for all its members there; a user apart from its sessions
 sends one for each post that it gets. The same follows a death, a drain, or a client that reconnects to another node.
@@ -25,7 +27,7 @@ first 15 s' CPU without moves, and 0.85 and 0.94 with them: no more than runs di
 | **`Kept.moveTo`, and a hand-over in the chat that leaves no gap** | Chosen |
 
 The runtime got only the drain's hand-over on request. The chat knows what belongs where, and what must not be missed:
-[`Parting`](../tidewire/src/main/java/dev/troupe/tidewire/chat/Parting.java) has the four steps. Each room holds the user's posts for the few
+its class `Parting` had four steps. Each room holds the user's posts for the few
 milliseconds of the move, and sessions go on posting. Whatever goes wrong ends in the `interrupted` that clients know already, within 3 s.
 
 Our first design left the list of sessions on the target node. But a move's target is only a wish: between the release of a name and the new claim,
