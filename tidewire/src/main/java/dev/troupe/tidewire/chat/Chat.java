@@ -24,6 +24,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
@@ -110,7 +111,8 @@ public final class Chat {
             ROOM,
             Post.class,
             topic -> new Room(topic, hooks),
-            options.withIdleTimeout(PASSIVATE_ROOMS_AFTER));
+            options.withIdleTimeout(PASSIVATE_ROOMS_AFTER),
+            Numbering.FROM_TIME_OF_DAY);
     users = node.keepAlive(USER, name -> new User(this, name), options);
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Porter(node.cluster(), users, admission, strays));
