@@ -1,13 +1,16 @@
 #!/usr/bin/env python3
-"""Runs one node of a workload on a test machine, and does this machine's part of its kills and cuts on time.
+"""Runs one node of a workload on a test machine, and does this machine's part of its faults on time.
 
     node.py WORKLOAD INDEX HOST:PORT,... [OPTION...]
 
-The options go to `bin/tidewire node`. It needs root and nft, and drops packets to and from PORT only.
+The options go to `bin/tidewire node`. It needs root, nft and ss, and touches only packets to and from PORT.
+A node that joins later must be told when the others started: give all of them --start.
 """
 import datetime
 import json
 import os
+import shutil
+import signal
 import socket
 import subprocess
 import sys
@@ -43,37 +46,122 @@ def unheard(event):
     return [node for side in sides for node in side]
 
 
-def carry_out(table, event, origin):
-    time.sleep(max(0, origin + event["at_s"] - time.time()))
-    if unheard(event):
-        cut(table, unheard(event))
-    if event["kind"] == "kill" and index in event["nodes"]:
-        node.kill()
-    print(f"{event['kind']} at {time.time() - origin:.3f} s", flush=True)
-    if event["kind"] == "partition" and unheard(event):
-        time.sleep(max(0, origin + event["at_s"] + event["for_s"] - time.time()))
-        nft(f"delete table ip {table}\n")
-        print(f"heal at {time.time() - origin:.3f} s", flush=True)
+def option(name):
+    """The value of one of the options for the node, if it is given."""
+    words = [part for word in options for part in word.split("=", 1)]
+    return words[words.index(name) + 1] if name in words else None
 
 
-events = workload.get("events", [])
-if any(event["kind"] in ("pause", "reset", "join") or "restart_after_s" in event for event in events):
-    sys.exit("This script does no pauses, resets, joins or restarts; do those yourself")
-faults = {f"troupe{n}": event for n, event in enumerate(events) if event["kind"] in ("kill", "partition")}
-command = os.path.join(os.path.dirname(__file__), "../../bin/tidewire")
-node = subprocess.Popen(
-    [command, "node", path, f"--index={index}", f"--addresses={sys.argv[3]}", *sys.argv[4:]],
-    stdout=subprocess.PIPE, text=True)
-try:
-    for line in node.stdout:
+def unix_time(text):
+    return float(text) if text.isdigit() else datetime.datetime.fromisoformat(text).timestamp()
+
+
+def sleep_until(second):
+    time.sleep(max(0, origin + second - time.time()))
+
+
+def launch():
+    """Starts the node. Once the start of the run is known, it is told, and so joins in mid-run."""
+    global node
+    when = [] if start is None or option("--start") else [f"--start={start}"]
+    node = subprocess.Popen(
+        [command, "node", path, f"--index={index}", f"--addresses={sys.argv[3]}", *options, *when],
+        stdout=subprocess.PIPE, text=True)
+    threading.Thread(target=echo, args=(node,), daemon=True).start()
+
+
+def echo(process):
+    global start
+    for line in process.stdout:
         print(line, end="", flush=True)
         if line.startswith('{"line":"Ready"'):
-            start = datetime.datetime.fromisoformat(json.loads(line)["start"]).timestamp()
-            for name, fault in faults.items():
-                arguments = name, fault, start + workload.get("warmup_s", 15)
-                threading.Thread(target=carry_out, args=arguments, daemon=True).start()
+            start = json.loads(line)["start"]
+
+
+def restore_disk(kind):
+    data = option("--data")
+    if kind != "kept":
+        shutil.rmtree(data)
+    if kind == "old":
+        os.rename(data + ".old", data)
+
+
+def back_up_disk():
+    """The node stands still meanwhile, so that the copy is of one moment."""
+    node.send_signal(signal.SIGSTOP)
+    try:
+        shutil.copytree(option("--data"), option("--data") + ".old")
+    finally:
+        node.send_signal(signal.SIGCONT)
+
+
+def carry_out(table, event):
+    kind, mine = event["kind"], index in event.get("nodes", [])
+    if mine and event.get("disk") == "old":
+        sleep_until(min(0, event["at_s"] - 1))
+        back_up_disk()
+    sleep_until(event["at_s"])
+    is_cut = kind in ("kill", "partition") and unheard(event)
+    if is_cut:
+        cut(table, unheard(event))
+    if mine and kind in ("kill", "pause"):
+        node.send_signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+    if mine and kind == "reset":
+        subprocess.run(["ss", "--kill", "--tcp", f"( sport = :{port} or dport = :{port} )"], stdout=subprocess.DEVNULL)
+    print(f"{kind} at {time.time() - origin:.3f} s", flush=True)
+
+    lasts = event.get("for_s", event.get("restart_after_s"))
+    if lasts is None:
+        return
+    sleep_until(event["at_s"] + lasts)
+    if is_cut:
+        nft(f"delete table ip {table}\n")
+    if mine and kind == "pause":
+        node.send_signal(signal.SIGCONT)
+    if mine and kind in ("kill", "drain"):
+        node.wait()
+        restore_disk(event.get("disk", "kept"))
+        launch()
+    print(f"end of the {kind} at {time.time() - origin:.3f} s", flush=True)
+
+
+def joins_at():
+    """When this node joins, unless it is there from the start."""
+    nodes = workload["nodes"]
+    for event in events:
+        if event["kind"] == "join" and nodes <= index < nodes + event["count"]:
+            return event["at_s"]
+        nodes += event["count"] if event["kind"] == "join" else 0
+
+
+options = sys.argv[4:]
+events = sorted(workload.get("events", []), key=lambda event: event["at_s"])
+faults = {f"troupe{n}": event for n, event in enumerate(events)
+          if event["kind"] in ("kill", "partition", "pause", "reset", "drain")}
+command = os.path.join(os.path.dirname(__file__), "../../bin/tidewire")
+start, node = option("--start"), None
+if joins_at() is not None and start is None:
+    sys.exit("This node joins later, so it needs --start")
+try:
+    if joins_at() is None:
+        launch()
+    while start is None and node.poll() is None:
+        time.sleep(0.05)
+    if start is not None:
+        origin = unix_time(start) + workload.get("warmup_s", 15)
+        threads = [threading.Thread(target=carry_out, args=fault, daemon=True) for fault in faults.items()]
+        for thread in threads:
+            thread.start()
+        if joins_at() is not None:
+            sleep_until(joins_at())
+            launch()
+        for thread in threads:
+            thread.join()
+    node.wait()
 finally:
-    node.terminate()
-    for name in faults:
-        nft(f"table ip {name}\ndelete table ip {name}\n")
+    if node:
+        node.terminate()
+    for name, fault in faults.items():
+        if fault["kind"] == "partition" or fault.get("silent"):
+            nft(f"table ip {name}\ndelete table ip {name}\n")
 sys.exit(node.wait() != 0)

@@ -1,29 +1,42 @@
 package dev.troupe.tidewire.audit;
 
-import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
+import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.ledger.LedgerReader;
 import dev.troupe.tidewire.ledger.LedgerWriter;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Hosting;
+import dev.troupe.tidewire.workload.Impact;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.io.FastByteArrayInputStream;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Audits the ledgers of a run. Large ones are first sorted into parts that fit in memory. */
+/**
+ * Audits the ledgers of a run. It sorts them into parts that are small enough to decode, and reads
+ * them once more for each share of the parts that fits in memory. It writes nothing.
+ */
 public final class Audit {
   private static final int PART_BYTES = 16 << 20;
-  private static final int MAX_PARTS = 500;
+  private static final int MAX_PARTS = 5000;
+  private static final int HEAP_SHARE = 8;
+  private static final long LONGEST_SIGN_IN_MICROS = 5_000_000;
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final World world;
   private final Circumstances circumstances;
   private final Hosting hosting;
+  private final Impact impact;
   private final Explanations explanations;
   private final Findings findings = new Findings();
 
@@ -31,16 +44,19 @@ public final class Audit {
     this.world = world;
     this.circumstances = circumstances;
     this.hosting = new Hosting(world);
+    this.impact = new Impact(world);
     this.explanations = new Explanations(world, circumstances);
   }
 
   /** What {@code ledgers} show. */
   public static Findings of(World world, Circumstances circumstances, List<Path> ledgers)
       throws IOException {
-    return of(world, circumstances, ledgers, PART_BYTES);
+    return of(
+        world, circumstances, ledgers, PART_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   }
 
-  static Findings of(World world, Circumstances circumstances, List<Path> ledgers, int partBytes)
+  static Findings of(
+      World world, Circumstances circumstances, List<Path> ledgers, int partBytes, long passBytes)
       throws IOException {
     long bytes = 0;
     for (Path ledger : ledgers) {
@@ -48,67 +64,85 @@ public final class Audit {
     }
     Audit audit = new Audit(world, circumstances);
     int parts = Math.clamp(Math.ceilDiv(bytes, partBytes), 1, MAX_PARTS);
-    if (parts == 1) {
-      audit.check(ledgers, 0, 1);
-    } else {
-      audit.checkInParts(ledgers, parts);
+    int passes = Math.clamp(Math.ceilDiv(bytes, passBytes), 1, parts);
+    for (int pass = 0; pass < passes; pass++) {
+      audit.checkParts(ledgers, parts * pass / passes, parts * (pass + 1) / passes, parts);
     }
     audit.demandProgress();
     return audit.findings;
   }
 
-  private void checkInParts(List<Path> ledgers, int parts) throws IOException {
-    Path folder =
-        Files.createTempDirectory(ledgers.getFirst().toAbsolutePath().getParent(), "audit");
-    List<Path> files =
-        IntStream.range(0, parts).mapToObj(part -> folder.resolve("" + part)).toList();
-    List<LedgerWriter> writers = new ArrayList<>();
-    try {
-      for (Path file : files) {
-        writers.add(new LedgerWriter(file, BUFFER_BYTES));
-      }
-      ledgers.parallelStream()
-          .forEach(
-              path ->
-                  LedgerReader.read(path, entry -> writers.get(entry.key() % parts).accept(entry)));
-      writers.forEach(LedgerWriter::flush);
-      IntStream.range(0, parts)
-          .parallel()
-          .forEach(part -> check(List.of(files.get(part)), part, parts));
-    } finally {
-      for (int part = 0; part < writers.size(); part++) {
-        writers.get(part).close();
-        Files.delete(files.get(part));
-      }
-      Files.delete(folder);
-    }
+  private void checkParts(List<Path> ledgers, int first, int end, int parts) {
+    List<FastByteArrayOutputStream> encoded =
+        Stream.generate(FastByteArrayOutputStream::new).limit(end - first).toList();
+    List<LedgerWriter> writers =
+        encoded.stream().map(bytes -> new LedgerWriter(bytes, BUFFER_BYTES)).toList();
+    Consumer<Entry> sort =
+        entry -> {
+          int part = entry.key() % parts;
+          if (part >= first && part < end) {
+            writers.get(part - first).accept(entry);
+          }
+        };
+    ledgers.parallelStream().forEach(path -> LedgerReader.read(path, sort));
+    writers.forEach(LedgerWriter::flush);
+    IntStream.range(first, end)
+        .parallel()
+        .forEach(part -> check(decode(encoded.get(part - first)), part, parts));
   }
 
-  private void check(List<Path> files, int part, int parts) {
+  private static Int2ObjectMap<History> decode(FastByteArrayOutputStream part) {
     Int2ObjectMap<History> histories = new Int2ObjectOpenHashMap<>();
-    for (Path file : files) {
+    try {
       LedgerReader.read(
-          file, entry -> histories.computeIfAbsent(entry.key(), _ -> new History()).add(entry));
+          new FastByteArrayInputStream(part.array, 0, part.length),
+          entry -> histories.computeIfAbsent(entry.key(), _ -> new History()).add(entry));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+    return histories;
+  }
+
+  private void check(Int2ObjectMap<History> histories, int part, int parts) {
     for (int room = part; room < world.roomsEver(); room += parts) {
       checkRoom(room, histories.computeIfAbsent(room, _ -> new History()));
     }
     for (History history : histories.values()) {
       new NameAudit(circumstances.skewMicros(), findings).check(history.holds);
       new ProbeAudit(world.workload(), circumstances, findings).check(history.probes);
+      history.slowSignIns.forEach(this::check);
     }
   }
 
   private void checkRoom(int room, History history) {
-    AcceptedPosts accepted =
-        new AcceptedPosts(
-            history.posts.stream().filter(post -> post.answer() == Answer.ACCEPTED).toList());
-    var members = new MembershipAudit(world, hosting, circumstances, findings, room, history);
-    new PostAudit(explanations, members, findings).check(history, accepted);
-    new DeliveryAudit(circumstances.skewMicros(), explanations, findings).check(history, accepted);
+    long skew = circumstances.skewMicros();
+    var posts = new KnownPosts(history);
+    var members =
+        new MembershipAudit(world, hosting, circumstances, explanations, findings, room, history);
+    var deliveries = new DeliveryAudit(skew, posts, explanations, findings);
+    var signals = new SignalAudit(world, hosting, skew, explanations, findings);
+    new PostAudit(impact, explanations, members, findings).check(history, posts);
+    for (int user : members.users()) {
+      Membership membership = members.membership(user);
+      for (int device = 0; device < world.sessions(user) && members.hasFinished(user); device++) {
+        List<Stretch> timeline = history.timeline(user, device);
+        deliveries.check(timeline, membership, members.recordedFrom(user, timeline));
+        signals.check(timeline);
+      }
+    }
+    history.lates.forEach(deliveries::check);
+    signals.finish();
     members.check();
-    new FaultTimes(world, hosting, circumstances.skewMicros(), explanations, findings)
-        .measure(room, history);
+  }
+
+  /** Nothing is promised before a room is live, so a system must not put that off. */
+  private void check(SlowSignIn signIn) {
+    if (signIn.to() - signIn.from() > LONGEST_SIGN_IN_MICROS
+        && !explanations.explainsBacklog(signIn.seat(), signIn.from() / 1e6)
+        && !explanations.explainsBacklog(
+            signIn.seat(), (signIn.from() + LONGEST_SIGN_IN_MICROS) / 1e6)) {
+      findings.violation("No event or overload explains a sign-in of over 5 s", signIn);
+    }
   }
 
   /** A system that refuses everything loses nothing, but must not pass. */

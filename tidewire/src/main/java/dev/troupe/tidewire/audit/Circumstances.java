@@ -8,10 +8,7 @@ import java.util.Set;
  * @param skewMicros how far the nodes' clocks may be apart
  * @param recorded the nodes of which a ledger exists
  * @param finished the nodes that ran to the end and closed theirs
- * @param overloadedSeconds those in which a bystander's delivery took a second or more
+ * @param aboveCapacity whether the nodes could not keep up with the rate even in calm
  */
 public record Circumstances(
-    long skewMicros,
-    Set<Integer> recorded,
-    Set<Integer> finished,
-    Set<Integer> overloadedSeconds) {}
+    long skewMicros, Set<Integer> recorded, Set<Integer> finished, boolean aboveCapacity) {}

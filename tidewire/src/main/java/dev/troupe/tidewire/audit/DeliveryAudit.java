@@ -1,88 +1,177 @@
 package dev.troupe.tidewire.audit;
 
-import dev.troupe.tidewire.audit.AcceptedPosts.Missed;
 import dev.troupe.tidewire.audit.Findings.Count;
+import dev.troupe.tidewire.audit.KnownPosts.Known;
 import dev.troupe.tidewire.ledger.Cause;
-import dev.troupe.tidewire.ledger.Entry.Change;
-import dev.troupe.tidewire.ledger.Entry.Outage;
-import dev.troupe.tidewire.ledger.Entry.Stray;
+import dev.troupe.tidewire.ledger.Entry.Late;
+import dev.troupe.tidewire.ledger.Entry.Seat;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
-import java.util.stream.LongStream;
+import java.util.List;
 
-/** The two ends of each stretch: whatever it lacks there was not owed, or was signalled in time. */
-record DeliveryAudit(long skew, Explanations explanations, Findings findings) {
+/**
+ * Sets what one client got in one room, across all its sessions, against all posts of the room.
+ *
+ * <p>A post that it did not get while its user was a member is <em>missed</em>. That is
+ * <em>signalled</em> if a gap covers it, and <em>lost</em> if the client was promised it and never
+ * told otherwise.
+ */
+record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Findings findings) {
   static final String LATE_SIGNAL = "P2: a signal took more than 5 s";
 
-  /** A post is owed to sessions that stay this long, and a loss is signalled within it. */
-  private static final long FIVE_SECONDS = 5_000_000;
+  /** A post is owed to members who stay this long, and a loss is signalled within it. */
+  static final long FIVE_SECONDS = 5_000_000;
 
-  void check(History room, AcceptedPosts accepted) {
-    for (Stretch stretch : room.stretches) {
-      check(room, accepted, stretch);
+  /** Between healthy nodes a post is on its way for far less than this. */
+  private static final long ONE_SECOND = 1_000_000;
+
+  /**
+   * Checks one client.
+   *
+   * @param recordedFrom what it got of posts that were due before this time is not known
+   */
+  void check(List<Stretch> timeline, Membership membership, long recordedFrom) {
+    long[] counts = new long[Count.values().length];
+    posts.forEachOutside(
+        timeline,
+        post -> {
+          if (membership.isSurelyInside(post.due(), post.answered() + FIVE_SECONDS)) {
+            counts[judgeMissed(timeline, post, recordedFrom).ordinal()]++;
+          }
+        });
+    for (Count kind : List.of(Count.LOST, Count.SIGNALLED, Count.UNPROMISED, Count.UNAUDITED)) {
+      findings.add(kind, counts[kind.ordinal()]);
     }
-    for (Outage outage : room.outages) {
-      check(accepted, outage);
-    }
-    for (Stray stray : room.strays) {
-      if (room.changes(stray.user()).isEmpty()) {
-        findings.violation("A post reached a user who was never in its room", stray);
+    for (int i = 0; i < timeline.size(); i++) {
+      Stretch stretch = timeline.get(i);
+      checkEpochIsNew(timeline, i);
+      if (stretch.isLive() && !stretch.seat().slow()) {
+        checkSignalIsInTime(stretch);
+        checkHadCaughtUp(i == 0 ? stretch : timeline.get(i - 1), stretch);
+      }
+      if (i == 0 || timeline.get(i - 1).ended() == Cause.LEFT) {
+        checkNothingPrecedesJoin(timeline.subList(i, timeline.size()), membership);
       }
     }
   }
 
-  private void check(History room, AcceptedPosts accepted, Stretch stretch) {
-    long from = stretch.from() + skew;
-    long owedUntil = owedUntil(room, stretch);
-    if (stretch.first() != 0) {
-      lose(accepted.before(stretch, from, owedUntil), stretch);
+  /** A system that says nothing during a cut, and delivers after it, has not kept P2 either. */
+  void check(Late late) {
+    posts
+        .at(late.epoch(), late.offset())
+        .filter(post -> post.answered() + FIVE_SECONDS + skew < lastAwake(late.seat(), late.at()))
+        .filter(post -> explanations.isHeldUpByACut(post.answered() / 1e6, late.at() / 1e6))
+        .ifPresent(
+            _ -> findings.violation("P2: a cut held up a post, and was not signalled", late));
+  }
+
+  private Count judgeMissed(List<Stretch> timeline, Known post, long recordedFrom) {
+    if (post.due() <= recordedFrom) {
+      return Count.UNAUDITED;
     }
-    if (!stretch.ended().isSignal()) {
-      lose(accepted.after(stretch, from, owedUntil), stretch);
+    boolean promised = false;
+    for (Stretch stretch : timeline) {
+      promised |= stretch.isLive() && stretch.from() + skew < post.due();
+      if (stretch.to() + skew < post.due()) {
+        promised &= stretch.ended() != Cause.LEFT;
+      } else if (stretch.ended().isGap()
+          && (stretch.epoch() != post.epoch() || stretch.last() < post.offset())) {
+        return Count.SIGNALLED;
+      } else if (stretch.ended() == Cause.LEFT || stretch.ended() == Cause.FINISHED) {
+        return promised ? judgeAtEnd(stretch, post) : Count.UNPROMISED;
+      }
+    }
+    return Count.UNPROMISED;
+  }
+
+  /** A client that leaves while it is cut off, or before it has caught up, knows what it risks. */
+  private Count judgeAtEnd(Stretch last, Known post) {
+    boolean hadNoTime =
+        last.ended() == Cause.LEFT
+            && (last.seat().slow() || lastAwake(last.seat(), last.to()) < last.to());
+    if (!last.isLive() || hadNoTime) {
+      return Count.SIGNALLED;
+    }
+    findings.violation("P1: posts were neither delivered nor signalled", List.of(post, last));
+    return Count.LOST;
+  }
+
+  /** A client cannot see a repeat in an epoch that it has left, so it must never go back to one. */
+  private void checkEpochIsNew(List<Stretch> timeline, int index) {
+    Stretch stretch = timeline.get(index);
+    boolean hasLeft = false;
+    for (int i = index - 1; i >= 0 && stretch.last() > stretch.after(); i--) {
+      Stretch earlier = timeline.get(i);
+      if (earlier.epoch() != stretch.epoch() || earlier.ended() == Cause.LEFT) {
+        hasLeft = true;
+      } else if (!hasLeft) {
+        return;
+      }
+      if (earlier.epoch() == stretch.epoch()
+          && earlier.last() > Math.max(earlier.after(), stretch.after())
+          && earlier.after() < stretch.last()) {
+        findings.add(Count.DUPLICATED, 1);
+        findings.violation("P1: a client got posts again", List.of(earlier, stretch));
+        return;
+      }
+    }
+  }
+
+  private void checkSignalIsInTime(Stretch live) {
+    if (!live.ended().isSignal()) {
       return;
     }
-    findings.add(Count.SIGNALLED, accepted.after(stretch, from, stretch.to()).count());
-    if (accepted.after(stretch, from, owedUntil).count() > 0
-        && !stretch.seat().slow()
-        && !explanations.isOverloaded(stretch.to() / 1e6)) {
-      findings.violation(LATE_SIGNAL, stretch);
+    long oldest =
+        posts.firstAfter(live.epoch(), live.last()).map(Known::sent).orElse(Long.MAX_VALUE);
+    for (Known first : posts.beginnings()) {
+      if (first.epoch() != live.epoch() && first.due() > live.from() + skew) {
+        oldest = Math.min(oldest, first.sent());
+      }
+    }
+    if (Math.max(oldest, live.from()) < lastAwake(live.seat(), live.to()) - FIVE_SECONDS - skew) {
+      findings.violation(LATE_SIGNAL, live);
     }
   }
 
-  private void check(AcceptedPosts accepted, Outage outage) {
-    findings.add(Count.SIGNALLED, accepted.dueBetween(outage.from(), outage.to()).count());
-    if (outage.cause().isSignal()
-        && !explanations.explains(outage, outage.seat(), outage.from() / 1e6, outage.cause())) {
-      findings.violation("No event or overload explains the signal " + outage.cause(), outage);
+  /** Otherwise a system could end the timing of a sign-in, or of a recovery, by saying so early. */
+  private void checkHadCaughtUp(Stretch before, Stretch live) {
+    if (live.last() == live.after() || explanations.isOverloaded(live.from() / 1e6)) {
+      return;
     }
-    if (outage.ended() == Cause.FINISHED) {
-      findings.violation("A room was still not live for a session when the run ended", outage);
+    long oldest = lastAwake(live.seat(), live.from()) - FIVE_SECONDS;
+    if (before.began() == Cause.SIGNING_IN && !explanations.isStalling(live.from() / 1e6)) {
+      oldest = Math.max(oldest, before.from() - ONE_SECOND);
+    }
+    long answered = posts.at(live.epoch(), live.after() + 1).map(Known::answered).orElse(oldest);
+    if (answered + skew < oldest) {
+      findings.violation("A room was called live before the client had caught up", live);
     }
   }
 
-  private long owedUntil(History room, Stretch stretch) {
-    if (stretch.ended() == Cause.FINISHED) {
-      return Long.MAX_VALUE;
+  private void checkNothingPrecedesJoin(List<Stretch> sinceJoin, Membership membership) {
+    long heard = sinceJoin.getFirst().from();
+    for (Stretch stretch : sinceJoin) {
+      if (stretch.last() > stretch.after()) {
+        posts
+            .at(stretch.epoch(), stretch.after() + 1)
+            .filter(post -> post.answered() < heard && !stretch.seat().slow())
+            .filter(post -> membership.isSurelyOutside(post.due() - lag(post), post.answered()))
+            .ifPresent(
+                _ -> findings.violation("A member got a post from before its join", stretch));
+        return;
+      }
+      if (stretch.ended() == Cause.LEFT) {
+        return;
+      }
     }
-    long end = stretch.ended() == Cause.LEFT ? askedToLeave(room, stretch) : stretch.to();
-    long awake = Math.round(explanations.lastAwake(stretch.seat().node(), end / 1e6) * 1e6);
-    return awake - FIVE_SECONDS - skew;
   }
 
-  /** A slow session hears of a leave long after it, when later ones may have been asked for. */
-  private long askedToLeave(History room, Stretch stretch) {
-    LongStream leaves =
-        room.changes(stretch.user()).stream()
-            .filter(change -> !change.join() && change.asked() <= stretch.to() + skew)
-            .mapToLong(Change::asked);
-    return (stretch.seat().slow() ? leaves.min() : leaves.max()).orElse(stretch.to());
+  /** While an event is felt, a client may hear of one membership only when the next has begun. */
+  private long lag(Known post) {
+    return explanations.isCalm(post.answered() / 1e6) ? 0 : Integer.MAX_VALUE;
   }
 
-  private void lose(Missed missed, Stretch stretch) {
-    if (missed.count() > 0) {
-      findings.add(Count.LOST, missed.count());
-      findings.violation(
-          "P1: posts were neither delivered nor signalled",
-          "%d from %d µs on, in %s".formatted(missed.count(), missed.oldest(), stretch));
-    }
+  private long lastAwake(Seat seat, long time) {
+    double awake = explanations.lastAwake(seat.node(), time / 1e6);
+    return awake < time / 1e6 ? Math.round(awake * 1e6) : time;
   }
 }

@@ -3,14 +3,15 @@ package dev.troupe.tidewire.audit;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.InRoom;
 import dev.troupe.tidewire.ledger.Entry.Seat;
+import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Event.Fault;
+import dev.troupe.tidewire.workload.Impact;
 import dev.troupe.tidewire.workload.World;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Decides whether an event or overload explains a signal. Times are seconds, as in the workload.
@@ -19,14 +20,12 @@ public final class Explanations {
   /** A pause or a cut of up to this length must pass without any signal. */
   private static final double HARMLESS_STALL = 1.5;
 
-  /** How long after its end an event may still be felt. */
-  static final double AFTERMATH = 10;
-
   /** How long processes may go on moving after a node has come or begun to go. */
   private static final double HAND_OVER = 60;
 
   private final World world;
   private final Circumstances circumstances;
+  private final Impact impact;
   private final double skew;
   private final List<Fault> disruptions;
   private final List<Event.Crash> crashes;
@@ -35,6 +34,7 @@ public final class Explanations {
   public Explanations(World world, Circumstances circumstances) {
     this.world = world;
     this.circumstances = circumstances;
+    this.impact = new Impact(world);
     this.skew = circumstances.skewMicros() / 1e6;
     this.disruptions =
         world.workload().events(Fault.class).stream().filter(Explanations::disrupts).toList();
@@ -47,10 +47,17 @@ public final class Explanations {
         .anyMatch(fault -> isFelt(fault, time) && fault.comesBetween(observer, subject));
   }
 
+  /** Whether a mailbox had reason to overflow, whosever it was. */
+  public boolean explainsOverflow(double time) {
+    return explainsBacklog(new Seat(0, 0, false), time)
+        || world.workload().events(Event.SlowReceivers.class).stream()
+            .anyMatch(slow -> time >= slow.at() && time < Impact.feltUntil(slow));
+  }
+
   /** {@link Cause#NONE} stands for a refusal, or a missing answer, that names no cause. */
   boolean explains(InRoom entry, Seat seat, double time, Cause cause) {
     return switch (cause) {
-      case MAILBOX_OVERFLOW -> true;
+      case MAILBOX_OVERFLOW -> explainsBacklog(seat, time);
       case PLANNED_CRASH -> isCrashing(time, seat);
       case NO_CONNECTION, NAME_LOST, MOVED -> isDisrupted(entry, seat, time);
       case NONE, NO_PROCESS, TIMEOUT ->
@@ -58,18 +65,75 @@ public final class Explanations {
               || isCrashing(time, seat)
               || isOverloaded(time)
               || isDisrupted(entry, seat, time);
-      case FINISHED, CLOSED, LEFT, UNEXPECTED -> false;
+      case NEW_EPOCH -> isDisrupted(entry, seat, time) && mayHaveLostState(seat, time);
+      case EVICTED -> seat.slow() || isOverloaded(time) || mayHaveLostState(seat, time);
+      // The user has left and joined again without this client hearing of it.
+      case INVALID_POSITION -> world.workload().membershipChurn() > 0 && !isCalm(time);
+      case LIVE, JOINED, FORGOTTEN, DISPLACED, SIGNING_IN, FINISHED, LEFT -> false;
+      case UNEXPECTED, UNREADABLE -> false;
     };
   }
 
-  /** The fault that something at {@code time} is put down to: the last one that had begun. */
-  Optional<Fault> blame(double time) {
+  /** Whether there is a reason for work to pile up: an overflow, a refusal or a slow sign-in. */
+  boolean explainsBacklog(Seat seat, double time) {
+    return seat.slow()
+        || isOverloaded(time)
+        || isCrashing(time, seat)
+        || world.workload().events(Fault.class).stream().anyMatch(fault -> isFelt(fault, time));
+  }
+
+  /** Whether the rate is above capacity, or an event adds to it. Slowness itself does not count. */
+  boolean isOverloaded(double time) {
+    return circumstances.aboveCapacity()
+        || world.workload().events().stream()
+            .filter(event -> event instanceof Event.Surge || event instanceof Event.HotRoom)
+            .anyMatch(event -> time + skew >= event.at() && time < Impact.feltUntil(event));
+  }
+
+  /** Whether no event is felt, and the rate is within capacity. */
+  boolean isCalm(double time) {
+    return !circumstances.aboveCapacity()
+        && impact.isCalm(Math.round((time - skew) * 1e6), Math.round((time + skew) * 1e6))
+        && latestFelt(time).isEmpty();
+  }
+
+  /** Whether a cut, a pause or a reset, however short, may be holding up posts. */
+  boolean isStalling(double time) {
+    return world.workload().events(Fault.class).stream()
+        .filter(fault -> isCut(fault) || fault instanceof Event.Reset)
+        .anyMatch(fault -> isFelt(fault, time));
+  }
+
+  /**
+   * Whether a cut or a pause went on for over 5 s after the first time, and ended by the second.
+   */
+  boolean isHeldUpByACut(double from, double to) {
+    return disruptions.stream()
+        .filter(fault -> isCut(fault) && fault.covers(from))
+        .anyMatch(fault -> fault.until() > from + 5 && fault.until() <= to + skew);
+  }
+
+  /** The fault that something at {@code time} is put down to if nothing better is known. */
+  Optional<Fault> latestFelt(double time) {
     return disruptions.reversed().stream().filter(fault -> isFelt(fault, time)).findFirst();
   }
 
-  boolean isOverloaded(double time) {
-    return IntStream.rangeClosed((int) time - 5, (int) time + 5)
-        .anyMatch(circumstances.overloadedSeconds()::contains);
+  /**
+   * The fault that must have ended a live stretch, whatever others overlap with it: it parted the
+   * client from the node on which the room had been since the start.
+   */
+  Optional<Fault> certainCause(Stretch live) {
+    int home = world.home(live.room());
+    for (Fault fault : disruptions) {
+      if (losesState(fault) && fault.comesBetween(live.seat().node(), home)) {
+        boolean endedIt = live.from() / 1e6 + skew < fault.at() && isFelt(fault, live.to() / 1e6);
+        return endedIt ? Optional.of(fault) : Optional.empty();
+      }
+      if (fault.nodes().isEmpty() || fault.nodes().contains(home)) {
+        break; // The room may have moved.
+      }
+    }
+    return Optional.empty();
   }
 
   /** A node cannot be told anything while it is paused: the last time that counts as awake. */
@@ -78,21 +142,37 @@ public final class Explanations {
       if (fault instanceof Event.Pause
           && fault.nodes().contains(node)
           && time >= fault.at()
-          && time < fault.until() + AFTERMATH) {
+          && time < fault.until() + Impact.AFTERMATH) {
         return fault.at();
       }
     }
     return time;
   }
 
-  /** Whether every accepted post is in some ledger. */
+  /** Whether every post is in some ledger. A killed machine's last moment may not be. */
   boolean ledgersAreWhole() {
-    return circumstances.finished().size() == world.workload().nodesEver()
-        && disruptions.stream().noneMatch(Event.Kill.class::isInstance);
+    return circumstances.recorded().size() == world.workload().nodesEver()
+        && circumstances.finished().containsAll(world.workload().survivors())
+        && (skew == 0 || disruptions.stream().noneMatch(Event.Kill.class::isInstance));
+  }
+
+  private boolean mayHaveLostState(Seat seat, double time) {
+    return disruptions.stream()
+        .filter(Explanations::losesState)
+        .anyMatch(fault -> seat.slow() ? fault.at() <= time + skew : isFelt(fault, time));
+  }
+
+  /** A planned move keeps a room's epoch and its posts. */
+  private static boolean losesState(Fault fault) {
+    return fault instanceof Event.Kill || isCut(fault);
+  }
+
+  private static boolean isCut(Fault fault) {
+    return fault instanceof Event.Partition || fault instanceof Event.Pause;
   }
 
   private boolean isCrashing(double time, Seat seat) {
-    double rest = world.workload().restartLimit().within() + AFTERMATH;
+    double rest = world.workload().restartLimit().within() + Impact.AFTERMATH;
     return crashes.stream()
         .anyMatch(
             crash -> time + skew >= crash.at() && (seat.slow() || time < crash.until() + rest));
@@ -119,7 +199,7 @@ public final class Explanations {
   }
 
   private boolean isFelt(Fault fault, double time) {
-    double after = addsNodes(fault) || fault instanceof Event.Drain ? HAND_OVER : AFTERMATH;
+    double after = addsNodes(fault) || fault instanceof Event.Drain ? HAND_OVER : Impact.AFTERMATH;
     return time + skew >= fault.at() && time < fault.until() + after;
   }
 

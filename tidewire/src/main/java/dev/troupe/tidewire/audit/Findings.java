@@ -13,25 +13,41 @@ import java.util.Optional;
 public final class Findings {
   /** What is counted. Posts count only if they were due after the warm-up. */
   public enum Count {
-    /** Deliveries that were owed, and neither made nor signalled. */
+    /** Deliveries that were promised, and neither made nor signalled. */
     LOST,
-    /** Deliveries of accepted posts that were signalled instead of made. */
+    /** Deliveries that were signalled instead of made. */
     SIGNALLED,
+    /** Deliveries that a member missed since its room was not live for the client yet. */
+    UNPROMISED,
+    /** Deliveries of which nothing is known, since the record was lost with a machine. */
+    UNAUDITED,
+    /** Times that a client was told of a gap in a room. */
+    GAPS,
+    /** Times that a client was told that a room is out of reach. */
+    SUSPENSIONS,
+    /** Signals that came over 5 s after a fault, and were not about the lost connection itself. */
+    SECONDARY_SIGNALS,
     /** Posts that a room took more than once. */
     DUPLICATED,
     /** Posts that overtook an earlier one of the same session. */
     REORDERED,
     ACCEPTED,
+    /** Posts of which the first answer was a refusal. */
     REFUSED,
-    /** Posts of which the poster was told that they may be lost. */
+    SLOW_POSTERS_REFUSED,
+    BYSTANDERS_REFUSED,
+    /** Posts of which the first answer was that they may be lost. */
     UNCONFIRMED,
+    /** Posts that were never accepted, although their posters tried again. */
+    FAILED,
+    BYSTANDERS_FAILED,
     /** Joins and leaves that were acknowledged. */
     CHANGES,
     /** Times that a racer won a name. */
     HOLDS
   }
 
-  /** What is timed for each fault. */
+  /** What is timed for each event. */
   public enum Timing {
     /** From its start to the last signal. */
     LAST_SIGNAL,
@@ -40,7 +56,9 @@ public final class Findings {
     /** From its start until the sessions that it ended are live again on other nodes too. */
     SESSIONS_BACK,
     /** From its end until every subscriber has every write that was acknowledged before that. */
-    CONVERGED
+    CONVERGED,
+    /** From the start of a hot room until the last member's join is acknowledged. */
+    JOINED
   }
 
   private record Cases(long count, String example) {}

@@ -1,42 +1,99 @@
 package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
 import dev.troupe.tidewire.ledger.Entry.Hold;
-import dev.troupe.tidewire.ledger.Entry.Outage;
+import dev.troupe.tidewire.ledger.Entry.Late;
+import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Probe;
+import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
+import dev.troupe.tidewire.workload.Popularity;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of all nodes under one key. */
 final class History {
   final List<Post> posts = new ArrayList<>();
   final List<Stretch> stretches = new ArrayList<>();
-  final List<Outage> outages = new ArrayList<>();
+  final List<Late> lates = new ArrayList<>();
+  final List<SlowSignIn> slowSignIns = new ArrayList<>();
+  final List<Listing> listings = new ArrayList<>();
   final List<Stray> strays = new ArrayList<>();
   final List<Hold> holds = new ArrayList<>();
   final List<Probe> probes = new ArrayList<>();
-  final Map<Integer, List<Change>> changesByUser = new HashMap<>();
+  final Int2ObjectMap<List<Change>> changesByUser = new Int2ObjectOpenHashMap<>(0);
+  private final Long2ObjectMap<List<Stretch>> stretchesByClient = new Long2ObjectOpenHashMap<>(0);
+  private @Nullable List<Post> accepted;
 
   void add(Entry entry) {
     switch (entry) {
       case Post post -> posts.add(post);
-      case Stretch stretch -> stretches.add(stretch);
-      case Outage outage -> outages.add(outage);
+      case Stretch stretch -> {
+        stretches.add(stretch);
+        stretchesByClient
+            .computeIfAbsent(
+                Popularity.session(stretch.user(), stretch.seat().device()),
+                _ -> new ArrayList<>(1))
+            .add(stretch);
+      }
+      case Late late -> lates.add(late);
+      case SlowSignIn signIn -> slowSignIns.add(signIn);
+      case Listing listing -> listings.add(listing);
       case Stray stray -> strays.add(stray);
       case Hold hold -> holds.add(hold);
       case Probe probe -> probes.add(probe);
       case Change change ->
-          changesByUser.computeIfAbsent(change.user(), _ -> new ArrayList<>()).add(change);
+          changesByUser.computeIfAbsent(change.user(), _ -> new ArrayList<>(2)).add(change);
     }
   }
 
   List<Change> changes(int user) {
     return changesByUser.getOrDefault(user, List.of());
+  }
+
+  /** One client's stretches, in order of time. */
+  List<Stretch> timeline(int user, int device) {
+    List<Stretch> timeline = stretchesByClient.get(Popularity.session(user, device));
+    if (timeline == null) {
+      return List.of();
+    }
+    timeline.sort(Comparator.comparingLong(Stretch::to));
+    return timeline;
+  }
+
+  /**
+   * The accepted posts, in order of epoch and offset. One that was entered just before its node was
+   * killed, and again by its poster's next node, is here once.
+   */
+  List<Post> accepted() {
+    if (accepted == null) {
+      accepted = new ArrayList<>();
+      List<Post> sorted = new ArrayList<>(posts);
+      sorted.removeIf(post -> post.answer() != Answer.ACCEPTED);
+      sorted.sort(Comparator.comparingLong(Post::epoch).thenComparingLong(Post::offset));
+      for (Post post : sorted) {
+        if (accepted.isEmpty() || !isSame(accepted.getLast(), post)) {
+          accepted.add(post);
+        }
+      }
+    }
+    return accepted;
+  }
+
+  private static boolean isSame(Post one, Post other) {
+    return one.user() == other.user()
+        && one.due() == other.due()
+        && one.epoch() == other.epoch()
+        && one.offset() == other.offset();
   }
 }

@@ -2,11 +2,11 @@ package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * What the answers to one user's joins and leaves say about its place in one room.
@@ -28,6 +28,12 @@ final class Membership {
    * @param skew how far the nodes' clocks may be apart
    */
   Membership(boolean isFounder, List<Change> entries, long skew) {
+    this.isFounder = isFounder;
+    this.skew = skew;
+    changes = entries.isEmpty() ? entries : withLastAnswers(entries);
+  }
+
+  private static List<Change> withLastAnswers(List<Change> entries) {
     record Request(boolean join, long asked) {}
     Map<Request, Change> latest = new HashMap<>();
     for (Change entry : entries) {
@@ -36,9 +42,7 @@ final class Membership {
           entry,
           (one, other) -> one.answer() == Answer.NONE ? other : one);
     }
-    this.isFounder = isFounder;
-    this.skew = skew;
-    changes = latest.values().stream().filter(change -> !change.answer().isRefusal()).toList();
+    return latest.values().stream().filter(change -> !change.answer().isRefusal()).toList();
   }
 
   long acknowledged() {
@@ -50,6 +54,19 @@ final class Membership {
     return isSure(true, from, to);
   }
 
+  /** Whether the user cannot have been a member at any moment of that time. */
+  boolean isSurelyOutside(long from, long to) {
+    return isSure(false, from, to);
+  }
+
+  /** When a join was first acknowledged. */
+  OptionalLong joinedAt() {
+    return changes.stream()
+        .filter(change -> change.join() && change.answer() == Answer.ACCEPTED)
+        .mapToLong(Change::answered)
+        .min();
+  }
+
   /** Whether the user is a member in the end, unless an unconfirmed change leaves that open. */
   Optional<Boolean> inTheEnd() {
     long end = Long.MAX_VALUE - skew;
@@ -59,15 +76,20 @@ final class Membership {
   }
 
   private boolean isSure(boolean member, long from, long to) {
-    Optional<Change> last =
-        changes.stream()
-            .filter(change -> change.answer() == Answer.ACCEPTED)
-            .filter(change -> change.answered() <= from - skew)
-            .max(Comparator.comparingLong(Change::asked));
-    long since = last.map(change -> change.asked() - skew).orElse(Long.MIN_VALUE);
-    return last.map(Change::join).orElse(isFounder) == member
-        && changes.stream()
-            .filter(change -> change.asked() >= since && change.asked() <= to + skew)
-            .allMatch(change -> change.join() == member);
+    Change last = null;
+    for (Change change : changes) {
+      if (change.answer() == Answer.ACCEPTED
+          && change.answered() <= from - skew
+          && (last == null || change.asked() > last.asked())) {
+        last = change;
+      }
+    }
+    long since = last == null ? Long.MIN_VALUE : last.asked() - skew;
+    for (Change change : changes) {
+      if (change.asked() >= since && change.asked() <= to + skew && change.join() != member) {
+        return false;
+      }
+    }
+    return (last == null ? isFounder : last.join()) == member;
   }
 }

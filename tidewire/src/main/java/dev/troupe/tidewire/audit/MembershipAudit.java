@@ -1,23 +1,27 @@
 package dev.troupe.tidewire.audit;
 
 import dev.troupe.tidewire.audit.Findings.Count;
+import dev.troupe.tidewire.audit.Findings.Timing;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
+import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
+import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.World;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Compares what one room's sessions were told with each user's {@link Membership}: who is in the
- * room at the end, who was told that it had left, and whose post was refused as a stranger's.
- * Without this, a session that never heard of a room would be owed nothing.
+ * room at the end, who was told that it had left, who was listed, and whose post was refused as a
+ * stranger's. Without this, a session that never heard of a room would be owed nothing.
  */
 final class MembershipAudit {
   /** A session may hear of a leave so long after another session has joined again. */
@@ -26,30 +30,50 @@ final class MembershipAudit {
   private final World world;
   private final Hosting hosting;
   private final Circumstances circumstances;
+  private final Explanations explanations;
   private final Findings findings;
   private final int room;
   private final History history;
   private final IntSet founders;
-  private final Int2ObjectMap<Membership> memberships = new Int2ObjectOpenHashMap<>();
+  private final IntSet users;
 
   MembershipAudit(
       World world,
       Hosting hosting,
       Circumstances circumstances,
+      Explanations explanations,
       Findings findings,
       int room,
       History history) {
     this.world = world;
     this.hosting = hosting;
     this.circumstances = circumstances;
+    this.explanations = explanations;
     this.findings = findings;
     this.room = room;
     this.history = history;
     founders = world.isHot(room) ? IntSet.of() : new IntOpenHashSet(world.members(room));
+    users = new IntOpenHashSet(founders);
+    users.addAll(history.changesByUser.keySet());
+    history.stretches.forEach(stretch -> users.add(stretch.user()));
+  }
+
+  /** All who ever were in the room, asked to be, or were told of it. */
+  IntSet users() {
+    return users;
   }
 
   void check() {
-    checkEnd();
+    users.forEach(this::checkEnd);
+    history.listings.forEach(this::check);
+    if (world.isHot(room)) {
+      checkAllHaveJoined(world.hotRoom(room));
+    }
+    for (Stray stray : history.strays) {
+      if (history.changes(stray.user()).isEmpty() && hasAllChanges(stray.user())) {
+        findings.violation("A post reached a user who was never in its room", stray);
+      }
+    }
     for (Stretch stretch : history.stretches) {
       if (stretch.ended() == Cause.LEFT
           && !stretch.seat().slow()
@@ -73,23 +97,50 @@ final class MembershipAudit {
     return hasAllChanges(user) && membership(user).isSurelyInside(from, to);
   }
 
-  private void checkEnd() {
-    Int2IntOpenHashMap sessions = new Int2IntOpenHashMap();
-    history.stretches.stream()
-        .filter(stretch -> stretch.ended() == Cause.FINISHED)
-        .forEach(stretch -> sessions.addTo(stretch.user(), 1));
-    history.outages.stream()
-        .filter(outage -> outage.ended() == Cause.FINISHED)
-        .forEach(outage -> sessions.addTo(outage.user(), 1));
-    IntSet users = new IntOpenHashSet(founders);
-    users.addAll(sessions.keySet());
-    users.addAll(history.changesByUser.keySet());
-    for (int user : users) {
-      Membership membership = membership(user);
-      findings.add(Count.CHANGES, membership.acknowledged());
-      int lastHost = hosting.host(user, hosting.moves().size());
-      if (circumstances.finished().contains(lastHost) && hasAllChanges(user)) {
-        membership.inTheEnd().ifPresent(member -> compare(user, member, sessions.get(user)));
+  private void checkEnd(int user) {
+    Membership membership = membership(user);
+    findings.add(Count.CHANGES, membership.acknowledged());
+    if (hasFinished(user) && hasAllChanges(user)) {
+      long sessions =
+          IntStream.range(0, world.sessions(user))
+              .mapToObj(device -> history.timeline(user, device))
+              .filter(all -> !all.isEmpty() && all.getLast().ended() == Cause.FINISHED)
+              .count();
+      membership.inTheEnd().ifPresent(member -> compare(user, member, (int) sessions));
+    }
+  }
+
+  /** A list comes from the nodes that are in reach, so only in calm must it be whole. */
+  private void check(Listing listing) {
+    long from = listing.asked() - NOTICE_MICROS;
+    long to = listing.answered();
+    IntSet listed = new IntOpenHashSet(listing.users());
+    boolean calm = explanations.isCalm(from / 1e6) && explanations.isCalm(to / 1e6);
+    long since = calm ? from : Long.MIN_VALUE / 2;
+    IntPredicate mayBeInside =
+        user -> !hasAllChanges(user) || !membership(user).isSurelyOutside(since, to);
+    if (listed.size() < listing.users().size()
+        || listing.total() < listed.size()
+        || !listed.intStream().allMatch(mayBeInside)
+        || (calm && listing.total() > users.intStream().filter(mayBeInside).count())) {
+      findings.violation("A list of members has someone too many", listing);
+    }
+    int[] inside = users.intStream().filter(user -> isSurelyInside(user, from, to)).toArray();
+    boolean claimsAll = listing.total() == listed.size();
+    if (calm
+        && (listing.total() < inside.length
+            || (claimsAll && !IntStream.of(inside).allMatch(listed::contains)))) {
+      findings.violation("A list of members lacks someone", listing);
+    }
+  }
+
+  private void checkAllHaveJoined(Event.HotRoom event) {
+    for (int user : world.members(room)) {
+      OptionalLong joined = membership(user).joinedAt();
+      if (joined.isPresent()) {
+        findings.atLeast(event, Timing.JOINED, joined.getAsLong() / 1e6 - event.at());
+      } else if (hasAllChanges(user) && history.timeline(user, 0).isEmpty()) {
+        findings.violation("A member of a hot room never got in", "user " + user);
       }
     }
   }
@@ -105,12 +156,35 @@ final class MembershipAudit {
     }
   }
 
-  private Membership membership(int user) {
-    return memberships.computeIfAbsent(
-        user,
-        _ ->
-            new Membership(
-                founders.contains(user), history.changes(user), circumstances.skewMicros()));
+  Membership membership(int user) {
+    return new Membership(
+        founders.contains(user), history.changes(user), circumstances.skewMicros());
+  }
+
+  /** Whether the node that a user's clients were on in the end has closed its ledger. */
+  boolean hasFinished(int user) {
+    return circumstances.finished().contains(hosting.host(user, hosting.moves().size()));
+  }
+
+  /** Up to when the record of a client may have holes, since a machine was lost with it. */
+  long recordedFrom(int user, List<Stretch> timeline) {
+    long from = Long.MIN_VALUE;
+    for (int move = 0; move < hosting.moves().size(); move++) {
+      if (!circumstances.recorded().contains(hosting.host(user, move))
+          && hosting.displaces(user, move)) {
+        from = Math.round(hosting.moves().get(move).fault().at() * 1e6);
+      }
+    }
+    for (Stretch stretch : timeline) {
+      if (stretch.began() == Cause.FORGOTTEN) {
+        from = Math.max(from, stretch.to());
+      } else if (stretch.ended() == Cause.DISPLACED
+          && stretch.from() < from
+          && stretch.to() >= from) {
+        from = stretch.from(); // The client has brought this stretch along.
+      }
+    }
+    return from;
   }
 
   /** A node whose ledger is missing may have asked for anything. */

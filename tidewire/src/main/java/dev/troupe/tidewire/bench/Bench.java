@@ -5,6 +5,7 @@ import dev.troupe.testkit.cluster.Jvm;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.tidewire.load.Certificates;
+import dev.troupe.tidewire.load.LoadedNode;
 import dev.troupe.tidewire.load.RunClock;
 import dev.troupe.tidewire.report.Report;
 import dev.troupe.tidewire.report.Result;
@@ -16,12 +17,16 @@ import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -50,19 +55,6 @@ public record Bench(
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
 
-  /**
-   * A young collection mostly scans the cards of processes that have had a call. So it should be
-   * rare, the cards small, and all cleaned beforehand. What outlives one is there to stay.
-   */
-  private static final List<String> COLLECTOR =
-      List.of(
-          "-XX:+UseG1GC",
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:G1MaxNewSizePercent=80",
-          "-XX:GCCardSizeInBytes=128",
-          "-XX:G1RSetUpdatingPauseTimePercent=0",
-          "-XX:MaxTenuringThreshold=0");
-
   /** Seconds for the nodes to settle and finish, after which they are killed. */
   private static final double END_PATIENCE = 180;
 
@@ -84,6 +76,7 @@ public record Bench(
       follow(cluster, workload, setUp(cluster, workload));
     } finally {
       cluster.nodes().forEach(LocalNode::deleteDisks);
+      deleteSavedClients();
     }
     progress.accept("Auditing the ledgers ...");
     return Report.of(List.of(folder.resolve("results")), Duration.ZERO);
@@ -169,12 +162,38 @@ public record Bench(
     arguments.addAll(more);
     List<String> options = new ArrayList<>(machine.heapOptions(workload));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(COLLECTOR);
+      options.addAll(collectorOptions());
     }
+    options.add("-XX:-OmitStackTraceInFastThrow");
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
         .withJvmOptions(options.toArray(String[]::new))
         .onCpus(machine.cpusOf(node.index(), workload));
+  }
+
+  /** The same file gives {@code bin/tidewire serve} its options. */
+  private static List<String> collectorOptions() {
+    try (InputStream in =
+        Objects.requireNonNull(Bench.class.getResourceAsStream("collector.options"))) {
+      return new String(in.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void deleteSavedClients() throws IOException {
+    Path saved = folder.resolve("results").resolve(LoadedNode.CLIENTS_FOLDER);
+    if (Files.isDirectory(saved)) {
+      try (Stream<Path> logs = Files.list(saved)) {
+        for (Path log : logs.toList()) {
+          Files.delete(log);
+        }
+      }
+      Files.delete(saved);
+    }
   }
 
   private JavaCommand upgraded(JavaCommand command) {

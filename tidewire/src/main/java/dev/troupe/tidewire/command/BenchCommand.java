@@ -2,6 +2,7 @@ package dev.troupe.tidewire.command;
 
 import dev.troupe.tidewire.bench.Bench;
 import dev.troupe.tidewire.bench.Machine;
+import dev.troupe.tidewire.report.Report;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,6 +52,13 @@ final class BenchCommand implements Callable<Integer> {
       description = "A folder or jar with a newer version, for nodes that restart or join.")
   @Nullable Path upgrade;
 
+  @Option(
+      names = "--control",
+      description = "Afterwards run the workload without its events, and add those figures.")
+  boolean control;
+
+  @Mixin final BaselineOption baseline = new BaselineOption();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     WorkloadFile file = workload.read();
@@ -59,16 +68,20 @@ final class BenchCommand implements Callable<Integer> {
     }
     Machine machine = cpus == null ? Machine.available() : Machine.of(cpus);
     Path folder = folder();
-    Bench bench =
-        new Bench(
-            file,
-            folder,
-            machine,
-            Tidewire.class,
-            jvmOptions,
-            Optional.ofNullable(upgrade),
-            console::progress);
-    return console.conclude(bench.run(), folder);
+    Consumer<Report> comparison = baseline.comparison();
+    Report report = run(file, folder, machine);
+    comparison.accept(report);
+    if (control) {
+      report.addControl(run(file.withoutEvents(), folder.resolve("control"), machine));
+    }
+    return console.conclude(report, folder);
+  }
+
+  private Report run(WorkloadFile file, Path folder, Machine machine)
+      throws IOException, InterruptedException {
+    Optional<Path> newer = Optional.ofNullable(upgrade);
+    return new Bench(file, folder, machine, Tidewire.class, jvmOptions, newer, console::progress)
+        .run();
   }
 
   private Path folder() throws IOException {

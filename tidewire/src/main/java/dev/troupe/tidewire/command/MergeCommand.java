@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,9 +39,13 @@ final class MergeCommand implements Callable<Integer> {
           "How far the machines' clocks, and faults from their times, may be off. Default: ${DEFAULT-VALUE}.")
   int skewMillis = 250;
 
+  @Mixin final BaselineOption baseline = new BaselineOption();
+
   @Override
   public Integer call() throws IOException {
+    Consumer<Report> comparison = baseline.comparison();
     Report report = Report.of(folders, Duration.ofMillis(skewMillis));
+    comparison.accept(report);
     return console.conclude(report, out == null ? folders.getFirst() : out);
   }
 }

@@ -71,7 +71,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--one-clock",
-      description = "All nodes are on one machine, so time every delivery.")
+      description = "All nodes are on one machine and share --out, so time every delivery.")
   boolean oneClock;
 
   @Override

@@ -3,18 +3,23 @@ package dev.troupe.tidewire.ledger;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Change;
 import dev.troupe.tidewire.ledger.Entry.Hold;
-import dev.troupe.tidewire.ledger.Entry.Outage;
+import dev.troupe.tidewire.ledger.Entry.Late;
+import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Probe;
 import dev.troupe.tidewire.ledger.Entry.Seat;
+import dev.troupe.tidewire.ledger.Entry.Setback;
+import dev.troupe.tidewire.ledger.Entry.SlowSignIn;
 import dev.troupe.tidewire.ledger.Entry.Stray;
 import dev.troupe.tidewire.ledger.Entry.Stretch;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 
-/** An entry is a letter and then its components, each as a zigzag varint. */
+/** An entry is a letter and its components, each as a zigzag varint. */
 final class Encoding {
   private static final Answer[] ANSWERS = Answer.values();
   private static final Cause[] CAUSES = Cause.values();
@@ -23,40 +28,24 @@ final class Encoding {
 
   static void write(Entry entry, FastByteArrayOutputStream out) {
     switch (entry) {
-      case Post(
-              int room,
-              int user,
-              var seat,
-              int session,
-              long due,
-              long answered,
-              var answer,
-              var cause,
-              long number) ->
-          write(
-              out,
-              'P',
-              room,
-              user,
-              pack(seat),
-              session,
-              due,
-              answered - due,
-              answer.ordinal(),
-              cause.ordinal(),
-              number);
-      case Stretch(
-              int room,
-              int user,
-              var seat,
-              long from,
-              long to,
-              long first,
-              long last,
-              var ended) ->
-          write(out, 'S', room, user, pack(seat), from, to, first, last - first, ended.ordinal());
-      case Outage(int room, int user, var seat, long from, long to, var cause, var ended) ->
-          write(out, 'O', room, user, pack(seat), from, to, cause.ordinal(), ended.ordinal());
+      case Post post -> {
+        write(out, 'P', post.room(), post.user(), pack(post.seat()), post.due());
+        write(out, post.answered() - post.due(), post.answer().ordinal(), pack(post.setback()));
+        write(out, post.epoch(), post.offset());
+      }
+      case Stretch stretch -> {
+        write(out, 'S', stretch.room(), stretch.user(), pack(stretch.seat()), stretch.from());
+        write(out, stretch.to(), stretch.epoch(), stretch.after(), stretch.last());
+        write(out, stretch.began().ordinal(), stretch.ended().ordinal());
+      }
+      case Late(int room, int user, var seat, long epoch, long offset, long at) ->
+          write(out, 'L', room, user, pack(seat), epoch, offset, at);
+      case SlowSignIn(int user, var seat, long from, long to) ->
+          write(out, 'I', user, pack(seat), from, to);
+      case Listing(int room, int user, long asked, long answered, int total, var users) -> {
+        write(out, 'M', room, user, asked, answered, total, users.size());
+        users.forEach(listed -> write(out, listed));
+      }
       case Stray(int room, int user, long at) -> write(out, 'Y', room, user, at);
       case Change(int room, int user, boolean join, long asked, long answered, var answer) ->
           write(out, 'C', room, user, join ? 1 : 0, asked, answered - asked, answer.ordinal());
@@ -67,27 +56,39 @@ final class Encoding {
   }
 
   static Entry read(InputStream in) throws IOException {
-    int letter = next(in);
+    int letter = (int) number(in);
     int key = (int) number(in);
     int who = (int) number(in);
     return switch (letter) {
       case 'P' -> post(key, who, in);
       case 'S' -> stretch(key, who, in);
-      case 'O' -> new Outage(key, who, seat(in), number(in), number(in), cause(in), cause(in));
+      case 'L' -> new Late(key, who, seat(number(in)), number(in), number(in), number(in));
+      case 'I' -> new SlowSignIn(key, seat(who), number(in), number(in));
+      case 'M' -> listing(key, who, in);
       case 'Y' -> new Stray(key, who, number(in));
       case 'C' -> change(key, who, in);
       case 'H' -> new Hold(key, who, number(in), number(in));
       case 'B' -> new Probe(key, who, number(in), number(in) == 1);
-      default -> throw new IOException("No entry begins with the byte " + letter);
+      default -> throw new IOException("No entry begins with the number " + letter);
     };
   }
 
   private static Post post(int room, int user, InputStream in) throws IOException {
-    Seat seat = seat(in);
-    int session = (int) number(in);
+    Seat seat = seat(number(in));
     long due = number(in);
     return new Post(
-        room, user, seat, session, due, due + number(in), answer(in), cause(in), number(in));
+        room, user, seat, due, due + number(in), answer(in), setback(in), number(in), number(in));
+  }
+
+  private static Listing listing(int room, int user, InputStream in) throws IOException {
+    long asked = number(in);
+    long answered = number(in);
+    int total = (int) number(in);
+    List<Integer> users = new ArrayList<>();
+    for (long left = number(in); left > 0; left--) {
+      users.add((int) number(in));
+    }
+    return new Listing(room, user, asked, answered, total, users);
   }
 
   private static Change change(int room, int user, InputStream in) throws IOException {
@@ -97,15 +98,14 @@ final class Encoding {
   }
 
   private static Stretch stretch(int room, int user, InputStream in) throws IOException {
-    Seat seat = seat(in);
+    Seat seat = seat(number(in));
     long from = number(in);
     long to = number(in);
-    long first = number(in);
-    return new Stretch(room, user, seat, from, to, first, first + number(in), cause(in));
+    return new Stretch(
+        room, user, seat, from, to, number(in), number(in), number(in), cause(in), cause(in));
   }
 
-  private static void write(FastByteArrayOutputStream out, char letter, long... numbers) {
-    out.write(letter);
+  private static void write(FastByteArrayOutputStream out, long... numbers) {
     for (long number : numbers) {
       long rest = number << 1 ^ number >> 63;
       for (; rest >>> 7 != 0; rest >>>= 7) {
@@ -133,12 +133,24 @@ final class Encoding {
   }
 
   private static int pack(Seat seat) {
-    return seat.node() << 1 | (seat.slow() ? 1 : 0);
+    return seat.node() << 11 | seat.device() << 1 | (seat.slow() ? 1 : 0);
   }
 
-  private static Seat seat(InputStream in) throws IOException {
+  private static Seat seat(long packed) {
+    return new Seat((int) packed >> 11, (int) packed >> 1 & 1023, (packed & 1) == 1);
+  }
+
+  private static int pack(Setback setback) {
+    int flags = (setback.inDoubt() ? 2 : 0) | (setback.delayed() ? 1 : 0);
+    return setback.cause().ordinal() << 5 | setback.first().ordinal() << 2 | flags;
+  }
+
+  private static Setback setback(InputStream in) throws IOException {
     int packed = (int) number(in);
-    return new Seat(packed >> 1, (packed & 1) == 1);
+    return packed == 0
+        ? Setback.NONE
+        : new Setback(
+            (packed & 1) != 0, (packed & 2) != 0, ANSWERS[packed >> 2 & 7], CAUSES[packed >> 5]);
   }
 
   private static Answer answer(InputStream in) throws IOException {

@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.ledger;
 
+import java.util.List;
+
 /** One line of a ledger. Times are microseconds from the end of the warm-up. */
 public sealed interface Entry {
   /** Entries with the same key are audited together. For most it is the room. */
@@ -35,43 +37,88 @@ public sealed interface Entry {
     }
   }
 
-  /** Where a session ran, and whether an event made it slow. */
-  record Seat(int node, boolean slow) {}
+  /**
+   * Which of a user's clients it is, and where it was.
+   *
+   * @param device from 0 up to the user's number of sessions. It stays the same on a new node.
+   * @param slow whether an event makes it a slow receiver at some time
+   */
+  record Seat(int node, int device, boolean slow) {}
 
   /**
-   * A post and its answer.
+   * A post, and how its attempts ended.
    *
-   * @param session tells the sessions of one start of a node apart
-   * @param answered when the answer came, or the run ended without one
-   * @param number the room's, if it was accepted
+   * @param answered when the last answer came, or the poster gave up
+   * @param answer the last one
+   * @param epoch with {@code offset} its position, if it was accepted
    */
   record Post(
       int room,
       int user,
       Seat seat,
-      int session,
       long due,
       long answered,
       Answer answer,
-      Cause cause,
-      long number)
+      Setback setback,
+      long epoch,
+      long offset)
       implements InRoom {}
 
   /**
-   * A session was promised every post from {@code from} to {@code to}. It saw those numbered {@code
-   * first} to {@code last}, which are 0 if it saw none.
+   * What kept a post from being accepted at once.
+   *
+   * @param delayed whether it was sent more than once, or had to wait for a sign-in
+   * @param inDoubt whether an attempt may have taken effect without being confirmed
+   * @param first the first answer other than acceptance; {@link Answer#NONE} if there was none
+   * @param cause the reason that was given with that answer
+   */
+  record Setback(boolean delayed, boolean inDoubt, Answer first, Cause cause) {
+    /** The first attempt was accepted. */
+    public static final Setback NONE = new Setback(false, false, Answer.NONE, Cause.NONE);
+  }
+
+  /**
+   * A time in which a client's state in a room did not change. One stretch's {@code ended} is the
+   * next one's {@code began}, also on another node. A stretch that began with {@link Cause#LIVE} is
+   * a promise of every post; in the others the client waits or catches up.
+   *
+   * @param after the client got the posts of {@code epoch} after this offset, up to {@code last}.
+   *     Both are {@link #NO_OFFSET} if it had no position yet.
    */
   record Stretch(
-      int room, int user, Seat seat, long from, long to, long first, long last, Cause ended)
-      implements InRoom {}
+      int room,
+      int user,
+      Seat seat,
+      long from,
+      long to,
+      long epoch,
+      long after,
+      long last,
+      Cause began,
+      Cause ended)
+      implements InRoom {
+    /** Stands for the offset of a client that has no position. */
+    public static final long NO_OFFSET = -1;
 
-  /**
-   * A session knew that it might miss posts.
-   *
-   * @param cause {@link Cause#NONE} if the room had not been live for this session yet
-   * @param ended {@link Cause#NONE} if the room became live
-   */
-  record Outage(int room, int user, Seat seat, long from, long to, Cause cause, Cause ended)
+    /** Whether the client had caught up, and had not been told otherwise since. */
+    public boolean isLive() {
+      return began == Cause.LIVE;
+    }
+  }
+
+  /** A post reached a live client more than 5 s after it was due. */
+  record Late(int room, int user, Seat seat, long epoch, long offset, long at) implements InRoom {}
+
+  /** A sign-in that took over a second, from the session's start until all its rooms were live. */
+  record SlowSignIn(int user, Seat seat, long from, long to) implements Entry {
+    @Override
+    public int key() {
+      return user;
+    }
+  }
+
+  /** A user asked who is in a room, and was told {@code users}, the first of {@code total}. */
+  record Listing(int room, int user, long asked, long answered, int total, List<Integer> users)
       implements InRoom {}
 
   /** A session got a post of a room that it did not know. */

@@ -23,6 +23,7 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
 
   private final OutputStream file;
   private final int boundOfEach;
+  private volatile boolean writingThrough;
 
   /** Null while a thread has the buffer. */
   private final AtomicReferenceArray<@Nullable FastByteArrayOutputStream> buffers =
@@ -30,7 +31,12 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
 
   /** Starts a new file. Whoever adds to more than {@code bound} waiting bytes writes them out. */
   public LedgerWriter(Path path, int bound) throws IOException {
-    this.file = Files.newOutputStream(path);
+    this(Files.newOutputStream(path), bound);
+  }
+
+  /** The same, on any stream. */
+  public LedgerWriter(OutputStream file, int bound) {
+    this.file = file;
     this.boundOfEach = bound / BUFFERS;
     for (int buffer = 0; buffer < BUFFERS; buffer++) {
       buffers.set(buffer * SPACING, new FastByteArrayOutputStream());
@@ -39,6 +45,12 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
 
   @Override
   public void accept(Entry entry) {
+    if (writingThrough) {
+      FastByteArrayOutputStream bytes = new FastByteArrayOutputStream(64);
+      Encoding.write(entry, bytes);
+      write(bytes);
+      return;
+    }
     for (long choice = Thread.currentThread().threadId(); ; choice++) {
       int slot = (int) (choice % BUFFERS) * SPACING;
       FastByteArrayOutputStream buffer = take(slot);
@@ -54,14 +66,13 @@ public final class LedgerWriter implements Consumer<Entry>, AutoCloseable {
     }
   }
 
-  /** Hands one entry to the operating system at once, where a kill cannot erase it. */
-  public void acceptNow(Entry entry) {
-    FastByteArrayOutputStream bytes = new FastByteArrayOutputStream();
-    Encoding.write(entry, bytes);
-    write(bytes);
+  /** From now on each entry goes to the operating system at once, where a kill cannot erase it. */
+  public void writeThrough() {
+    writingThrough = true;
+    flush();
   }
 
-  /** Does the same for all entries so far. */
+  /** Hands all entries so far to the operating system. */
   public synchronized void flush() {
     for (int slot = 0; slot < buffers.length(); slot += SPACING) {
       FastByteArrayOutputStream taken;

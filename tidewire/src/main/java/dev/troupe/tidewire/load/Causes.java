@@ -1,11 +1,13 @@
 package dev.troupe.tidewire.load;
 
 import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.ledger.Cause;
+import dev.troupe.tidewire.ledger.Entry.Answer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The ledger's words for the runtime's reasons. */
+/** The ledger's words for the runtime's reasons and the chat's answers. */
 final class Causes {
   private static final Logger LOG = LoggerFactory.getLogger(Causes.class);
   private static volatile boolean logged;
@@ -23,6 +25,28 @@ final class Causes {
       case Reason.Shutdown _ -> Cause.MOVED;
       case Reason.Crashed crash when Crashes.caused(crash) -> Cause.PLANNED_CRASH;
       default -> unexpected(reason);
+    };
+  }
+
+  static Cause of(dev.troupe.topics.Event.Cause gap) {
+    return switch (gap) {
+      case EVICTED -> Cause.EVICTED;
+      case NEW_EPOCH -> Cause.NEW_EPOCH;
+      case INVALID_POSITION -> Cause.INVALID_POSITION;
+      case UNREADABLE -> Cause.UNREADABLE;
+    };
+  }
+
+  static Answer answer(Notice.Answer notice) {
+    return switch (notice) {
+      case Notice.Accepted _, Notice.Done _, Notice.Members _ -> Answer.ACCEPTED;
+      case Notice.Unconfirmed _ -> Answer.UNCONFIRMED;
+      case Notice.Refused refused ->
+          switch (refused.why()) {
+            case OVERLOADED -> Answer.OVERLOADED;
+            case NOT_IN_ROOM -> Answer.NOT_IN_ROOM;
+            case UNAVAILABLE, BAD_NAME, TOO_MANY_ROOMS, FORBIDDEN -> Answer.UNAVAILABLE;
+          };
     };
   }
 

@@ -43,11 +43,15 @@ final class Cohort {
     return users;
   }
 
+  int number() {
+    return number;
+  }
+
   Posters posters() {
     return posters;
   }
 
-  /** Starts the posts of those who have signed in, from a time to the end of the run. */
+  /** Starts the posts of those who are here, from a time to the end of the run. */
   void startPosting(double from) {
     double duration = stage.workload().duration();
     int part = number * (1 + hotPosters.size());
@@ -56,10 +60,8 @@ final class Cohort {
       Posters hot = hotPosters.get(i);
       Event.HotRoom event = stage.world().hotRoom(stage.workload().rooms() + i);
       var random = stage.random(Draw.POSTS, part + 1 + i);
-      if (event.at() >= from) {
-        IntStream.range(0, hot.share().size()).forEach(membership -> hot.setOut(membership, true));
-        stage.crew().start("hot joins", () -> joinAll(hot, event.at()));
-      }
+      IntStream.range(0, hot.share().size()).forEach(membership -> hot.setOut(membership, true));
+      stage.crew().start("hot joins", () -> joinAll(hot, Math.max(from, event.at())));
       double until = Math.min(event.until(), duration);
       stage.crew().start("hot posts", () -> hot.run(random, Math.max(from, event.at()), until));
     }
@@ -75,12 +77,15 @@ final class Cohort {
     window.finish();
   }
 
+  /** A client tries until the run ends. The audit counts those that never got in. */
   private CompletableFuture<?> join(Posters hot, int membership) {
+    int room = hot.share().room(membership);
     Recorder member = crowd.sessionOf(hot.share().user(membership), ThreadLocalRandom.current());
     CompletableFuture<Answer> answered =
-        member == null
-            ? CompletableFuture.completedFuture(Answer.UNAVAILABLE)
-            : crowd.requests().change(member, hot.share().room(membership), true);
+        member == null || member.knows(room)
+            ? CompletableFuture.completedFuture(
+                member == null ? Answer.UNAVAILABLE : Answer.ACCEPTED)
+            : crowd.requests().change(member, room, true);
     return answered.thenAccept(
         answer -> {
           if (answer == Answer.ACCEPTED) {

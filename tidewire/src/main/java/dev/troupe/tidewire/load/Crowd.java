@@ -2,39 +2,41 @@ package dev.troupe.tidewire.load;
 
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The clients on this node. Each user has a fixed number of seats, with one recorder on each. */
+/**
+ * The clients on this node. Each user has a fixed number of devices, with one recorder for each.
+ */
 final class Crowd {
-  /** A replaced session makes no more requests, and gets this long for its last answers. */
-  private static final long RETIRE_AFTER_MILLIS = 1000;
+  /**
+   * The session of a connection that was dropped lingers for so long, and gives its last answers.
+   */
+  private static final long CLOSE_AFTER_MILLIS = 1000;
 
   private final Stage stage;
   private final World world;
   private final SlowReceivers slowReceivers;
   private final Requests requests;
+  private final OpenPosts posts;
 
   /** By a user's first node, and then by its place there. Most rows are never needed. */
-  private final AtomicReferenceArray<Recorder[][]> seats;
+  private final AtomicReferenceArray<Recorder[][]> clients;
 
   private final IntArrayList users = new IntArrayList();
-
-  /** Recorders on no seat: about to replace another, or replaced and not yet closed. */
-  private final Set<Recorder> unseated = ConcurrentHashMap.newKeySet();
-
-  private final AtomicInteger signingIn = new AtomicInteger();
+  private final AtomicInteger size = new AtomicInteger();
+  private volatile @Nullable Departure departure;
   private volatile boolean over;
 
   Crowd(Stage stage, SlowReceivers slowReceivers) {
@@ -42,7 +44,8 @@ final class Crowd {
     this.world = stage.world();
     this.slowReceivers = slowReceivers;
     this.requests = new Requests(stage);
-    this.seats = new AtomicReferenceArray<>(stage.workload().nodes());
+    this.posts = new OpenPosts(this);
+    this.clients = new AtomicReferenceArray<>(stage.workload().nodes());
   }
 
   Stage stage() {
@@ -57,29 +60,68 @@ final class Crowd {
     return requests;
   }
 
+  OpenPosts posts() {
+    return posts;
+  }
+
   boolean isOver() {
     return over;
   }
 
-  /** Opens all sessions of these users, and returns once they run. They sign in by themselves. */
+  /** Opens all sessions of these new users, and returns once they run. */
   void admit(int[] newcomers) throws InterruptedException {
     Window window = new Window("Opening sessions");
     for (int user : newcomers) {
-      Recorder[] recorders = new Recorder[world.sessions(user)];
-      Arrays.setAll(recorders, seat -> recorder(user, seat));
-      seat(user, recorders);
-      for (Recorder recorder : recorders) {
-        window.run(() -> stage.chat().open(recorder));
+      for (int device = 0; device < world.sessions(user); device++) {
+        Recorder recorder = new Recorder(this, user, device);
+        add(recorder);
+        window.run(() -> connect(recorder));
       }
     }
     window.finish();
   }
 
-  /** A random session of a user, unless it is not here yet. */
+  /** A client is on this node from now on. Its posts wait until it has {@link #connect}ed. */
+  void add(Recorder recorder) {
+    put(recorder);
+    size.incrementAndGet();
+    Departure leaving = departure;
+    if (leaving != null) {
+      leaving.enrol(recorder);
+    }
+  }
+
+  /** Starts a client's session, which signs in by itself. */
+  CompletableFuture<?> connect(Recorder recorder) {
+    synchronized (recorder) {
+      if (recorder.isRetired()) {
+        return CompletableFuture.completedFuture(null);
+      }
+      recorder.signingIn();
+    }
+    return stage.chat().open(recorder);
+  }
+
+  /** One client, unless it has not come yet or has gone. */
+  @Nullable Recorder client(int user, int device) {
+    Recorder recorder = latest(user, device);
+    if (recorder == null || !recorder.isRetired()) {
+      return recorder;
+    }
+    synchronized (recorder) { // It may be in the middle of being replaced.
+      Recorder successor = latest(user, device);
+      return successor == recorder ? null : successor;
+    }
+  }
+
+  /** A random client of a user, if that one is here. */
+  @Nullable Recorder clientOf(int user, RandomGenerator random) {
+    return client(user, random.nextInt(world.sessions(user)));
+  }
+
+  /** A random client of a user, if that one is here and has signed in. */
   @Nullable Recorder sessionOf(int user, RandomGenerator random) {
-    Recorder[][] row = seats.get(world.home(user));
-    Recorder[] recorders = row == null ? null : row[user / seats.length()];
-    Recorder recorder = recorders == null ? null : recorders[random.nextInt(recorders.length)];
+    Recorder recorder = clientOf(user, random);
     return recorder != null && recorder.hasSignedIn() ? recorder : null;
   }
 
@@ -94,56 +136,87 @@ final class Crowd {
     return sessionOf(user, random);
   }
 
-  /** Opens a session that takes over the seat of another once it has signed in. */
-  void replace(Recorder old) {
-    Recorder successor = recorder(old.userNumber(), old.seatNumber());
-    unseated.add(successor);
-    open(successor);
-  }
-
-  void onFirstSignIn(Recorder recorder) {
-    signingIn.decrementAndGet();
-    if (unseated.contains(recorder)) {
-      Recorder old = swapIn(recorder);
-      later(RETIRE_AFTER_MILLIS, old::close);
+  /** The client drops its connection, and signs in again with its positions. */
+  void reconnect(Recorder old) {
+    Recorder successor;
+    synchronized (old) {
+      if (old.isRetired() || over) {
+        return;
+      }
+      successor = old.succeed();
+      put(successor);
     }
-  }
-
-  void onClosed(Recorder recorder) {
-    unseated.remove(recorder);
+    later(CLOSE_AFTER_MILLIS, old::close);
+    connect(successor)
+        .exceptionally(
+            failure -> {
+              successor.onFailure(reason(failure), false);
+              return null;
+            });
   }
 
   /** As a real client would, one whose session was given up connects again after a while. */
-  void reopenLater(Recorder recorder) {
-    later(Math.round(stage.workload().restartLimit().within() * 1000), () -> open(recorder));
+  void reconnectLater(Recorder recorder) {
+    later(Math.round(stage.workload().restartLimit().within() * 1000), () -> reconnect(recorder));
   }
 
-  /** Sessions that have never signed in. */
-  int signingIn() {
-    return signingIn.get();
+  void onAnswer(Notice.Answer answer) {
+    if (!over && !posts.onAnswer(answer)) {
+      requests.onAnswer(answer);
+    }
   }
 
-  /** Whether every seat has exactly one session, and all its rooms are live. */
+  /** From now on all that a client needs on its next node is saved there. */
+  void prepare(Departure leaving) {
+    departure = leaving;
+    stage.witness().backUpTo(leaving);
+    posts.saveTo(leaving);
+    all().forEach(leaving::enrol);
+  }
+
+  /** Sends a client to its next node. */
+  void onDismissed(Recorder recorder) {
+    Departure leaving = Objects.requireNonNull(departure, "Dismissed, but nobody drains the node");
+    synchronized (recorder) {
+      if (!recorder.isRetired()) {
+        leaving.departed(recorder);
+        recorder.depart();
+        size.decrementAndGet();
+        recorder.close();
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return size.get() == 0;
+  }
+
+  /** Whether every client is live in all its rooms. */
   boolean isSettled() {
-    return signingIn.get() == 0 && unseated.isEmpty() && stage.witness().waiting() == 0;
+    return stage.witness().waiting() == 0;
   }
 
   /** The watchers who are wrong about how many sessions their user has. */
   Stream<Recorder> misinformed() {
-    return seated()
-        .filter(recorder -> recorder.seatNumber() == 0)
+    return all()
+        .filter(recorder -> recorder.device() == 0)
         .filter(
             recorder ->
                 world.watchedBy(recorder.userNumber()).stream()
                     .anyMatch(watched -> world.sessions(watched) != recorder.watchedSessions()));
   }
 
-  long size() {
-    return seated().count();
-  }
-
-  void closeAll() {
-    all().forEach(Recorder::close);
+  /** The clients that are here. */
+  Stream<Recorder> all() {
+    return IntStream.range(0, clients.length())
+        .mapToObj(clients::get)
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .filter(Objects::nonNull)
+        .map(recorder -> client(recorder.userNumber(), recorder.device()))
+        .filter(Objects::nonNull);
   }
 
   /** From now on the recorders ignore their sessions. */
@@ -151,69 +224,46 @@ final class Crowd {
     over = true;
   }
 
-  /** Enters all that is open in the ledger, once the last turn of a recorder has ended. */
+  /** Enters all that is open in the ledger. */
   void finish() {
     all().forEach(Recorder::finish);
-    requests.giveUp();
+    posts.giveUp();
   }
 
-  private Recorder recorder(int user, int seat) {
-    signingIn.incrementAndGet();
-    return new Recorder(this, user, seat, slowReceivers.includes(user, seat));
+  void later(long millis, Runnable action) {
+    Runnable unlessOver =
+        () -> {
+          if (!over) {
+            action.run();
+          }
+        };
+    CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(unlessOver);
   }
 
-  private void open(Recorder recorder) {
-    stage
-        .chat()
-        .open(recorder)
-        .whenComplete(
-            (_, failure) -> {
-              // A real client's socket is closed. A start that is late may be ended after it has
-              // signed in.
-              if (failure != null) {
-                recorder.onFailure(
-                    failure.getCause() instanceof CallFailedException refusal
-                        ? refusal.reason()
-                        : Reason.Crashed.by(failure),
-                    false);
-              }
-            });
+  private @Nullable Recorder latest(int user, int device) {
+    Recorder[][] row = clients.get(world.home(user));
+    Recorder[] devices = row == null ? null : row[user / clients.length()];
+    return devices == null ? null : devices[device];
   }
 
-  private synchronized void seat(int user, Recorder[] recorders) {
-    if (seats.get(world.home(user)) == null) {
-      seats.set(world.home(user), new Recorder[stage.workload().usersPerNode()][]);
+  private synchronized void put(Recorder recorder) {
+    int user = recorder.userNumber();
+    Recorder[][] row = clients.get(world.home(user));
+    if (row == null) {
+      row = new Recorder[stage.workload().usersPerNode()][];
+      clients.set(world.home(user), row);
     }
-    seats.get(world.home(user))[user / seats.length()] = recorders;
-    users.add(user);
-  }
-
-  private synchronized Recorder swapIn(Recorder successor) {
-    int user = successor.userNumber();
-    Recorder[] recorders = seats.get(world.home(user))[user / seats.length()];
-    Recorder old = recorders[successor.seatNumber()];
-    recorders[successor.seatNumber()] = successor;
-    unseated.add(old);
-    unseated.remove(successor);
-    return old;
-  }
-
-  private Stream<Recorder> all() {
-    return Stream.concat(seated(), unseated.stream());
-  }
-
-  private Stream<Recorder> seated() {
-    return Stream.iterate(0, node -> node < seats.length(), node -> node + 1)
-        .map(seats::get)
-        .filter(Objects::nonNull)
-        .flatMap(Arrays::stream)
-        .filter(Objects::nonNull)
-        .flatMap(Arrays::stream);
-  }
-
-  private void later(long millis, Runnable action) {
-    if (!over) {
-      CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS).execute(action);
+    if (row[user / clients.length()] == null) {
+      row[user / clients.length()] = new Recorder[world.sessions(user)];
+      users.add(user);
     }
+    row[user / clients.length()][recorder.device()] = recorder;
+  }
+
+  private static Reason reason(Throwable failure) {
+    return failure.getCause() instanceof CallFailedException refusal
+        ? refusal.reason()
+        : Reason.Crashed.by(failure);
   }
 }

@@ -14,20 +14,24 @@ import dev.troupe.tidewire.workload.World;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The life of one node in a run: set up, follow the workload, wait for the last delivery, report.
  */
 public final class LoadedNode {
+  /** Among the results: the positions that clients carry from node to node. */
+  public static final String CLIENTS_FOLDER = "clients";
+
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(10);
   private static final Duration HEAD_START = Duration.ofSeconds(1);
   private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
@@ -38,6 +42,7 @@ public final class LoadedNode {
   private static final double AFTERMATH = 6;
 
   private static final int COPIES = 3;
+  private static final int ENOUGH_LISTINGS = 20;
 
   private final NodePlan plan;
   private final Workload workload;
@@ -47,7 +52,7 @@ public final class LoadedNode {
   private final Sampler sampler;
   private final Crew sampling = new Crew();
 
-  private LoadedNode(NodePlan plan, Node node, RunClock clock, ResultFiles files) {
+  private LoadedNode(NodePlan plan, Node node, RunClock clock, ResultFiles files, boolean late) {
     this.plan = plan;
     this.workload = plan.file().workload();
     this.files = files;
@@ -56,9 +61,12 @@ public final class LoadedNode {
     Chat chat = new Chat(node, new RestartLimit(limit.max(), duration(limit.within())));
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
-    stage = new Stage(world, plan.index(), node, chat, clock, files.ledger(), witness, new Crew());
-    traffic = new Traffic(stage, clock.seconds());
-    sampler = new Sampler(stage, traffic.crowd().requests(), files);
+    Path clients = plan.results().resolve(CLIENTS_FOLDER);
+    stage =
+        new Stage(
+            world, plan.index(), node, chat, clock, files.ledger(), witness, new Crew(), clients);
+    traffic = new Traffic(stage, clock.seconds(), !late, plan.oneClock());
+    sampler = new Sampler(stage, traffic.crowd().posts(), files);
   }
 
   /** Runs a node to the end of its part, printing its results. The JVM should exit afterwards. */
@@ -76,7 +84,7 @@ public final class LoadedNode {
       node.found(plan.file().workload().nodes());
     }
     node.awaitReady(SET_UP_PATIENCE);
-    new LoadedNode(plan, node, clock, files).live(late);
+    new LoadedNode(plan, node, clock, files, late).live(late);
   }
 
   private static NodeBuilder builder(NodePlan plan) {
@@ -89,7 +97,8 @@ public final class LoadedNode {
             .seeds(plan.addresses().subList(0, workload.nodes()).toArray(String[]::new))
             .dataFolder(plan.data())
             .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
-            .messages(Barrier.Arrival.class, Crashes.Poison.class, Collector.Chunk.class);
+            .messages(Barrier.Arrival.class, Crashes.Poison.class, Collector.Chunk.class)
+            .messages(Courier.Chunk.class);
     if (workload.nodes() < COPIES) {
       builder.unsafeSingleCopy();
     }
@@ -98,27 +107,24 @@ public final class LoadedNode {
 
   private void live(boolean late) throws IOException, InterruptedException {
     watchNodes();
-    if (late) {
-      stage
-          .crew()
-          .start("returning clients", () -> traffic.crowd().admit(traffic.residents().users()));
-    } else {
+    if (!late) {
       setUp();
     }
     double from = Math.max(-workload.warmup(), stage.clock().seconds());
     sampling.start("sampler", () -> sampler.run(from));
+    sampling.start("open posts", traffic.crowd().posts()::sweep);
     traffic.start(from);
-    Optional<Event.Drain> drain =
-        workload.events(Event.Drain.class).stream()
-            .filter(event -> event.nodes().contains(plan.index()))
-            .filter(event -> !late || event.restartAfter().isEmpty() || event.at() > from)
-            .findFirst();
-    if (drain.isEmpty()) {
-      finish();
-    } else if (drain.get().restartAfter().isPresent()) {
-      terminate(drain.get());
+    if (traffic.moves().end().orElse(null) instanceof Event.Drain drain) {
+      stage.clock().sleepUntil(drain.at());
+      traffic.moves().dismissClients();
+      stage.crew().stop();
+      if (drain.restartAfter().isPresent()) {
+        terminate();
+      } else {
+        leave(drain);
+      }
     } else {
-      leave(drain.get());
+      finish();
     }
   }
 
@@ -157,13 +163,10 @@ public final class LoadedNode {
   }
 
   private void leave(Event.Drain drain) throws InterruptedException {
-    stage.clock().sleepUntil(drain.at());
-    stage.crew().stop();
     CompletableFuture<Void> left = stage.node().leave();
-    RunClock.await(traffic.crowd().requests()::areAllAnswered, Duration.ofSeconds(1));
-    traffic.crowd().closeAll();
     RunClock.await(left::isDone, duration(workload.end() - drain.at()).plus(SETTLE_PATIENCE));
     stopRecording();
+    files.accept(new Result.Stopping(failures()));
     if (left.isDone()) {
       left.join();
       files.accept(new Result.Drained(stage.clock().seconds() - drain.at()));
@@ -171,13 +174,10 @@ public final class LoadedNode {
     stage.node().close();
   }
 
-  /** As in a deployment: the clients are sent elsewhere, and then the JVM gets a real SIGTERM. */
-  private void terminate(Event.Drain drain) throws IOException, InterruptedException {
-    stage.clock().sleepUntil(drain.at());
-    stage.crew().stop();
-    RunClock.await(traffic.crowd().requests()::areAllAnswered, Duration.ofSeconds(1));
-    traffic.crowd().closeAll();
+  /** As in a deployment, the JVM gets a real SIGTERM. */
+  private void terminate() throws IOException, InterruptedException {
     stopRecording();
+    files.accept(new Result.Stopping(failures()));
     new ProcessBuilder("sh", "-c", "kill -TERM " + ProcessHandle.current().pid()).start();
     Thread.sleep(SET_UP_PATIENCE); // The JVM ends once the node has drained and closed.
   }
@@ -195,7 +195,9 @@ public final class LoadedNode {
     List<String> violations = violations();
     stopRecording();
     barrier.tryPass("recorded");
-    files.accept(new Result.Finished(processes(), Sampler.liveHeapBytes(), violations));
+    long outsideHeap = Sampler.bytesOutsideHeap();
+    files.accept(
+        new Result.Finished(processes(), Sampler.liveHeapBytes(), outsideHeap, violations));
     if (plan.collect()) {
       Collector.exchange(
           stage, new Barrier(stage, barrier.nodes(), SET_UP_PATIENCE), files.all(), plan.results());
@@ -208,17 +210,27 @@ public final class LoadedNode {
     Crowd crowd = traffic.crowd();
     return stage.crew().isDone()
         && crowd.isSettled()
+        && crowd.posts().isEmpty()
         && (crowd.requests().areAllAnswered()
             || stage.clock().seconds() > workload.duration() + AFTERMATH)
         && sampler.isQuiet()
         && crowd.misinformed().findAny().isEmpty();
   }
 
+  private List<String> failures() {
+    return Stream.of(stage.crew().failures(), sampling.failures(), traffic.moves().failures())
+        .flatMap(List::stream)
+        .toList();
+  }
+
   private List<String> violations() {
-    List<String> violations = new ArrayList<>(stage.crew().failures());
-    violations.addAll(sampling.failures());
-    if (traffic.crowd().signingIn() > 0) {
-      violations.add(traffic.crowd().signingIn() + " sessions never signed in");
+    List<String> violations = new ArrayList<>(failures());
+    long outside = traffic.crowd().all().filter(client -> !client.hasSignedIn()).count();
+    if (outside > 0) {
+      violations.add(outside + " sessions never signed in");
+    }
+    if (traffic.crowd().requests().listingsInVain() >= ENOUGH_LISTINGS) {
+      violations.add("The members of a room were never listed");
     }
     List<Recorder> misinformed = traffic.crowd().misinformed().toList();
     if (!misinformed.isEmpty()) {
@@ -247,7 +259,7 @@ public final class LoadedNode {
   }
 
   private long processes() {
-    return traffic.crowd().size() + stage.chat().usersAndRooms();
+    return traffic.crowd().all().count() + stage.chat().usersAndRooms();
   }
 
   private static Duration duration(double seconds) {

@@ -19,11 +19,11 @@ final class MembershipChurn {
   /** Memberships that are out, with no request under way. Each is here at most once. */
   private final Queue<Integer> away = new ConcurrentLinkedQueue<>();
 
-  MembershipChurn(Crowd crowd, Posters posters, RandomGenerator random) {
+  MembershipChurn(Crowd crowd, Posters posters, double rate, RandomGenerator random) {
     this.crowd = crowd;
     this.posters = posters;
     this.random = random;
-    this.pool = Math.min(crowd.stage().workload().membershipChurn(), posters.share().size() / 10.0);
+    this.pool = Math.min(rate, posters.share().size() / 10.0);
   }
 
   /** One join or one leave. */

@@ -4,8 +4,6 @@ import dev.troupe.tidewire.workload.Arrivals;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.tidewire.workload.Share;
 import dev.troupe.tidewire.workload.Workload;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 
@@ -19,8 +17,6 @@ final class Posters {
    * bring them. Waking for each would cost more than the post. The wait counts as latency.
    */
   private static final double TICK = 0.0005;
-
-  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
   private final Crowd crowd;
   private final Share share;
@@ -51,27 +47,19 @@ final class Posters {
     var surges = stage.workload().events(Event.Surge.class);
     Arrivals arrivals = new Arrivals(random, share.postsPerSecond(), from, until, surges);
     Workload.Range length = stage.workload().payloadBytes();
-    ByteBuffer scratch = ByteBuffer.allocate(length.max() + Long.BYTES);
     boolean dense = share.postsPerSecond() * TICK > 2;
     for (double due; (due = arrivals.next()) < until; ) {
-      String text = text(length, random, scratch);
+      long textSeed = random.nextLong();
+      String text = Payloads.text(length, textSeed);
       int membership = share.drawPoster(random);
       for (int draw = 1; draw < DRAWS && isOut(membership); draw++) {
         membership = share.drawPoster(random);
       }
       stage.clock().sleepUntil(dense ? Math.ceil(due / TICK) * TICK : due);
-      Recorder poster = crowd.sessionOf(share.user(membership), random);
+      Recorder poster = crowd.clientOf(share.user(membership), random);
       if (poster != null && !isOut(membership)) {
-        crowd.requests().post(poster, share.room(membership), Math.round(due * 1e6), text);
+        crowd.posts().post(poster, share.room(membership), Math.round(due * 1e6), text, textSeed);
       }
     }
-  }
-
-  private static String text(Workload.Range length, RandomGenerator random, ByteBuffer scratch) {
-    int size = random.nextInt(length.min(), length.max() + 1);
-    for (int at = 0; at < size; at += Long.BYTES) {
-      scratch.putLong(at, (random.nextLong() & 63 * EACH_BYTE) + '0' * EACH_BYTE);
-    }
-    return new String(scratch.array(), 0, size, StandardCharsets.ISO_8859_1);
   }
 }

@@ -4,33 +4,37 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
+import dev.troupe.tidewire.chat.Post;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
-import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.witness.Tally;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The benchmark's client: where the service has a socket, this has a {@link Tally}. It is one, and
- * does not have one, since there are 170,000 to a node and their bytes count as the processes'.
+ * The benchmark's client, for the length of one connection: where the service has a socket, this
+ * has a {@link Tally}. It is one, and does not have one, since there are 170,000 to a node and
+ * their bytes count as the processes'. When the connection ends, the tally's state goes on to the
+ * next recorder, here or on another node, and this one is <em>retired</em>.
  */
 final class Recorder extends Tally implements Client {
-  /** Something that befell the session at a time, and that its own turn has yet to enter. */
-  private record Mark(Cause cause, long at) {}
-
   private final Crowd crowd;
-  private final short seat;
   private volatile @Nullable Pid<SessionMessage> session;
-  private volatile @Nullable Mark failure;
-  private volatile @Nullable Mark closing;
   private volatile boolean hasSignedIn;
+  private volatile boolean retired;
   private volatile short watchedSessions = -1;
+  private volatile boolean isNew = true;
 
-  Recorder(Crowd crowd, int user, int seat, boolean slow) {
-    super(crowd.stage().witness(), user, slow);
+  Recorder(Crowd crowd, int user, int device) {
+    super(crowd.stage().witness(), user, device, crowd.slowReceivers().includes(user, device));
     this.crowd = crowd;
-    this.seat = (short) seat;
   }
 
   @Override
@@ -39,72 +43,96 @@ final class Recorder extends Tally implements Client {
   }
 
   @Override
-  public void onStart(Pid<SessionMessage> started) {
+  public Optional<Map<String, Position>> positions() {
+    Map<String, Position> positions = new HashMap<>();
+    forEachPosition((room, position) -> positions.put(Ids.room(room), position));
+    return isNew ? Optional.empty() : Optional.of(positions);
+  }
+
+  @Override
+  public synchronized void onStart(Pid<SessionMessage> started) {
     session = started;
-    enterFailure();
-    if (closing != null) {
+    if (retired) {
       started.send(new Request.Close());
-    } else if (seat == 0) {
-      watchedSessions = -1;
-      crowd
-          .stage()
-          .world()
-          .watchedBy(userNumber())
-          .ifPresent(other -> send(new Request.Watch(Ids.user(other))));
+    } else if (isRecording()) {
+      signingIn();
+      if (device() == 0) {
+        watchedSessions = -1;
+        OptionalInt watched = crowd.stage().world().watchedBy(userNumber());
+        watched.ifPresent(other -> send(new Request.Watch(Ids.user(other))));
+      }
     }
   }
 
   @Override
-  public void onNotice(Notice notice) throws InterruptedException {
-    if (isSlow()) {
-      crowd.slowReceivers().delay(userNumber(), seat);
-    }
-    if (crowd.isOver()) {
-      return;
-    }
-    switch (notice) {
-      case Notice.Said said -> onSaid(said);
-      case Notice.Answer answer -> crowd.requests().onAnswer(answer);
-      case Notice.Live(var room) -> live(Ids.number(room));
-      case Notice.Gap(var room, var reason) -> gap(Ids.number(room), Causes.of(reason));
-      case Notice.Left(var room) -> left(Ids.number(room));
-      case Notice.Interrupted(var reason) -> interrupted(Causes.of(reason), now());
-      case Notice.Online(var _, int sessions) -> watchedSessions = (short) sessions;
-      case Notice.SignedIn(var rooms) -> {
-        signedIn(rooms.stream().mapToInt(Ids::number).toArray());
-        if (!hasSignedIn) {
-          hasSignedIn = true;
-          crowd.onFirstSignIn(this);
+  public void onEvent(Event<Post> event) throws InterruptedException {
+    delayIfSlow();
+    int room = Ids.number(event.topic());
+    synchronized (this) {
+      if (isRecording()) {
+        switch (event) {
+          case Event.Published<Post> published -> onPost(room, published);
+          case Event.Live<Post> live -> live(room, live.position());
+          case Event.Suspended<Post> cutOff -> suspended(room, Causes.of(cutOff.reason()));
+          case Event.Gap<Post> gap -> gap(room, gap.position(), Causes.of(gap.cause()));
         }
       }
     }
   }
 
   @Override
-  public void onClose() {
-    if (!crowd.isOver()) {
-      finish();
-      crowd.onClosed(this);
+  public void onNotice(Notice notice) throws InterruptedException {
+    delayIfSlow();
+    switch (notice) {
+      case Notice.Answer answer -> crowd.onAnswer(answer);
+      case Notice.Online(var _, int sessions) -> watchedSessions = (short) sessions;
+      case Notice.Left(var room) -> ifRecording(() -> left(Ids.number(room)));
+      case Notice.Interrupted(var reason) -> ifRecording(() -> interrupted(Causes.of(reason)));
+      case Notice.SignedIn(var rooms) -> ifRecording(() -> onSignedIn(rooms));
     }
   }
 
   @Override
+  public void onDismissed() {
+    crowd.onDismissed(this);
+  }
+
+  @Override
   public void onFailure(Reason reason, boolean restarting) {
-    if (failure == null) {
-      failure = new Mark(Causes.of(reason), now());
-    }
+    ifRecording(() -> interrupted(Causes.of(reason)));
     if (!restarting) {
-      crowd.reopenLater(this);
+      crowd.reconnectLater(this);
     }
   }
 
   @Override
   public String toString() {
-    return user() + "/" + seat;
+    return user() + "/" + device();
   }
 
-  int seatNumber() {
-    return seat;
+  /** This client has been connected before, on another node. */
+  void resume(long[] slots, long displacedAt) {
+    isNew = false;
+    restore(slots, displacedAt);
+  }
+
+  /** Retires this recorder, and returns that of the client's next connection. */
+  synchronized Recorder succeed() {
+    Recorder successor = new Recorder(crowd, userNumber(), device());
+    successor.isNew = isNew;
+    handOverTo(successor);
+    retired = true;
+    return successor;
+  }
+
+  /** Retires this recorder, since its client goes on on another node. */
+  synchronized void depart() {
+    retired = true;
+    clear();
+  }
+
+  boolean isRetired() {
+    return retired;
   }
 
   boolean hasSignedIn() {
@@ -116,6 +144,11 @@ final class Recorder extends Tally implements Client {
     return watchedSessions;
   }
 
+  /** The session to post through, unless the client is still signing in to that room. */
+  @Nullable Pid<SessionMessage> sessionFor(int room) {
+    return hasSignedIn && !isSigningInTo(room) ? session : null;
+  }
+
   Pid<SessionMessage> session() {
     return Objects.requireNonNull(session, "The session has not started");
   }
@@ -124,38 +157,40 @@ final class Recorder extends Tally implements Client {
     session().send(request);
   }
 
-  /** Nothing is owed from now on, however long the session takes to get to it. */
+  /** Ends the session of a retired recorder. One that has yet to start ends by itself. */
   void close() {
-    closing = new Mark(Cause.CLOSED, now());
     if (session != null) {
       send(new Request.Close());
     }
   }
 
-  /** Enters all that is open. The session must have no more turns. */
-  void finish() {
-    enterFailure();
-    Mark end = Objects.requireNonNullElse(closing, new Mark(Cause.FINISHED, now()));
-    end(end.cause, end.at);
-  }
-
-  private void onSaid(Notice.Said said) {
-    int room = Ids.number(said.room());
-    said(room, said.number(), said.author(), said.text(), said.tag());
-    if (seat == 0 && closing == null) {
-      crowd.stage().witness().countHop(room, said.tag()); // From the room to this session's user.
+  private void onPost(int room, Event.Published<Post> published) {
+    Post post = published.message();
+    said(room, published.position(), post.author(), post.text(), post.tag());
+    if (device() == 0) {
+      crowd.stage().witness().countHop(room, post.tag()); // From the room to this client's user.
     }
   }
 
-  private void enterFailure() {
-    Mark failed = failure;
-    if (failed != null) {
-      failure = null;
-      interrupted(failed.cause, failed.at);
+  private void onSignedIn(List<String> rooms) {
+    signedIn(rooms.stream().mapToInt(Ids::number).toArray());
+    isNew = false;
+    hasSignedIn = true;
+  }
+
+  private void delayIfSlow() throws InterruptedException {
+    if (isSlow()) {
+      crowd.slowReceivers().delay(userNumber(), device());
     }
   }
 
-  private long now() {
-    return crowd.stage().clock().micros();
+  private synchronized void ifRecording(Runnable entry) {
+    if (isRecording()) {
+      entry.run();
+    }
+  }
+
+  private boolean isRecording() {
+    return !retired && !crowd.isOver();
   }
 }

@@ -15,6 +15,8 @@ public final class RunClock {
   /** Until the start is known, it is always long before the warm-up. */
   private volatile long originNanos = System.nanoTime() + Duration.ofDays(1).toNanos();
 
+  private volatile long startMillis;
+
   /** Sets when a warm-up of so many seconds begins. */
   public void set(Instant start, double warmup) {
     // Each reading is too late by however long the thread was held up, so take the earliest.
@@ -23,6 +25,7 @@ public final class RunClock {
       Instant wall = Instant.now();
       origin = Math.min(origin, System.nanoTime() + Duration.between(wall, start).toNanos());
     }
+    startMillis = start.toEpochMilli();
     originNanos = origin + Math.round(warmup * 1e9);
   }
 
@@ -40,6 +43,11 @@ public final class RunClock {
         throw new InterruptedException();
       }
     }
+  }
+
+  /** When the warm-up began, in Unix time. It is the same on all nodes, so it names the run. */
+  long startMillis() {
+    return startMillis;
   }
 
   long micros() {

@@ -2,17 +2,16 @@ package dev.troupe.tidewire.load;
 
 import dev.troupe.state.StateMetrics;
 import dev.troupe.tidewire.report.Result;
+import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import dev.troupe.tidewire.witness.Witness;
-import java.io.IOException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -22,16 +21,20 @@ final class Sampler {
   private static final double MB = 1 << 20;
 
   private final Stage stage;
-  private final Requests requests;
+  private final OpenPosts posts;
+  private final Cores cores = new Cores();
+  private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Consumer<Result> results;
   private Duration cpuSoFar = Duration.ZERO;
   private StateMetrics afterWarmup;
+  private long overflowsSoFar;
   private int second;
   private volatile int lastBusySecond = Integer.MIN_VALUE;
 
-  Sampler(Stage stage, Requests requests, Consumer<Result> results) {
+  Sampler(Stage stage, OpenPosts posts, Consumer<Result> results) {
     this.stage = stage;
-    this.requests = requests;
+    this.posts = posts;
+    stage.node().metrics().bindTo(meters);
     this.results = results;
     this.afterWarmup = stage.node().state().metrics();
   }
@@ -42,11 +45,20 @@ final class Sampler {
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
+  /**
+   * What is resident beyond the heap's reservation: the store, direct buffers and the JVM itself.
+   */
+  static long bytesOutsideHeap() {
+    long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getCommitted();
+    return Math.max(0, residentBytes() - heap);
+  }
+
   /** Runs until it is interrupted, and then takes a last sample. */
   void run(double from) throws InterruptedException {
     second = (int) Math.floor(from);
     stage.clock().sleepUntil(from);
     cpuSoFar = cpu();
+    cores.busyShare();
     try {
       while (true) {
         for (int flush = 1; flush <= FLUSHES_PER_SECOND; flush++) {
@@ -69,11 +81,8 @@ final class Sampler {
 
   private void sample() {
     Witness witness = stage.witness();
-    Map<Series, String> latencies = new EnumMap<>(Series.class);
-    witness
-        .latencies()
-        .drain()
-        .forEach((series, each) -> latencies.put(series, Result.Sample.encode(each)));
+    Latencies.Drained drained = witness.latencies().drain();
+    Map<Series, String> latencies = Result.Sample.encode(drained.series());
     long untimed = witness.drainUntimed();
     if (!latencies.isEmpty() || untimed > 0) {
       lastBusySecond = second;
@@ -82,14 +91,24 @@ final class Sampler {
         new Result.Sample(
             second,
             latencies,
+            Result.Sample.encode(drained.hotRooms()),
             untimed,
+            witness.drainReplayed(),
             witness.drainLocalHops(),
             witness.drainCrossingHops(),
-            requests.drainFailedPosts(),
+            posts.drainSetbacks(),
+            drainOverflows(),
             usage(),
             witness.breaks().totals(),
             stateTotals()));
     second++;
+  }
+
+  /** A room or a user that overflows restarts in place, which no client can see. */
+  private long drainOverflows() {
+    long before = overflowsSoFar;
+    overflowsSoFar = Math.round(meters.get("troupe.mailbox.overflows").functionCounter().count());
+    return overflowsSoFar - before;
   }
 
   private Result.StateTotals stateTotals() {
@@ -113,7 +132,7 @@ final class Sampler {
       heap += pool.getType() == MemoryType.HEAP && usage != null ? usage.getUsed() : 0;
     }
     return new Result.Usage(
-        cpuSoFar.minus(before).toNanos() / 1e9, residentBytes() / MB, heap / MB);
+        cpuSoFar.minus(before).toNanos() / 1e9, cores.busyShare(), residentBytes() / MB, heap / MB);
   }
 
   private static Duration cpu() {
@@ -121,13 +140,9 @@ final class Sampler {
   }
 
   private static long residentBytes() {
-    try {
-      return Files.readAllLines(Path.of("/proc/self/status")).stream()
-          .filter(line -> line.startsWith("VmRSS:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
-          .sum();
-    } catch (IOException _) {
-      return 0; // Not Linux.
-    }
+    return Cores.lines("/proc/self/status").stream()
+        .filter(line -> line.startsWith("VmRSS:"))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        .sum();
   }
 }

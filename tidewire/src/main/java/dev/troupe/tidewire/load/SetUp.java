@@ -4,11 +4,7 @@ import dev.troupe.names.Placement;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.workload.Share;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +13,6 @@ import org.slf4j.LoggerFactory;
 record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private static final Logger LOG = LoggerFactory.getLogger(SetUp.class);
   private static final Duration PATIENCE = Duration.ofMinutes(3);
-  private static final int ROOMS_PER_WRITE = 10_000;
 
   /** Millions of sessions at once would announce more presence than a node lets be in flight. */
   private static final int USERS_PER_WAVE = 20_000;
@@ -36,7 +31,9 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     Crowd crowd = traffic.crowd();
     int[] users = traffic.residents().users();
     for (int from = 0; from < users.length; from += USERS_PER_WAVE) {
-      await("a wave of sessions to sign in", () -> crowd.signingIn() + writesInFlight() < LULL);
+      await(
+          "a wave of sessions to sign in",
+          () -> stage.witness().waiting() + writesInFlight() < LULL);
       crowd.admit(Arrays.copyOfRange(users, from, Math.min(users.length, from + USERS_PER_WAVE)));
     }
     LOG.info("Sessions are open");
@@ -51,20 +48,11 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
 
   private void saveMemberships() throws InterruptedException {
     Share share = traffic.residents().posters().share();
-    Map<Integer, List<String>> roomsOfUser = new HashMap<>();
-    for (int membership = 0; membership < share.size(); membership++) {
-      roomsOfUser
-          .computeIfAbsent(share.user(membership), _ -> new ArrayList<>())
-          .add(Ids.room(share.room(membership)));
-    }
     Window window = new Window("Saving memberships");
-    for (var user : roomsOfUser.entrySet()) {
-      List<String> rooms = user.getValue();
-      for (int from = 0; from < rooms.size(); from += ROOMS_PER_WRITE) {
-        List<String> some = rooms.subList(from, Math.min(rooms.size(), from + ROOMS_PER_WRITE));
-        window.run(
-            () -> stage.chat().roomsOf(Ids.user(user.getKey())).addAll(some).retrying(PATIENCE));
-      }
+    for (int membership = 0; membership < share.size(); membership++) {
+      String user = Ids.user(share.user(membership));
+      String room = Ids.room(share.room(membership));
+      window.run(() -> stage.chat().enroll(user, room).retrying(PATIENCE));
     }
     window.finish();
     LOG.info("{} memberships are saved", share.size());
@@ -95,8 +83,8 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
   private void await(String what, BooleanSupplier condition) throws InterruptedException {
     if (!RunClock.await(condition, PATIENCE)) {
       throw new IllegalStateException(
-          "Waited %s for %s: %d sessions have not signed in, and %d rooms of sessions are not live"
-              .formatted(PATIENCE, what, traffic.crowd().signingIn(), stage.witness().waiting()));
+          "Waited %s for %s: %d clients are not live in all their rooms"
+              .formatted(PATIENCE, what, stage.witness().waiting()));
     }
   }
 }

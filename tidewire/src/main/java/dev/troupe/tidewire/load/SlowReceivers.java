@@ -21,18 +21,19 @@ final class SlowReceivers {
             .toList();
   }
 
-  boolean includes(int user, int seat) {
-    return spells.stream()
-        .anyMatch(spell -> spell.sessions.contains(Popularity.session(user, seat)));
+  boolean includes(int user, int device) {
+    return !spells.isEmpty()
+        && spells.stream()
+            .anyMatch(spell -> spell.sessions.contains(Popularity.session(user, device)));
   }
 
   /** Blocks for as long as this session is to take over a message at present. */
-  void delay(int user, int seat) throws InterruptedException {
+  void delay(int user, int device) throws InterruptedException {
     double now = stage.clock().seconds();
     for (Spell spell : spells) {
       if (spell.event.covers(now)
           && now < stage.workload().duration()
-          && spell.sessions.contains(Popularity.session(user, seat))) {
+          && spell.sessions.contains(Popularity.session(user, device))) {
         Thread.sleep(Duration.ofNanos(Math.round(spell.event.handleMillis() * 1e6)));
       }
     }

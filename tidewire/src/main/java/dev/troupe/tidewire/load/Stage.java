@@ -7,6 +7,7 @@ import dev.troupe.tidewire.witness.Witness;
 import dev.troupe.tidewire.workload.Draw;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.World;
+import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 
 /** What all parts of one node's load work with. */
@@ -18,7 +19,8 @@ record Stage(
     RunClock clock,
     LedgerWriter ledger,
     Witness witness,
-    Crew crew) {
+    Crew crew,
+    Path clientsFolder) {
   Workload workload() {
     return world.workload();
   }

@@ -4,9 +4,10 @@ import dev.troupe.names.Placement;
 import dev.troupe.tidewire.workload.Arrivals;
 import dev.troupe.tidewire.workload.Draw;
 import dev.troupe.tidewire.workload.Event;
-import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.Popularity;
+import dev.troupe.tidewire.workload.Share;
 import dev.troupe.tidewire.workload.Workload;
+import dev.troupe.tidewire.workload.World;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,41 +16,43 @@ import java.util.stream.IntStream;
 
 /** All that this node's clients do during a run, and the events that nodes carry out themselves. */
 final class Traffic {
-  /** How long clients take to notice that their node is dead. */
-  private static final double RECONNECT_AFTER = 3;
+  /** Sign-ins are timed in every run, so a node has at least so many a second. */
+  private static final double LEAST_SESSION_CHURN = 5;
+
+  /** How often a second one of a node's clients asks for the members of a room. */
+  private static final double LISTINGS = 2;
 
   private final Stage stage;
   private final Workload workload;
   private final Crowd crowd;
   private final Cohort residents;
-  private final Map<Event.Fault, Cohort> refugees = new LinkedHashMap<>();
+  private final Moves moves;
+  private final Map<Integer, Cohort> displaced = new LinkedHashMap<>();
 
   /**
    * Works out the shares of a node that starts at {@code now}, so that nothing is left for later.
    */
-  Traffic(Stage stage, double now) {
+  Traffic(Stage stage, double now, boolean isFounder, boolean oneMachine) {
     this.stage = stage;
     this.workload = stage.workload();
     Popularity popularity = new Popularity(stage.world());
     crowd = new Crowd(stage, new SlowReceivers(stage, popularity));
-    Hosting hosting = new Hosting(stage.world());
-    int here = stage.index();
-    int past = hosting.movesBy(now);
-    residents = new Cohort(crowd, popularity, 0, user -> hosting.host(user, past) == here);
-    for (int i = past; i < hosting.moves().size(); i++) {
-      int move = i;
-      Event.Fault fault = hosting.moves().get(move).fault();
-      if (fault.nodes().contains(here)) {
-        break;
-      }
-      refugees.put(
-          fault,
-          new Cohort(
-              crowd,
-              popularity,
-              move + 1,
-              user -> hosting.host(user, move + 1) == here && hosting.host(user, move) != here));
-    }
+    moves = new Moves(crowd, now, oneMachine);
+    World world = stage.world();
+    residents =
+        new Cohort(crowd, popularity, 0, user -> isFounder && world.home(user) == stage.index());
+    moves
+        .inbound()
+        .forEach(
+            move ->
+                displaced.put(
+                    move,
+                    new Cohort(crowd, popularity, move + 1, user -> moves.brings(move, user))));
+    displaced.values().removeIf(cohort -> cohort.users().length == 0);
+  }
+
+  Moves moves() {
+    return moves;
   }
 
   Crowd crowd() {
@@ -62,10 +65,11 @@ final class Traffic {
 
   /** Starts everything that is due from that time on. */
   void start(double from) {
-    residents.startPosting(from);
-    refugees.forEach(
-        (fault, cohort) -> stage.crew().start("refugees", () -> takeIn(fault, cohort)));
-    startChurn(from);
+    moves.start();
+    start(residents, from);
+    displaced.forEach(
+        (move, cohort) -> start(cohort, Math.max(from, moves.expect(move, cohort.users()))));
+    startSessionChurn(from);
     for (int i = 0; i < workload.events().size(); i++) {
       startEvent(workload.events().get(i), i, from);
     }
@@ -77,36 +81,44 @@ final class Traffic {
     }
   }
 
-  private void takeIn(Event.Fault fault, Cohort cohort) throws InterruptedException {
-    double at = fault.at() + (fault instanceof Event.Kill ? RECONNECT_AFTER : 0);
-    stage.clock().sleepUntil(at);
-    cohort.startPosting(at);
-    crowd.admit(cohort.users());
+  /** A cohort has its share of a node's rates, so that those of the cluster stay as they were. */
+  private void start(Cohort cohort, double from) {
+    Share share = cohort.posters().share();
+    double part = (double) cohort.users().length / workload.usersPerNode();
+    cohort.startPosting(from);
+    RandomGenerator members = stage.random(Draw.MEMBERSHIP_CHURN, cohort.number());
+    double rate = workload.membershipChurn() * part;
+    MembershipChurn churn = new MembershipChurn(crowd, cohort.posters(), rate, members);
+    repeat("membership churn", members, rate, from, workload.duration(), churn::step);
+    RandomGenerator random = stage.random(Draw.LISTINGS, cohort.number());
+    Runnable list =
+        () -> {
+          int membership = random.nextInt(share.size());
+          Recorder member = crowd.sessionOf(share.user(membership), random);
+          if (member != null) {
+            crowd.requests().listMembers(member, share.room(membership));
+          }
+        };
+    repeat(
+        "listings",
+        random,
+        share.size() == 0 ? 0 : LISTINGS * part,
+        from,
+        workload.duration(),
+        list);
   }
 
-  private void startChurn(double from) {
-    RandomGenerator sessions = stage.random(Draw.SESSION_CHURN, 0);
-    repeat(
-        "session churn",
-        sessions,
-        workload.sessionChurn(),
-        from,
-        workload.duration(),
+  private void startSessionChurn(double from) {
+    RandomGenerator random = stage.random(Draw.SESSION_CHURN, 0);
+    double rate = Math.max(LEAST_SESSION_CHURN, workload.sessionChurn());
+    Runnable reconnect =
         () -> {
-          Recorder old = crowd.anySession(sessions);
-          if (old != null) {
-            crowd.replace(old);
+          Recorder old = crowd.anySession(random);
+          if (old != null && !moves.isDraining()) {
+            crowd.reconnect(old);
           }
-        });
-    RandomGenerator members = stage.random(Draw.MEMBERSHIP_CHURN, 0);
-    MembershipChurn churn = new MembershipChurn(crowd, residents.posters(), members);
-    repeat(
-        "membership churn",
-        members,
-        workload.membershipChurn(),
-        from,
-        workload.duration(),
-        churn::step);
+        };
+    repeat("session churn", random, rate, from, workload.duration(), reconnect);
   }
 
   private void startEvent(Event event, int number, double now) {

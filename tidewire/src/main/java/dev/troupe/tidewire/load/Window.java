@@ -7,10 +7,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs many asynchronous steps, a bounded number at a time. Each gets a few attempts. */
+/** Runs many asynchronous steps, a bounded number at a time. A step that fails is tried again. */
 final class Window {
   private static final int WIDTH = 4096;
-  private static final int ATTEMPTS = 30;
+  private static final int ATTEMPTS = 150;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   private final String what;

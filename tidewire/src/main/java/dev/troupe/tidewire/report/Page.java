@@ -42,13 +42,19 @@ record Page(Run run, JsonNode report) {
         + figure("/messages_per_node_s", "messages a node a second")
         + figure("/deliveries", "deliveries checked")
         + figure("/lost", "lost")
-        + figure("/signalled", "signalled")
+        + figure("/missed", "missed")
+        + figure("/replayed", "replayed")
+        + figure("/gaps", "gaps")
+        + figure("/failed", "posts failed")
         + figure("/refused", "posts refused")
+        + figure("/sign_in_p99_ms", "sign-in p99, ms")
         + figure("/cpu_cores_per_node", "cores a node")
         + figure("/heap_bytes_per_process", "heap bytes a process")
+        + figure("/outside_heap_mb_per_node", "MB a node outside the heap")
         + figure("/worst_second_p99_ms", "bystander p99 in the worst second, ms")
         + figure("/last_signal_s", "last signal, s")
         + figure("/recovery_s", "recovery, s")
+        + figure("/sessions_back_s", "sessions back, s")
         + figure("/converged_s", "converged, s");
   }
 
@@ -81,7 +87,7 @@ record Page(Run run, JsonNode report) {
                 .line("p50", second -> Totals.millis(second.timed(), 50)),
             new Chart("Throughput of the cluster, a second", false, run.bySecond)
                 .line("deliveries", Totals::allDeliveries)
-                .line("posts refused or unconfirmed", Totals::failedPosts),
+                .line("posts refused or unconfirmed", Totals::setbacks),
             new Chart("Memory of a node, MB", false, run.bySecond)
                 .line("resident, mean", Totals::residentMb)
                 .line("resident, largest", Totals::mostResidentMb)

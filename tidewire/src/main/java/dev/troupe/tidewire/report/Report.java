@@ -3,8 +3,10 @@ package dev.troupe.tidewire.report;
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Findings.Timing;
 import dev.troupe.tidewire.witness.Breaks;
+import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Impact;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,13 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -29,7 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
  * docs/benchmark.md}.
  */
 public final class Report {
-  private static final double CAPACITY_P99_MILLIS = 10;
+  private static final double SIGN_IN_P99_MILLIS = 100;
+  private static final double LEAST_SHARE_OF_POSTS = 0.99;
 
   private final Run run;
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -43,13 +49,9 @@ public final class Report {
     addResources();
     addCalm();
     addFaults();
-    json.put(
-        "within_capacity",
-        passed()
-            && Totals.millis(run.whole.latency(Totals.MEASURED), 99) <= CAPACITY_P99_MILLIS
-            && count(Count.REFUSED) + count(Count.UNCONFIRMED) + count(Count.SIGNALLED) == 0);
-    violations.forEach(json.putArray("violations")::add);
-    json.put("passed", passed());
+    addHotRooms();
+    json.put("above_capacity_in_calm", run.circumstances.aboveCapacity());
+    conclude();
   }
 
   /**
@@ -59,6 +61,41 @@ public final class Report {
    */
   public static Report of(List<Path> folders, Duration skew) throws IOException {
     return new Report(new Run(folders, skew));
+  }
+
+  /**
+   * Fails the run if it has accepted fewer posts than an earlier run of the same workload, less 1%.
+   * Otherwise a version could improve every figure by refusing posts.
+   */
+  public void compareWith(JsonNode earlierReport) {
+    long before = earlierReport.required("posts").longValue();
+    json.put("baseline_posts", before);
+    if (count(Count.ACCEPTED) < before * LEAST_SHARE_OF_POSTS) {
+      violations.add(
+          "Only %d posts were accepted, against the baseline's %d"
+              .formatted(count(Count.ACCEPTED), before));
+    }
+    conclude();
+  }
+
+  /** Adds the figures of a run without the events, to set "as in calm" against. */
+  public void addControl(Report control) {
+    json.set(
+        "control",
+        control
+            .json
+            .deepCopy()
+            .retain(
+                "posts",
+                "latency_ms",
+                "bystander_p99_ms",
+                "worst_second_p99_ms",
+                "sign_in_p99_ms",
+                "write_p99_ms",
+                "cpu_cores_per_node",
+                "passed"));
+    control.violations.forEach(violation -> violations.add("In the control: " + violation));
+    conclude();
   }
 
   /** Whether nothing was lost, duplicated or reordered and no promise was broken. */
@@ -78,6 +115,31 @@ public final class Report {
     return Files.writeString(folder.resolve("report.html"), new Page(run, json).html());
   }
 
+  private void conclude() {
+    Double p99 = p99(run.whole, Totals.MEASURED);
+    Double signIn = p99(run.whole, EnumSet.of(Series.CALM_SIGN_IN));
+    long trouble = count(Count.REFUSED) + count(Count.UNCONFIRMED) + count(Count.FAILED) + missed();
+    json.remove(List.of("within_capacity", "violations", "passed"));
+    json.put(
+        "within_capacity",
+        passed()
+            && p99 != null
+            && p99 <= Run.CAPACITY_P99_MILLIS
+            && signIn != null
+            && signIn <= SIGN_IN_P99_MILLIS
+            && trouble + count(Count.GAPS) == 0);
+    violations.forEach(json.putArray("violations")::add);
+    json.put("passed", passed());
+  }
+
+  private long lost() {
+    return count(Count.LOST) + breaks(Breaks.Totals::lost);
+  }
+
+  private long missed() {
+    return lost() + count(Count.SIGNALLED) + count(Count.UNPROMISED);
+  }
+
   private void addTraffic() {
     long messages = run.whole.messages();
     json.put("system", "troupe")
@@ -93,13 +155,29 @@ public final class Report {
   }
 
   private void addChecks() {
-    json.put("lost", count(Count.LOST) + breaks(Breaks.Totals::lost))
+    json.put("lost", lost())
         .put("duplicated", count(Count.DUPLICATED) + breaks(Breaks.Totals::duplicated))
         .put("reordered", count(Count.REORDERED) + breaks(Breaks.Totals::reordered))
         .put("corrupted", breaks(Breaks.Totals::corrupted))
         .put("signalled", count(Count.SIGNALLED))
+        .put("missed", missed())
+        .put("unaudited", count(Count.UNAUDITED))
+        .put("replayed", run.whole.replayed())
+        .put("gaps", count(Count.GAPS))
+        .put("suspensions", count(Count.SUSPENSIONS))
         .put("refused", count(Count.REFUSED))
-        .put("unconfirmed", count(Count.UNCONFIRMED));
+        .put("unconfirmed", count(Count.UNCONFIRMED))
+        .put("failed", count(Count.FAILED))
+        .put("slow_posters_refused", count(Count.SLOW_POSTERS_REFUSED))
+        .put("bystanders_refused", count(Count.BYSTANDERS_REFUSED))
+        .put("bystanders_failed", count(Count.BYSTANDERS_FAILED))
+        .put("overflows", run.whole.overflows());
+    if (!run.unexplainedOverflows().isEmpty()) {
+      violations.add(
+          "No event or overload explains a mailbox's overflow in the seconds "
+              + run.unexplainedOverflows());
+    }
+    run.lastOfEach(Result.Stopping.class).forEach(end -> violations.addAll(end.failures()));
     run.lastOfEach(Result.Sample.class).stream()
         .flatMap(sample -> sample.breaks().examples().stream())
         .limit(5)
@@ -119,29 +197,23 @@ public final class Report {
 
   private void addLatency() {
     json.set("latency_ms", percentiles(run.whole.latency(Totals.MEASURED)));
-    json.put(
-        "worst_node_p99_ms",
-        run.byNode.values().stream()
-            .mapToDouble(node -> p99(node, Totals.MEASURED))
-            .max()
-            .orElse(0));
+    json.put("worst_node_p99_ms", worstP99(run.byNode.values(), Totals.MEASURED));
     ObjectNode bySize = json.putObject("p99_ms_by_room_size");
-    for (Series series : EnumSet.range(Series.BELOW_10, Series.HOT)) {
-      Histogram latency = run.whole.latency(EnumSet.of(series, series.affected()));
-      if (latency.getTotalCount() > 0) {
-        bySize.put(series.name().toLowerCase(Locale.ROOT), Totals.millis(latency, 99));
-      }
+    for (Series series : EnumSet.range(Series.BELOW_10, Series.FROM_1000)) {
+      Double p99 = p99(run.whole, EnumSet.of(series, series.affected()));
+      bySize.put(series.name().toLowerCase(Locale.ROOT), p99);
     }
+    bySize.put("hot", p99(run.whole, EnumSet.of(Series.HOT)));
     if (run.hasSeparateClocks()) {
-      json.set("round_trip_ms", percentiles(run.whole.latency(EnumSet.of(Series.ROUND_TRIP))));
+      json.set("round_trip_ms", percentiles(run.whole.latency(Totals.ROUND_TRIPS)));
     }
-    json.put("bystander_p99_ms", p99(run.whole, Totals.BYSTANDERS));
-    json.put(
-        "worst_second_p99_ms",
-        run.bySecond.subMap(0, (int) Math.ceil(run.workload.duration())).values().stream()
-            .mapToDouble(second -> p99(second, Totals.BYSTANDERS))
-            .max()
-            .orElse(0));
+    json.set("replay_ms", percentiles(run.whole.latency(EnumSet.of(Series.REPLAYED))));
+    json.put("sign_in_p99_ms", p99(run.whole, Totals.SIGN_INS))
+        .put("calm_sign_in_p99_ms", p99(run.whole, EnumSet.of(Series.CALM_SIGN_IN)))
+        .put("bystander_p99_ms", p99(run.whole, Totals.BYSTANDERS))
+        .put(
+            "worst_second_p99_ms",
+            worstP99(seconds(0, run.workload.duration()), Totals.BYSTANDERS));
   }
 
   private void addResources() {
@@ -152,6 +224,11 @@ public final class Report {
             "heap_bytes_per_process",
             sum(Result.Finished.class, Result.Finished::liveHeapBytes)
                 / Math.max(1, sum(Result.Finished.class, Result.Finished::processes)))
+        .put(
+            "outside_heap_mb_per_node",
+            sum(Result.Finished.class, Result.Finished::bytesOutsideHeap)
+                    / Math.max(1, run.lastOfEach(Result.Finished.class).size())
+                >> 20)
         .put(
             "setup_s",
             round(
@@ -176,8 +253,8 @@ public final class Report {
 
   /** The seconds before the first event, which the figures for a whole run would bury. */
   private void addCalm() {
-    double until = run.workload.events().stream().mapToDouble(Event::at).min().orElse(0);
-    if (until < 2) {
+    double until = run.workload.calmUntil();
+    if (run.workload.events().isEmpty() || until < 2) {
       return;
     }
     Totals calm = new Totals();
@@ -188,7 +265,7 @@ public final class Report {
     ObjectNode entry = json.putObject("calm");
     entry.set("latency_ms", percentiles(calm.latency(Totals.MEASURED)));
     if (run.hasSeparateClocks()) {
-      entry.set("round_trip_ms", percentiles(calm.latency(EnumSet.of(Series.ROUND_TRIP))));
+      entry.set("round_trip_ms", percentiles(calm.latency(Totals.ROUND_TRIPS)));
     }
     entry
         .put("cpu_cores_per_node", round(calm.cores()))
@@ -206,7 +283,9 @@ public final class Report {
             Timing.RECOVERY, "recovery_s",
             Timing.SESSIONS_BACK, "sessions_back_s",
             Timing.CONVERGED, "converged_s");
-    EnumSet.allOf(Timing.class).forEach(timing -> json.putNull(fields.get(timing)));
+    Set<Timing> timings = EnumSet.copyOf(fields.keySet());
+    timings.forEach(timing -> json.putNull(fields.get(timing)));
+    json.put("secondary_signals", count(Count.SECONDARY_SIGNALS));
     json.put("merge_bytes", sum(Result.Sample.class, last -> last.state().mergeBytes()))
         .put("written_bytes", sum(Result.Sample.class, last -> last.state().writtenBytes()));
     run.lastOfEach(Result.Drained.class).stream()
@@ -216,7 +295,9 @@ public final class Report {
     ArrayNode faults = json.putArray("faults");
     for (Event fault : run.workload.events(Event.Fault.class)) {
       ObjectNode entry = faults.addObject().put("kind", fault.kind()).put("at_s", fault.at());
-      for (Timing timing : Timing.values()) {
+      Collection<Totals> felt = seconds(fault.at(), Impact.feltUntil(fault));
+      entry.put("worst_second_p99_ms", worstP99(felt, Totals.BYSTANDERS));
+      for (Timing timing : timings) {
         String field = fields.get(timing);
         run.findings
             .timing(fault, timing)
@@ -228,6 +309,29 @@ public final class Report {
                 });
       }
     }
+  }
+
+  private void addHotRooms() {
+    List<Event.HotRoom> events = run.workload.events(Event.HotRoom.class);
+    for (int number = 0; number < events.size(); number++) {
+      Event.HotRoom event = events.get(number);
+      Histogram others = Latencies.histogram();
+      seconds(event.at(), event.until()).forEach(it -> others.add(it.latency(Totals.BYSTANDERS)));
+      json.withArrayProperty("hot_rooms")
+          .addObject()
+          .put("at_s", event.at())
+          .put("members", event.members())
+          .put(
+              "joined_s", run.findings.timing(event, Timing.JOINED).map(Report::round).orElse(null))
+          .put("timed_deliveries", run.whole.hotRoom(number).getTotalCount())
+          .put("bystander_p99_ms", Totals.millisOrNull(others, 99))
+          .put("p99_ms", Totals.millisOrNull(run.whole.hotRoom(number), 99));
+    }
+  }
+
+  private Collection<Totals> seconds(double from, double until) {
+    int end = (int) Math.ceil(Math.min(until, run.workload.duration()));
+    return run.bySecond.subMap((int) from, end).values();
   }
 
   private long count(Count what) {
@@ -242,17 +346,24 @@ public final class Report {
     return run.lastOfEach(kind).stream().mapToLong(figure).sum();
   }
 
-  private static double p99(Totals totals, Set<Series> series) {
-    return Totals.millis(totals.latency(series), 99);
+  private static @Nullable Double p99(Totals totals, Set<Series> series) {
+    return Totals.millisOrNull(totals.latency(series), 99);
+  }
+
+  private static @Nullable Double worstP99(Collection<Totals> parts, Set<Series> series) {
+    return parts.stream()
+        .flatMap(part -> Stream.ofNullable(p99(part, series)))
+        .max(Double::compare)
+        .orElse(null);
   }
 
   private static ObjectNode percentiles(Histogram latency) {
     return JsonNodeFactory.instance
         .objectNode()
-        .put("p50", Totals.millis(latency, 50))
-        .put("p99", Totals.millis(latency, 99))
-        .put("p999", Totals.millis(latency, 99.9))
-        .put("max", Totals.millis(latency, 100));
+        .put("p50", Totals.millisOrNull(latency, 50))
+        .put("p99", Totals.millisOrNull(latency, 99))
+        .put("p999", Totals.millisOrNull(latency, 99.9))
+        .put("max", Totals.millisOrNull(latency, 100));
   }
 
   private static double round(double value) {

@@ -2,7 +2,6 @@ package dev.troupe.tidewire.report;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.troupe.tidewire.witness.Breaks;
-import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -10,6 +9,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.json.JsonMapper;
@@ -34,44 +34,55 @@ public sealed interface Result {
    * What happened in the second that begins at {@code second}.
    *
    * @param latencies encoded histograms
+   * @param hotRooms the same for each hot room, by its place among them
+   * @param setbacks posts whose first answer was not an acceptance
+   * @param overflows of any mailbox on the node
    * @param breaks totals since the node started
    * @param state totals since the warm-up ended
    */
   record Sample(
       int second,
       Map<Series, String> latencies,
+      Map<Integer, String> hotRooms,
       long untimed,
+      long replayed,
       long localHops,
       long crossingHops,
-      long failedPosts,
+      long setbacks,
+      long overflows,
       Usage usage,
       Breaks.Totals breaks,
       StateTotals state)
       implements Result {
-    /** The text for one of the {@link #latencies}. */
-    public static String encode(Histogram histogram) {
+    /** The texts for the {@link #latencies} or the {@link #hotRooms}. */
+    public static <K> Map<K, String> encode(Map<K, Histogram> histograms) {
+      Map<K, String> encoded = new TreeMap<>();
+      histograms.forEach((key, histogram) -> encoded.put(key, encode(histogram)));
+      return encoded;
+    }
+
+    private static String encode(Histogram histogram) {
       ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
       int length = histogram.encodeIntoCompressedByteBuffer(buffer);
       return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
     }
 
-    /** One series, which may be empty. */
-    public Histogram latency(Series series) {
-      Histogram histogram = Latencies.histogram();
-      if (latencies.containsKey(series)) {
-        ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(latencies.get(series)));
-        try {
-          histogram.add(Histogram.decodeFromCompressedByteBuffer(bytes, 0));
-        } catch (DataFormatException e) {
-          throw new IllegalArgumentException("A result file holds a damaged histogram", e);
-        }
+    static Histogram decode(String text) {
+      try {
+        ByteBuffer bytes = ByteBuffer.wrap(Base64.getDecoder().decode(text));
+        return Histogram.decodeFromCompressedByteBuffer(bytes, 0);
+      } catch (DataFormatException e) {
+        throw new IllegalArgumentException("A result file holds a damaged histogram", e);
       }
-      return histogram;
     }
   }
 
-  /** The operating system's view of a node. */
-  record Usage(double cpuSeconds, double residentMb, double heapMb) {}
+  /**
+   * The operating system's view of a node.
+   *
+   * @param busyShare of its cores' time, whoever used it
+   */
+  record Usage(double cpuSeconds, double busyShare, double residentMb, double heapMb) {}
 
   /** Figures that only the store itself has. No verdict rests on them. */
   record StateTotals(long writesAcknowledged, long writtenBytes, long mergeBytes) {}
@@ -79,11 +90,16 @@ public sealed interface Result {
   /** The node has lost its connection to another. */
   record NodeDown(double at, int node) implements Result {}
 
+  /** A drained node has sent its clients away. These parts of its load had failed. */
+  record Stopping(List<String> failures) implements Result {}
+
   /** The last line of a node that has left the cluster, so long after it began to. */
   record Drained(double seconds) implements Result {}
 
   /** The last line of a node that ran to the end. */
-  record Finished(long processes, long liveHeapBytes, List<String> violations) implements Result {}
+  record Finished(
+      long processes, long liveHeapBytes, long bytesOutsideHeap, List<String> violations)
+      implements Result {}
 
   /** This result as one line of JSON. */
   default String toLine() {

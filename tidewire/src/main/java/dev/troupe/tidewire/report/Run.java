@@ -4,17 +4,16 @@ import dev.troupe.tidewire.audit.Audit;
 import dev.troupe.tidewire.audit.Circumstances;
 import dev.troupe.tidewire.audit.Explanations;
 import dev.troupe.tidewire.audit.Findings;
-import dev.troupe.tidewire.witness.Latencies.Series;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import dev.troupe.tidewire.workload.World;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,7 +22,10 @@ import java.util.stream.Stream;
 
 /** All that the nodes of a run have written, added up and audited. */
 final class Run {
-  private static final long OVERLOADED_MICROS = 1_000_000;
+  static final double CAPACITY_P99_MILLIS = 10;
+
+  /** Cores that are this busy leave too little room for a burst or a collection. */
+  private static final double SATURATED = 0.75;
 
   final List<NodeResults> starts;
   final Workload workload;
@@ -36,7 +38,7 @@ final class Run {
   final SortedMap<Integer, Totals> byNode = new TreeMap<>();
   final Findings findings;
 
-  private final Circumstances circumstances;
+  final Circumstances circumstances;
   private final Explanations explanations;
 
   Run(List<Path> folders, Duration skew) throws IOException {
@@ -50,7 +52,7 @@ final class Run {
             hasSeparateClocks() ? skew.toNanos() / 1000 : 0,
             nodes(starts.stream()),
             nodes(starts.stream().filter(start -> start.last(Result.Finished.class).isPresent())),
-            overloadedSeconds());
+            isAboveCapacityInCalm());
     World world = new World(workload);
     explanations = new Explanations(world, circumstances);
     findings = Audit.of(world, circumstances, starts.stream().map(NodeResults::ledger).toList());
@@ -81,6 +83,15 @@ final class Run {
         .toList();
   }
 
+  /** The seconds in which a mailbox overflowed without a reason. */
+  List<Integer> unexplainedOverflows() {
+    return bySecond.keySet().stream()
+        .filter(second -> Objects.requireNonNull(bySecond.get(second)).overflows() > 0)
+        .filter(second -> !explanations.explainsOverflow(second))
+        .filter(second -> !explanations.explainsOverflow(second + 1))
+        .toList();
+  }
+
   /** The nodes that should have run to the end, but did not. */
   List<Integer> missingNodes() {
     return workload.survivors().stream()
@@ -97,17 +108,22 @@ final class Run {
     byNode.computeIfAbsent(node, _ -> new Totals()).add(sample);
   }
 
-  private Set<Integer> overloadedSeconds() {
-    Set<Series> calm = EnumSet.of(Series.WARM_UP, Series.HOT);
-    calm.addAll(Totals.BYSTANDERS);
-    Set<Integer> seconds = new HashSet<>();
-    bySecond.forEach(
-        (second, totals) -> {
-          if (totals.latency(calm).getMaxValue() >= OVERLOADED_MICROS) {
-            seconds.add(second);
-          }
-        });
-    return seconds;
+  /**
+   * The rate is above capacity if most seconds before the first event show it. A stall or a storm
+   * does not, so it cannot be its own excuse. If those seconds are too few, the warm-up's count
+   * too.
+   */
+  private boolean isAboveCapacityInCalm() {
+    int until = (int) workload.calmUntil();
+    Collection<Totals> calm = bySecond.subMap(Math.min(0, until - 3), until).values();
+    long strained =
+        calm.stream()
+            .filter(
+                second ->
+                    second.mostBusy() >= SATURATED
+                        || Totals.millis(second.timed(), 99) > CAPACITY_P99_MILLIS)
+            .count();
+    return strained * 2 > calm.size();
   }
 
   private static Set<Integer> nodes(Stream<NodeResults> starts) {

@@ -4,26 +4,40 @@ import dev.troupe.tidewire.witness.Latencies;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Some samples added up: those of a second, of a node or of a whole run. */
 public final class Totals {
   /** The deliveries that the headline latency is of. */
-  static final Set<Series> MEASURED = EnumSet.range(Series.BELOW_10, Series.AFFECTED_HOT);
+  static final Set<Series> MEASURED = EnumSet.range(Series.BELOW_10, Series.HOT);
 
   /** The deliveries that no fault should be felt by. A hot room has a target of its own. */
-  static final Set<Series> BYSTANDERS = EnumSet.range(Series.BELOW_10, Series.FROM_1000);
+  static final Set<Series> BYSTANDERS =
+      EnumSet.of(
+          Series.BELOW_10,
+          Series.BELOW_100,
+          Series.BELOW_1000,
+          Series.FROM_1000,
+          Series.ROUND_TRIP);
 
+  static final Set<Series> ROUND_TRIPS = EnumSet.of(Series.ROUND_TRIP, Series.AFFECTED_ROUND_TRIP);
+  static final Set<Series> SIGN_INS = EnumSet.of(Series.CALM_SIGN_IN, Series.AFFECTED_SIGN_IN);
   private static final Set<Series> TIMED = EnumSet.range(Series.BELOW_10, Series.WARM_UP);
 
+  private final Map<Integer, Histogram> hotRooms = new HashMap<>();
   private final Map<Series, Histogram> latencies = new EnumMap<>(Series.class);
   private int samples;
   private long untimed;
   private long localHops;
   private long crossingHops;
-  private long failedPosts;
+  private long replayed;
+  private long setbacks;
+  private long overflows;
+  private double mostBusy;
   private double cpuSeconds;
   private double residentMb;
   private double heapMb;
@@ -31,14 +45,16 @@ public final class Totals {
 
   /** Adds one. */
   public void add(Result.Sample sample) {
-    for (Series series : sample.latencies().keySet()) {
-      latencies.computeIfAbsent(series, _ -> Latencies.histogram()).add(sample.latency(series));
-    }
+    add(sample.latencies(), latencies);
+    add(sample.hotRooms(), hotRooms);
     samples++;
     untimed += sample.untimed();
     localHops += sample.localHops();
     crossingHops += sample.crossingHops();
-    failedPosts += sample.failedPosts();
+    replayed += sample.replayed();
+    setbacks += sample.setbacks();
+    overflows += sample.overflows();
+    mostBusy = Math.max(mostBusy, sample.usage().busyShare());
     cpuSeconds += sample.usage().cpuSeconds();
     residentMb += sample.usage().residentMb();
     heapMb += sample.usage().heapMb();
@@ -48,18 +64,33 @@ public final class Totals {
   /** One second in words, for someone who watches a run. */
   public String describe() {
     Histogram timed = latency(TIMED);
-    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts failed  %.2f cores and %.0f MB a node"
+    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts set back  %.2f cores and %.0f MB a node"
         .formatted(
             allDeliveries(),
             millis(timed, 99),
             millis(timed, 100),
-            failedPosts,
+            setbacks,
             cores(),
             residentMb());
   }
 
   static double millis(Histogram histogram, double percentile) {
     return histogram.getValueAtPercentile(percentile) / 1000.0;
+  }
+
+  /** The same, or null for a series without deliveries, which meets no target. */
+  static @Nullable Double millisOrNull(Histogram histogram, double percentile) {
+    return histogram.getTotalCount() == 0 ? null : millis(histogram, percentile);
+  }
+
+  private static <K> void add(Map<K, String> encoded, Map<K, Histogram> sums) {
+    encoded.forEach(
+        (key, text) ->
+            sums.computeIfAbsent(key, _ -> Latencies.histogram()).add(Result.Sample.decode(text)));
+  }
+
+  Histogram hotRoom(int number) {
+    return hotRooms.getOrDefault(number, Latencies.histogram());
   }
 
   Histogram timed() {
@@ -76,7 +107,7 @@ public final class Totals {
 
   /** Of posts that were due after the warm-up. */
   long deliveries() {
-    return latency(EnumSet.range(Series.BELOW_10, Series.ROUND_TRIP)).getTotalCount() + untimed;
+    return latency(EnumSet.range(Series.BELOW_10, Series.REPLAYED)).getTotalCount() + untimed;
   }
 
   long allDeliveries() {
@@ -91,8 +122,21 @@ public final class Totals {
     return crossingHops;
   }
 
-  long failedPosts() {
-    return failedPosts;
+  long replayed() {
+    return replayed;
+  }
+
+  long setbacks() {
+    return setbacks;
+  }
+
+  long overflows() {
+    return overflows;
+  }
+
+  /** The share of their time for which the busiest node's cores were busy. */
+  double mostBusy() {
+    return mostBusy;
   }
 
   double cores() {

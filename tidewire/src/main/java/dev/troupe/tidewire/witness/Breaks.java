@@ -10,7 +10,7 @@ public final class Breaks {
   private static final int MAX_EXAMPLES = 10;
   private static final int MAX_HOLES = 1000;
 
-  /** A longer jump is a room that restarted unannounced, and says nothing of how much is lost. */
+  /** A longer jump is a wrong position, and says nothing of how much is lost. */
   private static final int LONGEST_HOLE = 100_000;
 
   /** The totals so far, and the first few cases in words. */
@@ -53,9 +53,10 @@ public final class Breaks {
     duplicated++;
   }
 
-  synchronized void precededFirst(Tally tally, int room, long first, long number) {
-    reordered++;
-    note(tally, room, "post %d follows %d".formatted(number, first));
+  /** Nobody can tell how much was lost, so it counts as one. */
+  synchronized void changedEpoch(Tally tally, int room) {
+    lost++;
+    note(tally, room, "the epoch changed without a gap");
   }
 
   synchronized void corrupted(Tally tally, int room, long number) {
@@ -75,7 +76,7 @@ public final class Breaks {
   private void note(Tally tally, int room, String what) {
     if (examples.size() < MAX_EXAMPLES) {
       examples.add(
-          "at a session of user %d in room %d, %s".formatted(tally.userNumber(), room, what));
+          "at a client of user %d in room %d, %s".formatted(tally.userNumber(), room, what));
     }
   }
 }

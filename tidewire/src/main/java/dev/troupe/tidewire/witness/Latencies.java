@@ -19,18 +19,25 @@ public final class Latencies {
     BELOW_100,
     BELOW_1000,
     FROM_1000,
-    HOT,
-    /** The same five, with a hop on a faulty node, in a room that broke, or to a slow session. */
+    /** The same four, for deliveries that are not a bystander's. */
     AFFECTED_BELOW_10,
     AFFECTED_BELOW_100,
     AFFECTED_BELOW_1000,
     AFFECTED_FROM_1000,
-    AFFECTED_HOT,
+    /** In any hot room. Each of those has a histogram of its own as well. */
+    HOT,
     /** On separate clocks: back to the poster's node from a room on another. */
     ROUND_TRIP,
+    AFFECTED_ROUND_TRIP,
+    /** Of posts that fell due while their client was away, or knew that it was cut off. */
+    REPLAYED,
     WARM_UP,
     /** Joins and leaves. */
-    WRITE;
+    WRITE,
+    /** From a session's start until all its rooms are live, while no event is felt. */
+    CALM_SIGN_IN,
+    /** The same at any other time. */
+    AFFECTED_SIGN_IN;
 
     /** The same size of room, affected. */
     public Series affected() {
@@ -44,8 +51,15 @@ public final class Latencies {
     }
   }
 
-  private final AtomicReferenceArray<Recorder> recorders =
-      new AtomicReferenceArray<>(SERIES.length * STRIPES);
+  /** The histograms that are not empty: by series, and by the number of a hot room's event. */
+  public record Drained(Map<Series, Histogram> series, Map<Integer, Histogram> hotRooms) {}
+
+  /** The stripes of each series but {@link Series#HOT}, and then those of each hot room. */
+  private final AtomicReferenceArray<Recorder> recorders;
+
+  Latencies(int hotRooms) {
+    recorders = new AtomicReferenceArray<>((SERIES.length + hotRooms) * STRIPES);
+  }
 
   /** A histogram that these can be added to. */
   public static Histogram histogram() {
@@ -54,7 +68,15 @@ public final class Latencies {
 
   /** Adds one latency, from any thread. */
   public void record(Series series, long micros) {
-    int index = series.ordinal() * STRIPES + (int) Thread.currentThread().threadId() % STRIPES;
+    record(series.ordinal(), micros);
+  }
+
+  void recordHot(int hotRoom, long micros) {
+    record(SERIES.length + hotRoom, micros);
+  }
+
+  private void record(int row, long micros) {
+    int index = row * STRIPES + (int) Thread.currentThread().threadId() % STRIPES;
     Recorder recorder = recorders.get(index);
     if (recorder == null) {
       recorders.compareAndSet(index, null, new Recorder(LONGEST, DIGITS));
@@ -64,17 +86,20 @@ public final class Latencies {
   }
 
   /** Takes all that was recorded since the last call. */
-  public Map<Series, Histogram> drain() {
-    Map<Series, Histogram> drained = new TreeMap<>();
+  public Drained drain() {
+    Drained drained = new Drained(new TreeMap<>(), new TreeMap<>());
     for (int index = 0; index < recorders.length(); index++) {
       Recorder recorder = recorders.get(index);
-      if (recorder != null) {
-        drained
-            .computeIfAbsent(SERIES[index / STRIPES], _ -> histogram())
-            .add(recorder.getIntervalHistogram());
+      Histogram recent = recorder == null ? null : recorder.getIntervalHistogram();
+      if (recent != null && recent.getTotalCount() > 0) {
+        int row = index / STRIPES;
+        Series series = row < SERIES.length ? SERIES[row] : Series.HOT;
+        drained.series.computeIfAbsent(series, _ -> histogram()).add(recent);
+        if (row >= SERIES.length) {
+          drained.hotRooms.computeIfAbsent(row - SERIES.length, _ -> histogram()).add(recent);
+        }
       }
     }
-    drained.values().removeIf(histogram -> histogram.getTotalCount() == 0);
     return drained;
   }
 }

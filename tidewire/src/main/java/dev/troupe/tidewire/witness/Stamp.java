@@ -3,8 +3,8 @@ package dev.troupe.tidewire.witness;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * The 64 bits of a post's tag: when it was due (34), its poster's node (10), whether the poster is
- * a slow receiver (1), and a check of these, the room, the author and the text (19).
+ * The 64 bits of a post's tag: when it was due (34), its poster's node (10), whether an event
+ * touches the poster itself (1), and a check of these, the room, the author and the text (19).
  */
 final class Stamp {
   private static final int CHECK_BITS = 19;
@@ -17,8 +17,8 @@ final class Stamp {
 
   /** The tag of a post that is due {@code sinceStart} microseconds after the warm-up began. */
   public static long of(
-      long sinceStart, int node, boolean slow, int room, String author, String text) {
-    long facts = sinceStart << DUE_SHIFT | (long) node << NODE_SHIFT | (slow ? CHECK + 1 : 0);
+      long sinceStart, int node, boolean affected, int room, String author, String text) {
+    long facts = sinceStart << DUE_SHIFT | (long) node << NODE_SHIFT | (affected ? CHECK + 1 : 0);
     return facts | check(facts, room, author, text);
   }
 
@@ -34,7 +34,7 @@ final class Stamp {
     return (int) (tag >>> NODE_SHIFT) & NODE;
   }
 
-  static boolean isSlow(long tag) {
+  static boolean isAffected(long tag) {
     return (tag & CHECK + 1) != 0;
   }
 

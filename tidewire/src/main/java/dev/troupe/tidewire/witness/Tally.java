@@ -1,72 +1,106 @@
 package dev.troupe.tidewire.witness;
 
+import static dev.troupe.tidewire.ledger.Entry.Stretch.NO_OFFSET;
+import static dev.troupe.tidewire.witness.Slots.WIDTH;
+
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.topics.Position;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * What one session has seen of each of its rooms, in 24 bytes a room. Its methods follow the
- * session's notices, one at a time. Times are microseconds from the end of the warm-up.
+ * What one client has seen of each of its rooms. A client outlives its sessions: it signs in with
+ * its {@linkplain #forEachPosition positions}, and from one session to the next every post must
+ * still be the one after the last, unless a gap was told in between.
+ *
+ * <p>Times are microseconds from the end of the warm-up. Thread-safe.
  */
 public class Tally {
   private static final long[] NO_ROOMS = {};
-  private static final Cause[] CAUSES = Cause.values();
-
-  // A room's slot: its number above the millisecond at which the present state began; then the
-  // first and last post seen (0 for none), or else OUTAGE and its cause.
-  private static final int FIRST = 1;
-  private static final int LAST = 2;
-  private static final int WIDTH = 3;
-  private static final long OUTAGE = -1;
+  private static final long LATE_MICROS = 5_000_000;
+  private static final long NOT_SIGNING_IN = Long.MAX_VALUE;
 
   private final Witness witness;
   private final int user;
+  private final short device;
   private final boolean slow;
   private long[] slots = NO_ROOMS;
 
-  /** For a session of {@code user}; {@code slow} if an event is to make it a slow receiver. */
-  public Tally(Witness witness, int user, boolean slow) {
+  /** Whether the present session has been told its rooms. */
+  private boolean hasRooms;
+
+  /** Whether this client counts in {@link Witness#waiting}. */
+  private boolean waiting;
+
+  private boolean forgetful;
+  private volatile long signingInSince = NOT_SIGNING_IN;
+
+  /** For one client of {@code user}; {@code slow} if an event is to make it a slow receiver. */
+  public Tally(Witness witness, int user, int device, boolean slow) {
     this.witness = witness;
     this.user = user;
+    this.device = (short) device;
     this.slow = slow;
   }
 
-  /** Whose session it is. */
+  /** Whose client it is. */
   public final int userNumber() {
     return user;
   }
 
-  /** Where the session is. */
-  public final Entry.Seat seat() {
-    return new Entry.Seat(witness.node(), slow);
+  /** Which of its user's clients it is. */
+  public final int device() {
+    return device;
   }
 
-  /** Whether an event makes the session slow at some time. */
+  /** Where the client is. */
+  public final Entry.Seat seat() {
+    return new Entry.Seat(witness.node(), device, slow);
+  }
+
+  /** Whether an event makes the client slow at some time. */
   public final boolean isSlow() {
     return slow;
   }
 
-  /** A post has arrived. */
-  public final void said(int room, long number, String author, String text, long tag) {
-    if (!Stamp.vouchesFor(tag, room, author, text)) {
-      witness.breaks().corrupted(this, room, number);
-    } else {
-      witness.time(room, tag, slow);
+  /** Whether the client has been told that its user is in the room. */
+  public final synchronized boolean knows(int room) {
+    return find(room) >= 0;
+  }
+
+  /** Whether the present session has yet to say anything about the room. */
+  public final boolean isSigningInTo(int room) {
+    if (signingInSince == NOT_SIGNING_IN) {
+      return false;
     }
-    int slot = find(room);
-    if (slot < 0) {
-      witness.enter(new Entry.Stray(room, user, witness.now()));
-    } else if (slots[slot + FIRST] == 0) {
-      slots[slot + FIRST] = number;
-      slots[slot + LAST] = number;
-    } else if (slots[slot + FIRST] != OUTAGE) {
-      follow(slot, number);
+    synchronized (this) {
+      int slot = find(room);
+      Cause began = slot < 0 ? Cause.LIVE : Slots.began(slots, slot);
+      return !hasRooms || (began != Cause.LIVE && !began.isSignal());
     }
   }
 
+  /** Gives the position in each room that the client has one in. */
+  public final synchronized void forEachPosition(BiConsumer<Integer, Position> each) {
+    for (int slot = 0; slot < slots.length; slot += WIDTH) {
+      if (Slots.last(slots, slot) != NO_OFFSET) {
+        each.accept(room(slot), new Position(Slots.epoch(slots, slot), Slots.last(slots, slot)));
+      }
+    }
+  }
+
+  /** The client begins a session. Its sign-in is timed from its first attempt. */
+  public final synchronized void signingIn() {
+    long now = witness.now();
+    signingInSince = Math.min(signingInSince, now);
+    hasRooms = false;
+    changeAll(Cause.SIGNING_IN, now);
+  }
+
   /** The session has been told its user's rooms. */
-  public final void signedIn(int[] rooms) {
+  public final synchronized void signedIn(int[] rooms) {
     for (int slot = slots.length - WIDTH; slot >= 0; slot -= WIDTH) {
       int known = room(slot);
       if (IntStream.of(rooms).noneMatch(room -> room == known)) {
@@ -76,92 +110,203 @@ public class Tally {
     for (int room : rooms) {
       findOrAdd(room);
     }
+    hasRooms = true;
+    forgetful = false;
+    review();
   }
 
-  /** The session has been promised every post of a room. */
-  public final void live(int room) {
+  /** A post has arrived. */
+  public final synchronized void said(
+      int room, Position position, String author, String text, long tag) {
+    long now = witness.now();
+    int slot = find(room);
+    if (!Stamp.vouchesFor(tag, room, author, text)) {
+      witness.breaks().corrupted(this, room, position.offset());
+    } else if (slot >= 0) {
+      time(slot, position, tag, now);
+    }
+    if (slot < 0) {
+      witness.enter(new Entry.Stray(room, user, now));
+    } else {
+      follow(slot, position, 1);
+      backUp(slot);
+    }
+  }
+
+  /** The client has been told that it has caught up, at this position. */
+  public final synchronized void live(int room, Position position) {
     int slot = findOrAdd(room);
-    if (slots[slot + FIRST] == OUTAGE) {
-      long now = witness.now();
-      close(slot, now, Cause.NONE);
-      begin(slot, room, now, 0, 0);
-    }
+    follow(slot, position, 0);
+    change(slot, Cause.LIVE, witness.now());
+    backUp(slot);
+    review();
   }
 
-  /** The session has been told that it may miss posts of a room. */
-  public final void gap(int room, Cause cause) {
-    witness.markBroken(room);
-    interrupt(findOrAdd(room), cause, witness.now());
+  /** The client has been told that a room is out of reach. */
+  public final synchronized void suspended(int room, Cause cause) {
+    int slot = findOrAdd(room);
+    change(slot, cause, witness.now());
+    backUp(slot);
+    review();
   }
 
-  /** The session was told at {@code time} that it may miss posts of all rooms. */
-  public final void interrupted(Cause cause, long time) {
-    for (int slot = 0; slot < slots.length; slot += WIDTH) {
-      interrupt(slot, cause, time);
+  /** The client has been told that it may have missed posts, and goes on after {@code next}. */
+  public final synchronized void gap(int room, Position next, Cause cause) {
+    int slot = findOrAdd(room);
+    close(slot, cause, witness.now());
+    // A gap is no licence to go back, and repeat posts.
+    if (next.epoch() != Slots.epoch(slots, slot) || next.offset() > Slots.last(slots, slot)) {
+      Slots.place(slots, slot, next.epoch(), next.offset());
     }
+    backUp(slot);
+    review();
+  }
+
+  /** The client has lost all its rooms at once, as when its session dies. */
+  public final synchronized void interrupted(Cause cause) {
+    changeAll(cause, witness.now());
   }
 
   /** The user has left a room. */
-  public final void left(int room) {
+  public final synchronized void left(int room) {
     int slot = find(room);
     if (slot >= 0) {
-      close(slot, witness.now(), Cause.LEFT);
+      close(slot, Cause.LEFT, witness.now());
       System.arraycopy(slots, slots.length - WIDTH, slots, slot, WIDTH);
       slots = Arrays.copyOf(slots, slots.length - WIDTH);
-    }
-  }
-
-  /** Nothing more is owed from {@code time} on. */
-  public final void end(Cause cause, long time) {
-    for (int slot = 0; slot < slots.length; slot += WIDTH) {
-      close(slot, time, cause);
-    }
-    slots = NO_ROOMS;
-  }
-
-  private void follow(int slot, long number) {
-    long first = slots[slot + FIRST];
-    long last = slots[slot + LAST];
-    if (number > last) {
-      slots[slot + LAST] = number;
-      if (number != last + 1) {
-        witness.breaks().skipped(this, room(slot), last, number);
+      Backup backup = witness.backup();
+      if (backup != null) {
+        backup.remove(this, room);
       }
-    } else if (number >= first) {
-      witness.breaks().wentBack(this, room(slot), last, number);
-    } else {
-      slots[slot + FIRST] = number;
-      witness.breaks().precededFirst(this, room(slot), first, number);
+      review();
     }
   }
 
-  private void interrupt(int slot, Cause cause, long time) {
-    if (slots[slot + FIRST] != OUTAGE) {
-      close(slot, time, cause);
-      begin(slot, room(slot), time, OUTAGE, cause.ordinal());
+  /** The run is over. */
+  public final synchronized void finish() {
+    for (int slot = 0; slot < slots.length; slot += WIDTH) {
+      close(slot, Cause.FINISHED, witness.now());
+    }
+    clear();
+  }
+
+  /** Tells the {@link Backup} all of the client's state. */
+  public final synchronized void backUp() {
+    for (int slot = 0; slot < slots.length; slot += WIDTH) {
+      backUp(slot);
     }
   }
 
-  private void close(int slot, long to, Cause ended) {
-    long from = (int) slots[slot] * 1000L;
-    long first = slots[slot + FIRST];
-    long last = slots[slot + LAST];
-    if (first != OUTAGE) {
-      witness.enter(new Entry.Stretch(room(slot), user, seat(), from, to, first, last, ended));
+  /** Goes on with the slots that a {@link Backup} has kept of a client that lost its node then. */
+  public final synchronized void restore(long[] saved, long displacedAt) {
+    slots = saved;
+    changeAll(Cause.DISPLACED, displacedAt);
+  }
+
+  /** The client has lost its node, and no backup of it could be had. */
+  public final synchronized void restoreNothing() {
+    forgetful = true;
+  }
+
+  /** Moves the client's state to the tally of its next session, which nobody else knows yet. */
+  public final synchronized void handOverTo(Tally successor) {
+    successor.slots = slots;
+    successor.signingInSince = signingInSince;
+    successor.forgetful = forgetful;
+    successor.signingIn();
+    clear();
+  }
+
+  /** The client goes on elsewhere, and is no longer this node's concern. */
+  public final synchronized void clear() {
+    slots = NO_ROOMS;
+    signingInSince = NOT_SIGNING_IN;
+    review();
+  }
+
+  private void time(int slot, Position position, long tag, long now) {
+    long due = witness.due(tag);
+    boolean live = Slots.began(slots, slot) == Cause.LIVE;
+    boolean dueWhileLive = live && due >= Slots.from(slots, slot);
+    boolean replayed = !dueWhileLive && due >= Slots.awaySince(slots, slot);
+    witness.timeDelivery(this, room(slot), tag, now, replayed);
+    if (dueWhileLive && now - due > LATE_MICROS && !slow) {
+      witness.enter(
+          new Entry.Late(room(slot), user, seat(), position.epoch(), position.offset(), now));
+    }
+  }
+
+  /** Moves on to a position that should be {@code step} offsets further than the last. */
+  private void follow(int slot, Position position, int step) {
+    long last = Slots.last(slots, slot);
+    long offset = position.offset();
+    if (last == NO_OFFSET || position.epoch() != Slots.epoch(slots, slot)) {
+      if (last != NO_OFFSET) {
+        witness.breaks().changedEpoch(this, room(slot));
+        close(slot, Slots.began(slots, slot), witness.now());
+      }
+      Slots.place(slots, slot, position.epoch(), offset - step);
+    } else if (offset > last + step) {
+      witness.breaks().skipped(this, room(slot), last, offset + 1 - step);
+    } else if (offset < last + step) {
+      witness.breaks().wentBack(this, room(slot), last, offset);
       return;
     }
-    witness.countWaiting(-1);
-    Cause cause = CAUSES[(int) last];
-    if (cause != Cause.NONE || ended == Cause.FINISHED) {
-      witness.enter(new Entry.Outage(room(slot), user, seat(), from, to, cause, ended));
+    Slots.advance(slots, slot, offset);
+  }
+
+  private void changeAll(Cause cause, long time) {
+    for (int slot = 0; slot < slots.length; slot += WIDTH) {
+      change(slot, cause, time);
+      backUp(slot);
+    }
+    review();
+  }
+
+  private void change(int slot, Cause cause, long time) {
+    if (Slots.began(slots, slot) != cause) {
+      close(slot, cause, time);
     }
   }
 
-  private void begin(int slot, int room, long time, long first, long last) {
-    slots[slot] = (long) room << 32 | Math.ceilDiv(time, 1000) & 0xFFFF_FFFFL;
-    slots[slot + FIRST] = first;
-    slots[slot + LAST] = last;
-    witness.countWaiting(first == OUTAGE ? 1 : 0);
+  /** Enters the present stretch, and begins the next. They end in order even if clocks differ. */
+  private void close(int slot, Cause ended, long time) {
+    long from = Slots.from(slots, slot);
+    long to = Math.max(time, from + 1);
+    long epoch = Slots.epoch(slots, slot);
+    long after = Slots.after(slots, slot);
+    long last = Slots.last(slots, slot);
+    Cause began = Slots.began(slots, slot);
+    boolean saysNothing = began == Cause.JOINED && ended == Cause.LIVE && after == last;
+    if (!saysNothing) {
+      witness.enter(
+          new Entry.Stretch(room(slot), user, seat(), from, to, epoch, after, last, began, ended));
+    }
+    long awaySince = began == Cause.LIVE ? to : Slots.awaySince(slots, slot);
+    Slots.begin(slots, slot, room(slot), to, ended, awaySince);
+  }
+
+  /** Notes whether the client waits for anything, and ends the timing of a sign-in if not. */
+  private void review() {
+    boolean waits = signingInSince != NOT_SIGNING_IN && !hasRooms;
+    for (int slot = 0; slot < slots.length && !waits; slot += WIDTH) {
+      waits = Slots.began(slots, slot) != Cause.LIVE;
+    }
+    if (waits != waiting) {
+      waiting = waits;
+      witness.countWaiting(waits ? 1 : -1);
+    }
+    if (!waits && signingInSince != NOT_SIGNING_IN) {
+      witness.timeSignIn(this, signingInSince, witness.now());
+      signingInSince = NOT_SIGNING_IN;
+    }
+  }
+
+  private void backUp(int slot) {
+    Backup backup = witness.backup();
+    if (backup != null) {
+      backup.save(this, slots, slot);
+    }
   }
 
   private int findOrAdd(int room) {
@@ -169,7 +314,9 @@ public class Tally {
     if (slot < 0) {
       slot = slots.length;
       slots = Arrays.copyOf(slots, slot + WIDTH);
-      begin(slot, room, witness.now(), OUTAGE, Cause.NONE.ordinal());
+      Cause began = forgetful ? Cause.FORGOTTEN : Cause.JOINED;
+      Slots.begin(slots, slot, room, witness.now(), began, Slots.NEVER);
+      Slots.place(slots, slot, 0, NO_OFFSET);
     }
     return slot;
   }
@@ -184,6 +331,6 @@ public class Tally {
   }
 
   private int room(int slot) {
-    return (int) (slots[slot] >>> 32);
+    return Slots.room(slots, slot);
   }
 }

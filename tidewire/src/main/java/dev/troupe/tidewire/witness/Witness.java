@@ -2,15 +2,17 @@ package dev.troupe.tidewire.witness;
 
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.witness.Latencies.Series;
-import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Impact;
 import dev.troupe.tidewire.workload.World;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the {@link Tally tallies} of one node share: the clock, the ledger and the histograms. */
 public final class Witness {
   private static final Series[] SERIES = Series.values();
+  private static final long SLOW_SIGN_IN_MICROS = 1_000_000;
 
   private final World world;
   private final int node;
@@ -18,18 +20,19 @@ public final class Witness {
   private final LongSupplier clock;
   private final Consumer<Entry> ledger;
   private final long warmup;
-  private final Latencies latencies = new Latencies();
+  private final Latencies latencies;
   private final Breaks breaks = new Breaks();
   private final LongAdder untimed = new LongAdder();
   private final LongAdder localHops = new LongAdder();
   private final LongAdder crossingHops = new LongAdder();
   private final LongAdder waiting = new LongAdder();
+  private final LongAdder replayed = new LongAdder();
+  private final Impact impact;
 
-  /** The ordinal of each room's series. Races are harmless: it only ever turns to affected. */
+  /** The ordinal of each room's series. */
   private final byte[] seriesOfRoom;
 
-  /** For each node, whether no fault ever touches it, this node, or the way between them. */
-  private final boolean[] calm;
+  private volatile @Nullable Backup backup;
 
   /**
    * A witness on {@code node}.
@@ -45,20 +48,24 @@ public final class Witness {
     this.clock = clock;
     this.ledger = ledger;
     this.warmup = Math.round(world.workload().warmup() * 1e6);
-    calm = new boolean[world.workload().nodesEver()];
-    for (int other = 0; other < calm.length; other++) {
-      calm[other] = isCalm(other);
-    }
+    impact = new Impact(world);
+    latencies = new Latencies(world.roomsEver() - world.workload().rooms());
     seriesOfRoom = new byte[world.roomsEver()];
     for (int room = 0; room < seriesOfRoom.length; room++) {
       Series series = world.isHot(room) ? Series.HOT : Series.ofSize(world.size(room));
-      seriesOfRoom[room] = (byte) (calm[world.home(room)] ? series : series.affected()).ordinal();
+      seriesOfRoom[room] = (byte) series.ordinal();
     }
   }
 
   /** The tag for a post that is made on this node. */
-  public long stamp(long due, boolean slow, int room, String author, String text) {
-    return Stamp.of(due + warmup, node, slow, room, author, text);
+  public long stamp(long due, Tally poster, int room, String author, String text) {
+    boolean affected = impact.touchesClient(poster.userNumber(), poster.isSlow(), due, due);
+    return Stamp.of(due + warmup, node, affected, room, author, text);
+  }
+
+  /** From now on every change of a client's state is told to {@code backup}. */
+  public void backUpTo(Backup backup) {
+    this.backup = backup;
   }
 
   /** Counts a message to or from a room, if its post was due after the warm-up. */
@@ -83,6 +90,11 @@ public final class Witness {
     return untimed.sumThenReset();
   }
 
+  /** Takes the count of replayed deliveries, timed or not. */
+  public long drainReplayed() {
+    return replayed.sumThenReset();
+  }
+
   /** Takes the count of messages to or from rooms that started on this node. */
   public long drainLocalHops() {
     return localHops.sumThenReset();
@@ -93,7 +105,7 @@ public final class Witness {
     return crossingHops.sumThenReset();
   }
 
-  /** How many rooms of how many sessions are not live at present. */
+  /** How many clients are signing in, or have a room that is not live. */
   public long waiting() {
     return waiting.sum();
   }
@@ -114,35 +126,50 @@ public final class Witness {
     waiting.add(change);
   }
 
-  void time(int room, long tag, boolean slow) {
-    long due = Stamp.sinceStart(tag) - warmup;
+  @Nullable Backup backup() {
+    return backup;
+  }
+
+  long due(long tag) {
+    return Stamp.sinceStart(tag) - warmup;
+  }
+
+  void timeDelivery(Tally client, int room, long tag, long now, boolean isReplayed) {
+    long due = due(tag);
     int poster = Stamp.node(tag);
+    if (isReplayed && due >= 0) {
+      replayed.increment();
+    }
     if (separateClocks && poster != node) {
       untimed.add(due < 0 ? 0 : 1);
-      return;
+    } else if (due < 0 || isReplayed) {
+      latencies.record(due < 0 ? Series.WARM_UP : Series.REPLAYED, now - due);
+    } else if (world.isHot(room)) {
+      latencies.recordHot(room - world.workload().rooms(), now - due);
+    } else {
+      boolean affected =
+          Stamp.isAffected(tag)
+              || impact.touchesPath(poster, room, node, due, now)
+              || impact.touchesReceiver(client.userNumber(), client.isSlow(), node, due, now);
+      latencies.record(series(room, affected), now - due);
     }
-    Series series = SERIES[seriesOfRoom[room]];
-    if (due < 0) {
-      series = Series.WARM_UP;
-    } else if (separateClocks && world.home(room) != node) {
-      series = Series.ROUND_TRIP;
-    } else if (slow || Stamp.isSlow(tag) || !calm[poster]) {
-      series = affected(series);
+  }
+
+  void timeSignIn(Tally client, long from, long to) {
+    if (from >= 0) {
+      Series series = impact.isCalm(from, to) ? Series.CALM_SIGN_IN : Series.AFFECTED_SIGN_IN;
+      latencies.record(series, to - from);
+      if (to - from > SLOW_SIGN_IN_MICROS) {
+        enter(new Entry.SlowSignIn(client.userNumber(), client.seat(), from, to));
+      }
     }
-    latencies.record(series, now() - due);
   }
 
-  /** A room that has broken may have moved, so its deliveries are no longer a bystander's. */
-  void markBroken(int room) {
-    seriesOfRoom[room] = (byte) affected(SERIES[seriesOfRoom[room]]).ordinal();
-  }
-
-  private static Series affected(Series series) {
-    return series.compareTo(Series.HOT) <= 0 ? series.affected() : series;
-  }
-
-  private boolean isCalm(int other) {
-    return world.workload().events(Event.Fault.class).stream()
-        .noneMatch(fault -> fault.comesBetween(node, other));
+  private Series series(int room, boolean affected) {
+    if (separateClocks && world.home(room) != node) {
+      return affected ? Series.AFFECTED_ROUND_TRIP : Series.ROUND_TRIP;
+    }
+    Series bySize = SERIES[seriesOfRoom[room]];
+    return affected ? bySize.affected() : bySize;
   }
 }

@@ -13,7 +13,8 @@ public enum Draw {
   POSTS,
   SESSION_CHURN,
   MEMBERSHIP_CHURN,
-  CRASHES;
+  CRASHES,
+  LISTINGS;
 
   /** A generator that depends only on this source, the seed and {@code id}. */
   public SplittableRandom random(long seed, long id) {

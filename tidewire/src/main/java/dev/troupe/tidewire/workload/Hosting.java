@@ -62,6 +62,11 @@ public final class Hosting {
     return host;
   }
 
+  /** Whether a move takes away the node that a user's clients are on. */
+  public boolean displaces(int user, int move) {
+    return moves.get(move).fault().nodes().contains(host(user, move));
+  }
+
   private void move(Event.Fault event, double back, double[] presentFrom) {
     List<Integer> gone = event.nodes();
     gone.forEach(node -> presentFrom[node] = back);

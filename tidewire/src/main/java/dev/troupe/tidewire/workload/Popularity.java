@@ -29,8 +29,8 @@ public final class Popularity {
     LongSet sessions = new LongLinkedOpenHashSet();
     for (int rank = 0; rank < ranked.length && sessions.size() < count; rank++) {
       for (int user : world.members(ranked[rank])) {
-        for (int seat = 0; seat < world.sessions(user) && sessions.size() < count; seat++) {
-          sessions.add(session(user, seat));
+        for (int device = 0; device < world.sessions(user) && sessions.size() < count; device++) {
+          sessions.add(session(user, device));
         }
       }
     }
@@ -38,8 +38,18 @@ public final class Popularity {
   }
 
   /** Names one of a user's sessions, and those that replace it. */
-  public static long session(int user, int seat) {
-    return (long) user << 10 | seat;
+  public static long session(int user, int device) {
+    return (long) user << 10 | device;
+  }
+
+  /** The user of a {@link #session}. */
+  public static int user(long session) {
+    return (int) (session >> 10);
+  }
+
+  /** Which of its user's a {@link #session} is. */
+  public static int device(long session) {
+    return (int) session & 1023;
   }
 
   private static int[] rank(World world) {

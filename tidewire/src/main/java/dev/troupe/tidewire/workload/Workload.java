@@ -81,6 +81,11 @@ public record Workload(
     return events(Event.Fault.class).stream().mapToDouble(Event::until).reduce(duration, Math::max);
   }
 
+  /** When the first event begins, or else the traffic ends. */
+  public double calmUntil() {
+    return events.stream().mapToDouble(Event::at).min().orElse(duration);
+  }
+
   /** The nodes that run at the end, in order. */
   public SortedSet<Integer> survivors() {
     SortedSet<Integer> running = new TreeSet<>(IntStream.range(0, nodesEver()).boxed().toList());

@@ -57,6 +57,13 @@ public final class WorkloadFile {
     return new WorkloadFile(json.deepCopy().put(field, value));
   }
 
+  /** The same world and traffic, with nothing done to them: a control. */
+  public WorkloadFile withoutEvents() {
+    ObjectNode calm = json.deepCopy();
+    calm.remove("events");
+    return new WorkloadFile(calm);
+  }
+
   /** The file's text. */
   public String text() {
     return json.toString();

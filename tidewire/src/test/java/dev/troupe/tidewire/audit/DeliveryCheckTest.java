@@ -7,6 +7,7 @@ import dev.troupe.tidewire.audit.Story.Posted;
 import dev.troupe.tidewire.audit.Story.Verdict;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry.Setback;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,22 +56,41 @@ class DeliveryCheckTest {
     Posted text = story.post();
     Posted author = story.post();
     Posted tag = story.post();
-    story.deliver(new Posted(text.number(), text.text().replace('x', 'y'), text.tag()));
-    story.session.said(0, author.number(), "bob", author.text(), author.tag());
-    story.deliver(new Posted(tag.number(), tag.text(), tag.tag() ^ 1L << 40));
+    story.deliver(new Posted(text.position(), text.text().replace('x', 'y'), text.tag()));
+    story.client.said(0, author.position(), "bob", author.text(), author.tag());
+    story.deliver(new Posted(tag.position(), tag.text(), tag.tag() ^ 1L << 40));
     assertThat(story.verdict(folder).breaks().corrupted()).isEqualTo(3);
   }
 
   @Test
   void aPostThatItsRoomTookTwiceIsCaught() throws IOException {
     Posted post = story.post();
-    story.deliver(post, new Posted(post.number() + 1, post.text(), post.tag()));
+    story.deliver(post, story.publishUnconfirmed(post));
     assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aRetryIsPublishedAgainOnlyInANewEpoch(boolean newEpoch, int doubled) throws IOException {
+    Story story = new Story("{'at_s': 0, 'kind': 'pause', 'nodes': [0], 'for_s': 9}");
+    String text = "hello";
+    long tag = story.witness.stamp(0, story.client, 0, "ada", text);
+    story.deliver(story.publishUnconfirmed(new Posted(story.head, text, tag)));
+    if (newEpoch) {
+      story.newEpoch();
+      story.client.gap(0, story.head, Cause.NEW_EPOCH);
+      story.live();
+    }
+    var inDoubt = new Setback(true, true, Answer.UNCONFIRMED, Cause.TIMEOUT);
+    story.deliver(story.post(Answer.ACCEPTED, inDoubt));
+
+    assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isEqualTo(doubled);
   }
 
   @Test
   void aRefusedPostThatIsDeliveredIsCaught() throws IOException {
-    story.deliver(story.post(), story.post(Answer.OVERLOADED, Cause.NONE));
+    story.aboveCapacity = true;
+    story.deliver(story.post(), story.fail(Answer.OVERLOADED, Cause.NONE));
     assertThat(story.verdict(folder).complaints())
         .singleElement()
         .asString()
@@ -88,13 +108,13 @@ class DeliveryCheckTest {
 
   @ParameterizedTest
   @CsvSource({"5.9, 0", "6.1, 1"})
-  void aPostIsOwedToASessionThatStaysFiveSecondsMore(double closed, int lost) throws IOException {
+  void aPostIsOwedToAMemberWhoStaysFiveSecondsMore(double leaves, int lost) throws IOException {
     story.at(1);
     story.post();
-    story.at(closed);
-    story.session.end(Cause.CLOSED, story.now());
-    story.session = story.openSession();
-    story.deliver(story.post());
+    story.at(leaves);
+    story.change(false, Answer.ACCEPTED);
+    story.client.left(0);
+
     Verdict verdict = story.verdict(folder);
     assertThat(verdict.lost()).isEqualTo(lost);
     assertThat(verdict.complaints()).hasSize(lost);
@@ -102,7 +122,8 @@ class DeliveryCheckTest {
 
   @Test
   void aSystemThatRefusesEverythingFails() throws IOException {
-    story.post(Answer.OVERLOADED, Cause.NONE);
+    story.aboveCapacity = true;
+    story.fail(Answer.OVERLOADED, Cause.NONE);
     assertThat(story.verdict(folder).complaints())
         .singleElement()
         .asString()

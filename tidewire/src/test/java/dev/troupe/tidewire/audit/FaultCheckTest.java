@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Findings.Timing;
+import dev.troupe.tidewire.audit.Story.Posted;
 import dev.troupe.tidewire.audit.Story.Verdict;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry.Seat;
+import dev.troupe.tidewire.ledger.Entry.Stretch;
 import dev.troupe.tidewire.workload.Event;
+import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,8 +52,8 @@ class FaultCheckTest {
   void itIsTooLateEvenIfNoPostWasMissed() throws IOException {
     Story story = served(CUT);
     story.at(15.2);
-    story.session.gap(0, Cause.NO_CONNECTION);
-    story.session.live(0);
+    story.client.suspended(0, Cause.NO_CONNECTION);
+    story.live();
     assertOnlyComplaint(story, "P2");
   }
 
@@ -65,16 +69,76 @@ class FaultCheckTest {
         "{'at_s': 10, 'kind': 'crash', 'role': 'room', 'per_node_s': 1, 'for_s': 9}"
       })
   void aSignalIsNoFreePass(String event) throws IOException {
-    assertOnlyComplaint(interrupted(event, 13), "explains the signal NO_CONNECTION");
+    Story story = served(event);
+    story.at(13);
+    story.client.suspended(0, Cause.NO_CONNECTION);
+    story.live();
+
+    assertOnlyComplaint(story, "explains the signal NO_CONNECTION");
+  }
+
+  @Test
+  void anOverflowDoesNotExplainItself() throws IOException {
+    Story story = served("");
+    story.client.interrupted(Cause.MAILBOX_OVERFLOW);
+    story.live();
+
+    assertOnlyComplaint(story, "explains the signal MAILBOX_OVERFLOW");
+  }
+
+  @Test
+  void overloadDoesNotExcuseALateSignal() throws IOException {
+    Story story = served(CUT);
+    story.aboveCapacity = true;
+    story.at(10.1);
+    Posted held = story.post();
+    story.at(15.2);
+    story.client.suspended(0, Cause.TIMEOUT);
+    story.deliver(held);
+    story.live();
+
+    assertOnlyComplaint(story, "P2");
+  }
+
+  @Test
+  void aPauseOfTheClientsOwnNodeDoes() throws IOException {
+    assertOnlyComplaint(
+        interrupted("{'at_s': 10, 'kind': 'pause', 'nodes': [0], 'for_s': 9}", 19), "");
+  }
+
+  @Test
+  void aCutThatIsNeverSignalledIsCaughtAlthoughEveryPostArrives() throws IOException {
+    Story story = served(CUT);
+    story.at(11);
+    Posted held = story.post();
+    story.at(31);
+    story.deliver(held);
+
+    assertOnlyComplaint(story, "P2: a cut held up a post");
+  }
+
+  @Test
+  void aLaterFaultDoesNotMakeALateSignalTimely() throws IOException {
+    Story story =
+        served(
+            "{'at_s': 10, 'kind': 'kill', 'nodes': [1]}, {'at_s': 14, 'kind': 'kill', 'nodes': [2]}");
+    Seat seat = new Seat(0, 0, false);
+    story.ledger.add(new Stretch(1, 0, seat, 0, 15_500_000, 1, 0, 0, Cause.LIVE, Cause.TIMEOUT));
+
+    Verdict verdict = story.verdict(folder);
+
+    assertThat(verdict.complaints()).anyMatch(complaint -> complaint.contains("P2"));
+    Event first = story.world.workload().events().getFirst();
+    assertThat(verdict.findings().timing(first, Timing.LAST_SIGNAL)).contains(5.5);
   }
 
   @Test
   void aPostMayBeUnconfirmedOnlyForAReason() throws IOException {
     Story story = served(CUT);
     story.at(9.5);
-    story.post(Answer.UNCONFIRMED, Cause.TIMEOUT);
+    story.fail(Answer.UNCONFIRMED, Cause.TIMEOUT);
     story.at(60);
-    story.post(Answer.UNCONFIRMED, Cause.TIMEOUT);
+    story.fail(Answer.UNCONFIRMED, Cause.TIMEOUT);
     assertOnlyComplaint(story, "explains a failed post (1 times");
   }
 
@@ -82,7 +146,7 @@ class FaultCheckTest {
   void aRoomThatNeverComesBackIsCaught() throws IOException {
     Story story = served(CUT);
     story.at(13);
-    story.session.gap(0, Cause.NO_CONNECTION);
+    story.client.suspended(0, Cause.NO_CONNECTION);
     assertOnlyComplaint(story, "still not live");
   }
 
@@ -99,7 +163,7 @@ class FaultCheckTest {
     Story story = served("");
     story.change(false, answer);
     if (left) {
-      story.session.left(0);
+      story.client.left(0);
     }
     assertThat(story.verdict(folder).complaints())
         .matches(all -> all.isEmpty() == complaint.isEmpty())
@@ -111,7 +175,8 @@ class FaultCheckTest {
   @Test
   void aPostForANonMemberIsCaught() throws IOException {
     Story story = served("");
-    story.session.said(1, 7, "ada", "", story.witness.stamp(0, false, 1, "ada", ""));
+    story.client.said(
+        1, new Position(1, 7), "ada", "", story.witness.stamp(0, story.client, 1, "ada", ""));
     assertOnlyComplaint(story, "never in its room");
   }
 
@@ -121,6 +186,18 @@ class FaultCheckTest {
     Story story = served("");
     story.ledger.addAll(
         List.of(new Entry.Hold(7, 1, secondFrom, 300), new Entry.Hold(7, 0, 100, 200)));
+    assertOnlyComplaint(story, complaint);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 20, ''", "15, 400, P3"})
+  void aShortHoldThatASkewedClockPutsInsideItsSuccessorsIsNoOverlap(
+      long fromMillis, long toMillis, String complaint) throws IOException {
+    Story story = served("");
+    story.skew = 25_000;
+    story.ledger.add(new Entry.Hold(7, 0, fromMillis * 1000, toMillis * 1000));
+    story.ledger.add(new Entry.Hold(7, 1, 0, 1_000_000));
+
     assertOnlyComplaint(story, complaint);
   }
 
@@ -150,10 +227,12 @@ class FaultCheckTest {
     story.at(10.1);
     story.post();
     story.at(signalled);
-    story.session.gap(0, Cause.NO_CONNECTION);
+    story.client.suspended(0, Cause.NO_CONNECTION);
     story.post();
+    story.at(30.9);
+    story.client.gap(0, story.head, Cause.EVICTED);
     story.at(31);
-    story.session.live(0);
+    story.live();
     story.deliver(story.post());
     return story;
   }

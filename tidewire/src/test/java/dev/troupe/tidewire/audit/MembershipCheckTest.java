@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry.Listing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Wrong answers about membership are caught even during a fault, which explains failures. */
@@ -31,7 +34,7 @@ class MembershipCheckTest {
   void aJoinThatAnEarlierLeaveUndoesIsCaught(Answer toTheLeave) throws IOException {
     story.change(LEAVE, toTheLeave);
     story.change(JOIN, Answer.ACCEPTED);
-    story.session.left(0);
+    story.client.left(0);
 
     assertThat(complaints()).singleElement().asString().contains("not all in its room");
   }
@@ -40,9 +43,9 @@ class MembershipCheckTest {
   void aLeaveThatAnEarlierJoinUndoesIsCaught() throws IOException {
     story.change(JOIN, Answer.UNCONFIRMED);
     story.change(LEAVE, Answer.ACCEPTED);
-    story.session.left(0);
+    story.client.left(0);
     story.at(20);
-    story.session.live(0);
+    story.live();
 
     assertThat(complaints()).singleElement().asString().contains("a non-member is in a room");
   }
@@ -52,10 +55,10 @@ class MembershipCheckTest {
     story.change(LEAVE, Answer.UNCONFIRMED);
     story.change(JOIN, Answer.ACCEPTED);
     story.at(20);
-    story.session.left(0);
+    story.client.left(0);
     story.at(30);
     story.change(JOIN, Answer.ACCEPTED);
-    story.session.live(0);
+    story.live();
 
     assertThat(complaints()).singleElement().asString().contains("told that it had left");
   }
@@ -65,14 +68,14 @@ class MembershipCheckTest {
     story.change(JOIN, Answer.ACCEPTED);
     story.change(LEAVE, Answer.UNCONFIRMED);
     story.at(40);
-    story.session.left(0);
+    story.client.left(0);
 
     assertThat(complaints()).isEmpty();
   }
 
   @Test
   void notInRoomForAMemberWhoNeverLeftIsCaught() throws IOException {
-    story.post(Answer.NOT_IN_ROOM, Cause.NONE);
+    story.fail(Answer.NOT_IN_ROOM, Cause.NONE);
 
     assertThat(complaints()).singleElement().asString().contains("told not_in_room");
   }
@@ -81,17 +84,17 @@ class MembershipCheckTest {
   void notInRoomForAMemberWhoHasJoinedAgainIsCaught() throws IOException {
     story.change(LEAVE, Answer.UNCONFIRMED);
     story.change(JOIN, Answer.ACCEPTED);
-    story.post(Answer.NOT_IN_ROOM, Cause.NONE);
+    story.fail(Answer.NOT_IN_ROOM, Cause.NONE);
 
     assertThat(complaints()).singleElement().asString().contains("told not_in_room");
   }
 
   @Test
   void aLeaveThatComesAfterTheAnswerDoesNotExcuseNotInRoom() throws IOException {
-    story.post(Answer.NOT_IN_ROOM, Cause.NONE);
+    story.fail(Answer.NOT_IN_ROOM, Cause.NONE);
     story.at(12);
     story.change(LEAVE, Answer.ACCEPTED);
-    story.session.left(0);
+    story.client.left(0);
 
     assertThat(complaints()).singleElement().asString().contains("told not_in_room");
   }
@@ -99,9 +102,42 @@ class MembershipCheckTest {
   @Test
   void notInRoomIsTrueAfterALeaveThatMayHaveTakenEffect() throws IOException {
     story.change(LEAVE, Answer.UNCONFIRMED);
-    story.post(Answer.NOT_IN_ROOM, Cause.NONE);
+    story.fail(Answer.NOT_IN_ROOM, Cause.NONE);
 
     assertThat(complaints()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, ''",
+    "'', 0, lacks someone",
+    "0 1, 2, too many",
+    "0 0, 2, too many",
+    "0, 2, too many"
+  })
+  void aListOfMembersIsChecked(String listed, int total, String complaint) throws IOException {
+    List<Integer> users =
+        Stream.of(listed.split(" ")).filter(user -> !user.isEmpty()).map(Integer::valueOf).toList();
+    story.ledger.add(new Listing(0, 0, 7_000_000, 7_001_000, total, users));
+
+    assertThat(complaints())
+        .hasSize(complaint.isEmpty() ? 0 : 1)
+        .allSatisfy(each -> assertThat(each).contains(complaint));
+  }
+
+  @Test
+  void aPostFromBeforeTheJoinIsCaught() throws IOException {
+    story.at(1);
+    story.change(LEAVE, Answer.ACCEPTED);
+    story.client.left(0);
+    Story.Posted secret = story.post();
+    story.at(2);
+    story.change(JOIN, Answer.ACCEPTED);
+    story.client.signedIn(new int[] {0});
+    story.deliver(secret);
+    story.live();
+
+    assertThat(complaints()).singleElement().asString().contains("before its join");
   }
 
   private List<String> complaints() throws IOException {

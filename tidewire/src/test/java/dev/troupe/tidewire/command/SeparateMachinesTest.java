@@ -75,20 +75,22 @@ class SeparateMachinesTest {
     try (LedgerWriter writer = new LedgerWriter(ledger, 1 << 16)) {
       for (Entry entry : entries) {
         if (!done
-            && entry
-                instanceof
-                Entry.Stretch(
-                    int room,
-                    int user,
-                    var seat,
-                    long from,
-                    long to,
-                    long first,
-                    long last,
-                    var _)
-            && last > first) {
+            && entry instanceof Entry.Stretch it
+            && it.ended() == Cause.FINISHED
+            && it.last() > it.after()
+            && it.from() < -500_000) {
           writer.accept(
-              new Entry.Stretch(room, user, seat, from, to, first, last - 1, Cause.FINISHED));
+              new Entry.Stretch(
+                  it.room(),
+                  it.user(),
+                  it.seat(),
+                  it.from(),
+                  it.to(),
+                  it.epoch(),
+                  it.after(),
+                  it.last() - 1,
+                  it.began(),
+                  it.ended()));
           done = true;
         } else {
           writer.accept(entry);

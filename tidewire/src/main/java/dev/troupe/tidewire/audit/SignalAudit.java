@@ -1,0 +1,142 @@
+package dev.troupe.tidewire.audit;
+
+import dev.troupe.tidewire.audit.Findings.Count;
+import dev.troupe.tidewire.audit.Findings.Timing;
+import dev.troupe.tidewire.ledger.Cause;
+import dev.troupe.tidewire.ledger.Entry.Stretch;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Event.Fault;
+import dev.troupe.tidewire.workload.Hosting;
+import dev.troupe.tidewire.workload.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+
+/**
+ * Asks of each signal in one room what explains it, and times how long each fault took to be
+ * signalled and to be mended.
+ */
+final class SignalAudit {
+  private static final double SIGNALLED_WITHIN = 5;
+
+  private final World world;
+  private final Hosting hosting;
+  private final double skew;
+  private final Explanations explanations;
+  private final Findings findings;
+
+  /** For each kill of the room's first node, when the first displaced client was live again. */
+  private final Map<Fault, Double> firstBack = new HashMap<>();
+
+  SignalAudit(
+      World world, Hosting hosting, long skew, Explanations explanations, Findings findings) {
+    this.world = world;
+    this.hosting = hosting;
+    this.skew = skew / 1e6;
+    this.explanations = explanations;
+    this.findings = findings;
+  }
+
+  /** Checks one client's stretches. */
+  void check(List<Stretch> timeline) {
+    int lastLive = -1;
+    for (int i = 0; i < timeline.size(); i++) {
+      Stretch stretch = timeline.get(i);
+      lastLive = stretch.isLive() ? i : lastLive;
+      if (stretch.ended().isSignal()) {
+        demandExplanation(stretch, lastLive < 0 ? stretch : timeline.get(lastLive));
+        if (stretch.isLive()) {
+          timeSignal(stretch, nextLive(timeline, i));
+        }
+      } else if (stretch.ended() == Cause.DISPLACED) {
+        nextLive(timeline, i).ifPresent(back -> timeReturn(stretch, back));
+      } else if (stretch.ended() == Cause.FINISHED && !stretch.isLive()) {
+        findings.violation("A room was still not live for a client when the run ended", stretch);
+      }
+    }
+  }
+
+  /** A room whose members all lived on a lost node recovers when the first of them is back. */
+  void finish() {
+    firstBack.forEach((kill, seconds) -> findings.atLeast(kill, Timing.RECOVERY, seconds));
+  }
+
+  /** What began an outage explains the later signals in it, however long it lasts. */
+  private void demandExplanation(Stretch stretch, Stretch lastLive) {
+    Cause cause = stretch.ended();
+    findings.add(cause.isGap() ? Count.GAPS : Count.SUSPENSIONS, 1);
+    if (!explanations.explains(stretch, stretch.seat(), stretch.to() / 1e6, cause)
+        && !explanations.explains(lastLive, lastLive.seat(), lastLive.to() / 1e6, cause)) {
+      findings.violation("No event or overload explains the signal " + cause, stretch);
+    }
+  }
+
+  private void timeSignal(Stretch live, OptionalDouble back) {
+    Cause cause = live.ended();
+    double told = live.to() / 1e6;
+    int node = live.seat().node();
+    if (cause == Cause.MAILBOX_OVERFLOW
+        || cause == Cause.PLANNED_CRASH
+        || live.seat().slow()
+        || explanations.lastAwake(node, told) < told) {
+      return;
+    }
+    Optional<Fault> certain = explanations.certainCause(live);
+    Fault fault = certain.or(() -> explanations.latestFelt(told)).orElse(null);
+    if (fault == null || fault.nodes().contains(node)) {
+      return;
+    }
+    if (isAbrupt(fault, told)) {
+      // A client that turned live after the fault had nothing to be told before that.
+      double took = told - Math.max(fault.at(), live.from() / 1e6);
+      if (took <= SIGNALLED_WITHIN + skew) {
+        findings.atLeast(fault, Timing.LAST_SIGNAL, took);
+      } else if (certain.isPresent() || cause == Cause.NO_CONNECTION) {
+        findings.atLeast(fault, Timing.LAST_SIGNAL, took);
+        findings.violation(DeliveryAudit.LATE_SIGNAL, live);
+      } else {
+        findings.add(Count.SECONDARY_SIGNALS, 1);
+      }
+    }
+    back.ifPresent(time -> findings.atLeast(fault, Timing.RECOVERY, time - fault.at()));
+  }
+
+  private void timeReturn(Stretch displaced, double back) {
+    for (int move = hosting.movesBy(displaced.to() / 1e6 + skew) - 1; move >= 0; move--) {
+      if (hosting.displaces(displaced.user(), move)) {
+        Fault fault = hosting.moves().get(move).fault();
+        findings.atLeast(fault, Timing.SESSIONS_BACK, back - fault.at());
+        if (fault instanceof Event.Kill && hasLostAllMembers(displaced.room(), move)) {
+          firstBack.merge(fault, back - fault.at(), Math::min);
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean hasLostAllMembers(int room, int move) {
+    return !world.isHot(room)
+        && hosting.moves().get(move).fault().nodes().contains(world.home(room))
+        && IntStream.of(world.members(room)).allMatch(user -> hosting.displaces(user, move));
+  }
+
+  private static boolean isAbrupt(Fault fault, double time) {
+    return fault instanceof Event.Kill || (fault.covers(time) && !(fault instanceof Event.Drain));
+  }
+
+  /** When the client was live again, unless it left or lost its node before that. */
+  private static OptionalDouble nextLive(List<Stretch> timeline, int index) {
+    for (Stretch later : timeline.subList(index + 1, timeline.size())) {
+      if (later.isLive()) {
+        return OptionalDouble.of(later.from() / 1e6);
+      }
+      if (later.ended() == Cause.LEFT || later.ended() == Cause.DISPLACED) {
+        break;
+      }
+    }
+    return OptionalDouble.empty();
+  }
+}

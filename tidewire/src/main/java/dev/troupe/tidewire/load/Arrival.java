@@ -1,0 +1,122 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Event.Fault;
+import dev.troupe.tidewire.workload.Hosting;
+import dev.troupe.tidewire.workload.Popularity;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Takes in the clients that one kill or drain sends to this node. Those of a drained node come one
+ * by one, as it dismisses them. Those of a killed node all come 3 s later, when they notice.
+ */
+final class Arrival {
+  /** A drained node has sent its clients away within so many seconds, if it ever will. */
+  static final double LONGEST_DRAIN = 60;
+
+  private static final double RECONNECT_AFTER = 3;
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private final Crowd crowd;
+  private final Stage stage;
+  private final Hosting hosting;
+  private final int move;
+  private final Fault fault;
+  private final Map<Route, SavedClients> logs = new HashMap<>();
+  private final LongSet arrived = new LongOpenHashSet();
+  private final Window window = new Window("Opening the sessions of displaced clients");
+
+  Arrival(Crowd crowd, Hosting hosting, int move) {
+    this.crowd = crowd;
+    this.stage = crowd.stage();
+    this.hosting = hosting;
+    this.move = move;
+    this.fault = hosting.moves().get(move).fault();
+  }
+
+  /** When the first clients come. */
+  double begins() {
+    return fault.at() + (fault instanceof Event.Kill ? RECONNECT_AFTER : 0);
+  }
+
+  /** Returns when all clients of these users have a session, or this node is drained in turn. */
+  void run(int[] users, BooleanSupplier isDraining) throws IOException, InterruptedException {
+    stage.clock().sleepUntil(fault.at());
+    List<SavedClients> sources = new ArrayList<>();
+    for (int node : fault.nodes()) {
+      sources.add(log(new Route(move, node, stage.index())));
+    }
+    boolean isLast = false;
+    while (!isLast && !isDraining.getAsBoolean()) {
+      Thread.sleep(POLL);
+      isLast = stage.clock().seconds() >= deadline();
+      List<Recorder> come = new ArrayList<>();
+      for (SavedClients source : sources) {
+        for (long client : source.readOn()) {
+          come.add(takeIn(Popularity.user(client), Popularity.device(client)));
+        }
+      }
+      isLast |= sources.stream().allMatch(SavedClients::hasEnded);
+      for (int user : isLast ? users : new int[0]) {
+        for (int device = 0; device < stage.world().sessions(user); device++) {
+          if (!arrived.contains(Popularity.session(user, device))) {
+            come.add(takeIn(user, device));
+          }
+        }
+      }
+      for (Recorder client : come) {
+        window.run(() -> crowd.connect(client));
+      }
+    }
+    window.finish();
+  }
+
+  private double deadline() {
+    return stage.workload().events(Event.Kill.class).stream()
+        .filter(kill -> kill.at() >= fault.at() && kill.nodes().containsAll(fault.nodes()))
+        .mapToDouble(kill -> kill.at() + RECONNECT_AFTER)
+        .reduce(fault.at() + LONGEST_DRAIN, Math::min);
+  }
+
+  private Recorder takeIn(int user, int device) throws IOException {
+    arrived.add(Popularity.session(user, device));
+    Recorder client = new Recorder(crowd, user, device);
+    Optional<SavedClients.Saved> saved = find(user, device);
+    saved.ifPresentOrElse(it -> client.resume(it.slots, it.displacedAt), client::restoreNothing);
+    crowd.add(client);
+    saved.ifPresent(it -> it.posts.forEach(crowd.posts()::resume));
+    return client;
+  }
+
+  /** If its last node went before the client had got there, the node before that has saved it. */
+  private Optional<SavedClients.Saved> find(int user, int device) throws IOException {
+    for (int earlier = move; earlier >= 0; earlier--) {
+      if (hosting.displaces(user, earlier)) {
+        var route =
+            new Route(earlier, hosting.host(user, earlier), hosting.host(user, earlier + 1));
+        if (earlier < move && !logs.containsKey(route)) {
+          log(route).readOn();
+        }
+        Optional<SavedClients.Saved> saved = log(route).take(user, device);
+        if (saved.isPresent()) {
+          return saved;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private SavedClients log(Route route) {
+    long at = Math.round(hosting.moves().get(route.move()).fault().at() * 1e6);
+    return logs.computeIfAbsent(route, _ -> new SavedClients(route.file(stage), at));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.load.Route.Line;
+import dev.troupe.tidewire.witness.Backup;
+import dev.troupe.tidewire.witness.Tally;
+import dev.troupe.tidewire.workload.Hosting;
+import dev.troupe.tidewire.workload.Popularity;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps this node's clients alive beyond a kill or a drain. From just before that, every change of
+ * a client's positions and open posts is appended to a log for the node that it will go to.
+ *
+ * <p>Invariant: a post is entered in the ledger by the node that its client is on. Once a client
+ * has departed, nothing more of it is written here.
+ */
+final class Departure implements Backup {
+  /** One route's log. Its lock guards the rest. */
+  private record Exit(Route route, ClientLog log, LongSet departed, ByteBuffer line) {}
+
+  private final Stage stage;
+  private final Hosting hosting;
+  private final int move;
+  private final Int2ObjectMap<Exit> exits = new Int2ObjectOpenHashMap<>();
+
+  Departure(Stage stage, Hosting hosting, int move) throws IOException {
+    this.stage = stage;
+    this.hosting = hosting;
+    this.move = move;
+    List<Integer> survivors = hosting.moves().get(move).survivors();
+    for (int heir : survivors.isEmpty() ? List.of(stage.index()) : survivors) {
+      Route route = new Route(move, stage.index(), heir);
+      ClientLog log = new ClientLog(route.file(stage));
+      exits.put(heir, new Exit(route, log, new LongOpenHashSet(), ByteBuffer.allocate(Line.BYTES)));
+    }
+  }
+
+  Map<Route, ClientLog> logs() {
+    return exits.values().stream().collect(Collectors.toMap(Exit::route, Exit::log));
+  }
+
+  /** Saves all of a client's rooms. */
+  void enrol(Recorder client) {
+    synchronized (client) {
+      client.backUp();
+      append(Line.CLIENT, client.userNumber(), client.device(), 0, 0, 0, 0);
+    }
+  }
+
+  @Override
+  public void save(Tally client, long[] slots, int at) {
+    int user = client.userNumber();
+    append(
+        Line.SLOT, user, client.device(), slots[at], slots[at + 1], slots[at + 2], slots[at + 3]);
+  }
+
+  @Override
+  public void remove(Tally client, int room) {
+    append(Line.LEFT, client.userNumber(), client.device(), room, 0, 0, 0);
+  }
+
+  void opened(Draft post) {
+    append(
+        Line.POST,
+        post.user(),
+        post.device(),
+        post.tag(),
+        post.room(),
+        post.due(),
+        post.textSeed());
+  }
+
+  /** The ledger comes first: a kill in between makes one more retry, and loses nothing. */
+  void concluded(Draft post, Entry entry) {
+    Exit exit = exitOf(post.user());
+    synchronized (exit.log) {
+      if (!exit.departed.contains(Popularity.session(post.user(), post.device()))) {
+        stage.ledger().accept(entry);
+        append(Line.CONCLUDED, post.user(), post.device(), post.tag(), 0, 0, 0);
+      }
+    }
+  }
+
+  void departed(Recorder client) {
+    Exit exit = exitOf(client.userNumber());
+    synchronized (exit.log) {
+      append(Line.DEPARTED, client.userNumber(), client.device(), stage.clock().micros(), 0, 0, 0);
+      exit.departed.add(Popularity.session(client.userNumber(), client.device()));
+    }
+  }
+
+  /** All clients have departed. */
+  void end() {
+    for (Exit exit : exits.values()) {
+      exit.log.append(
+          ByteBuffer.allocate(Line.BYTES).putLong(0, (long) Line.END.ordinal() << Line.KIND_SHIFT));
+    }
+  }
+
+  private void append(Line kind, int user, int device, long a, long b, long c, long d) {
+    Exit exit = exitOf(user);
+    long client = Popularity.session(user, device);
+    synchronized (exit.log) {
+      if (!exit.departed.contains(client)) {
+        exit.line.clear().putLong((long) kind.ordinal() << Line.KIND_SHIFT | client);
+        exit.log.append(exit.line.putLong(a).putLong(b).putLong(c).putLong(d).flip());
+      }
+    }
+  }
+
+  private Exit exitOf(int user) {
+    return exits.get(hosting.host(user, move + 1));
+  }
+}

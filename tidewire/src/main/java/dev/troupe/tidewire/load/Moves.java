@@ -1,0 +1,134 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.workload.Event;
+import dev.troupe.tidewire.workload.Event.Fault;
+import dev.troupe.tidewire.workload.Hosting;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** This node's part in the kills and drains of a run: clients come from others, and leave it. */
+final class Moves {
+  /** So many seconds before a kill the node begins to save its clients. */
+  private static final double LEAD = 2;
+
+  private static final Duration TO_SEND = Duration.ofSeconds(5);
+
+  private final Crowd crowd;
+  private final Stage stage;
+  private final Hosting hosting;
+  private final boolean sharesFolder;
+  private final Courier courier;
+  private final Crew background = new Crew();
+
+  /** The moves that bring clients to this start of the node are those from first up to own. */
+  private final int first;
+
+  /** The move that ends this start of the node, or else the number of moves. */
+  private final int own;
+
+  private volatile boolean draining;
+
+  /** For a node that starts at {@code now}. */
+  Moves(Crowd crowd, double now, boolean sharesFolder) {
+    this.crowd = crowd;
+    this.stage = crowd.stage();
+    this.hosting = new Hosting(stage.world());
+    this.sharesFolder = sharesFolder;
+    this.courier = new Courier(stage);
+    int past = hosting.movesBy(now);
+    first = IntStream.range(0, past).filter(this::stopsThisNode).max().orElse(0);
+    int all = hosting.moves().size();
+    own = IntStream.range(past, all).filter(this::stopsThisNode).findFirst().orElse(all);
+  }
+
+  /** The numbers of the moves that may bring clients here. */
+  IntStream inbound() {
+    return IntStream.range(first, own);
+  }
+
+  /** Whether a move brings a user's clients here. */
+  boolean brings(int move, int user) {
+    return hosting.displaces(user, move) && hosting.host(user, move + 1) == stage.index();
+  }
+
+  /** Starts to take in a move's clients, and returns when the first of them come. */
+  double expect(int move, int[] users) {
+    Arrival arrival = new Arrival(crowd, hosting, move);
+    stage.crew().start("displaced clients", () -> arrival.run(users, this::isDraining));
+    return arrival.begins();
+  }
+
+  /** Starts what runs for as long as the node does. */
+  void start() {
+    if (!sharesFolder && first < own) {
+      background.start("receiving clients", courier::receive);
+    }
+    if (end().orElse(null) instanceof Event.Kill kill) {
+      background.start(
+          "saving clients",
+          () -> {
+            stage.clock().sleepUntil(kill.at() - LEAD);
+            prepare();
+          });
+    }
+  }
+
+  /** The kill or the drain that ends this start of the node. */
+  Optional<Fault> end() {
+    return hosting.moves().stream().skip(own).findFirst().map(Hosting.Move::fault);
+  }
+
+  boolean isDraining() {
+    return draining;
+  }
+
+  /**
+   * Begins the node's drain, in which the chat dismisses its clients. Returns when they are gone.
+   */
+  void dismissClients() throws IOException, InterruptedException {
+    draining = true;
+    Departure departure = prepare();
+    CompletableFuture<Void> drained = stage.node().drain();
+    RunClock.await(() -> drained.isDone() || crowd.isEmpty(), Chat.TO_DISMISS_ALL.plus(TO_SEND));
+    // A client that is stuck, or was reconnecting, notices when its connection is closed.
+    RunClock.await(crowd::isEmpty, Duration.ofSeconds(1));
+    for (List<Recorder> left; !(left = crowd.all().toList()).isEmpty(); ) {
+      left.forEach(crowd::onDismissed);
+    }
+    departure.end();
+    RunClock.await(
+        () ->
+            toSend(departure).stream().allMatch(it -> courier.hasSent(it.getKey(), it.getValue())),
+        TO_SEND);
+  }
+
+  List<String> failures() {
+    return background.failures();
+  }
+
+  private Departure prepare() throws IOException {
+    Departure departure = new Departure(stage, hosting, own);
+    stage.ledger().writeThrough();
+    for (var log : toSend(departure)) {
+      background.start("sending clients", () -> courier.send(log.getKey(), log.getValue()));
+    }
+    crowd.prepare(departure);
+    return departure;
+  }
+
+  private List<Map.Entry<Route, ClientLog>> toSend(Departure departure) {
+    return departure.logs().entrySet().stream()
+        .filter(log -> !sharesFolder && log.getKey().to() != stage.index())
+        .toList();
+  }
+
+  private boolean stopsThisNode(int move) {
+    return hosting.moves().get(move).fault().nodes().contains(stage.index());
+  }
+}

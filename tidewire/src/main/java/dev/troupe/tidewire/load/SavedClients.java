@@ -1,0 +1,112 @@
+package dev.troupe.tidewire.load;
+
+import dev.troupe.tidewire.load.Route.Line;
+import dev.troupe.tidewire.witness.Slots;
+import dev.troupe.tidewire.workload.Popularity;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The clients of one {@link Route}, as far as its log has been read. */
+final class SavedClients {
+  private static final Line[] KINDS = Line.values();
+
+  /** What one client brings along. */
+  static final class Saved {
+    long[] slots = {};
+    final List<Draft> posts = new ArrayList<>(0);
+
+    /** When it lost its node, in microseconds. */
+    long displacedAt;
+
+    private boolean whole;
+  }
+
+  private final Path file;
+  private final long faultAt;
+  private final Long2ObjectMap<Saved> clients = new Long2ObjectOpenHashMap<>();
+  private long offset;
+  private boolean ended;
+
+  /** For the log in {@code file}, of a node that was killed or drained at {@code faultAt}. */
+  SavedClients(Path file, long faultAt) {
+    this.file = file;
+    this.faultAt = faultAt;
+  }
+
+  /** Reads what has been appended, and returns the clients that have departed meanwhile. */
+  LongList readOn() throws IOException {
+    LongList departed = new LongArrayList();
+    for (ByteBuffer in; (in = ClientLog.read(file, offset, Route.CHUNK_BYTES)).hasRemaining(); ) {
+      offset += in.remaining();
+      while (in.hasRemaining()) {
+        long head = in.getLong();
+        long[] numbers = {in.getLong(), in.getLong(), in.getLong(), in.getLong()};
+        long client = head & (1L << Line.KIND_SHIFT) - 1;
+        apply(KINDS[(int) (head >>> Line.KIND_SHIFT)], client, numbers, departed);
+      }
+    }
+    return departed;
+  }
+
+  /** Whether the last client has departed. */
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Takes a client, if all of it was saved. */
+  Optional<Saved> take(int user, int device) {
+    Saved saved = clients.remove(Popularity.session(user, device));
+    return saved != null && saved.whole ? Optional.of(saved) : Optional.empty();
+  }
+
+  private void apply(Line kind, long client, long[] numbers, LongList departed) {
+    switch (kind) {
+      case CLIENT -> saved(client).whole = true;
+      case SLOT -> replaceSlot(saved(client), Slots.room(numbers, 0), numbers);
+      case LEFT -> replaceSlot(saved(client), (int) numbers[0], new long[0]);
+      case POST -> {
+        int user = Popularity.user(client);
+        int device = Popularity.device(client);
+        saved(client)
+            .posts
+            .add(new Draft(user, device, (int) numbers[1], numbers[2], numbers[0], numbers[3]));
+      }
+      case CONCLUDED -> saved(client).posts.removeIf(post -> post.tag() == numbers[0]);
+      case DEPARTED -> {
+        saved(client).displacedAt = numbers[0];
+        departed.add(client);
+      }
+      case END -> ended = true;
+    }
+  }
+
+  private Saved saved(long client) {
+    Saved saved = clients.get(client);
+    if (saved == null) {
+      saved = new Saved();
+      saved.displacedAt = faultAt;
+      clients.put(client, saved);
+    }
+    return saved;
+  }
+
+  private static void replaceSlot(Saved client, int room, long[] replacement) {
+    LongArrayList slots = LongArrayList.wrap(client.slots);
+    for (int slot = 0; slot < client.slots.length; slot += Slots.WIDTH) {
+      if (Slots.room(client.slots, slot) == room) {
+        slots.removeElements(slot, slot + Slots.WIDTH);
+        break;
+      }
+    }
+    slots.addElements(slots.size(), replacement);
+    client.slots = slots.toLongArray();
+  }
+}
