@@ -5,6 +5,7 @@ import dev.troupe.names.lock.Memory;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +127,7 @@ public final class Registrar {
     }
 
     @Override
-    protected void onHeld(Memory memory) {
+    protected void onHeld(Memory memory, @Nullable NodeId previous) {
       state = State.HELD;
       applicant.onHeld(hold());
       resumeWaiters();

@@ -27,8 +27,8 @@ public abstract class Resident implements Hold.Owner {
     this.name = name;
   }
 
-  /** The name is this node's. */
-  protected abstract void onHeld(Memory memory);
+  /** The name is this node's. See {@link #onWon}. */
+  protected abstract void onHeld(Memory memory, @Nullable NodeId previous);
 
   /** A claim has failed, and this is who was then found. Leave the directory, or it tries again. */
   protected abstract void onRival(Sighting rival);
@@ -55,9 +55,9 @@ public abstract class Resident implements Hold.Owner {
   }
 
   @Override
-  public final void onWon(Memory memory) {
+  public final void onWon(Memory memory, @Nullable NodeId previous) {
     Objects.requireNonNull(candidacy).withdraw();
-    onHeld(memory);
+    onHeld(memory, previous);
   }
 
   @Override

@@ -7,6 +7,8 @@ import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a process that is not running but may be about to: takes its name, and forgets it. */
 final class Eraser extends Resident {
@@ -20,7 +22,7 @@ final class Eraser extends Resident {
   }
 
   @Override
-  protected void onHeld(Memory memory) {
+  protected void onHeld(Memory memory, @Nullable NodeId previous) {
     asker.isStillWaiting(
         waiting -> {
           if (waiting && isResident()) {
@@ -56,7 +58,9 @@ final class Eraser extends Resident {
       return;
     }
     if (erased) {
-      keeper.directory.forget(this, forgotten -> asker.reply(forgotten ? Plain.NO : Plain.UNSURE));
+      // Not a FORGET, since this may have come between the two holders of a move.
+      keeper.holder.disaffirm(hold(), done -> asker.reply(done ? Plain.NO : Plain.UNSURE));
+      keeper.directory.remove(this, Parting.WITHDRAW);
     } else {
       leave(Plain.UNSURE);
     }

@@ -51,8 +51,9 @@ final class ResourceHold implements Ownership {
     return !keeper.isClosing() && resource().needsName();
   }
 
+  /** With every seat's signature, the heir learns of this hold even if the group changes. */
   boolean mayMove() {
-    return resource().mayMove();
+    return resource().mayMove() && keeper.holder.isGrantedByAllInReach(hold);
   }
 
   void passTo(Ward next) {

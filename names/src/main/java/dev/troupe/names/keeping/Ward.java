@@ -93,6 +93,11 @@ final class Ward extends Enrolment {
     return resourceHold != null;
   }
 
+  @Override
+  public boolean signs() {
+    return hasResource();
+  }
+
   @Nullable Worker worker() {
     return worker;
   }
@@ -128,13 +133,13 @@ final class Ward extends Enrolment {
   }
 
   @Override
-  protected void onHeld(Memory memory) {
+  protected void onHeld(Memory memory, @Nullable NodeId previous) {
     if (memory == Memory.SURE) {
       onRemembered();
     }
     if (kind.resources != null) {
       resourceHold = new ResourceHold(this);
-      boolean ready = resourceHold.open(kind.resources, null);
+      boolean ready = resourceHold.open(kind.resources, previous);
       answerLocators();
       if (!ready) {
         phase = new Preparing(memory);

@@ -1,5 +1,6 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.process.NodeId;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ final class Backing {
   /** Thread-safe. */
   long until() {
     return until;
+  }
+
+  /** Whether that replica has granted the name, under a lease that is still in use. */
+  boolean hasGrantOf(NodeId replica) {
+    return seats.stream().anyMatch(seat -> seat.isInUse() && seat.lease.replica.equals(replica));
   }
 
   /**

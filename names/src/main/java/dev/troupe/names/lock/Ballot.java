@@ -1,15 +1,19 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.names.wire.Signature;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The answers to a claim that is still undecided.
  *
  * <p>A majority is enough to be the only holder, but not to stay one: if two of its three granters
  * die with a rival that has the other two seats, the holder dies as well. So a claim waits a little
- * for the remaining seats before it counts as won.
+ * for the remaining seats before it counts as won. It waits longer if they may be all that is
+ * missing to tell who held the name last.
  */
 final class Ballot {
   private static final long FOR_THE_SILENT = Duration.ofMillis(50).toNanos();
@@ -26,6 +30,26 @@ final class Ballot {
   private long since;
 
   private long majoritySince = Long.MAX_VALUE;
+
+  /** Null until a grant has come with one. */
+  private @Nullable Signatures signatures;
+
+  void addSignature(Seat seat, Signature signature) {
+    if (signatures == null) {
+      signatures = new Signatures();
+    }
+    signatures.add(seat, signature);
+  }
+
+  /** See {@link Signatures#previous}. */
+  @Nullable NodeId previous(Hold hold, long now) {
+    return signatures == null ? null : signatures.previous(hold, hold.shard.bench(), now);
+  }
+
+  /** Whether some seats have told of a previous holder, but too few. */
+  boolean lacksSignatures(Hold hold, long now) {
+    return signatures != null && previous(hold, now) == null;
+  }
 
   void count(Seat seat, boolean granted, Memory memory, Bench bench) {
     follow(bench);
@@ -51,9 +75,10 @@ final class Ballot {
   }
 
   /** Call this while the claim has a majority. */
-  boolean hasWaitedEnough(long now) {
+  boolean hasWaitedEnough(boolean lacksSignatures, long now) {
     majoritySince = Math.min(majoritySince, now);
-    return now - majoritySince >= (refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL);
+    boolean wantsMore = !refusals.isEmpty() || lacksSignatures;
+    return now - majoritySince >= (wantsMore ? FOR_A_RIVAL : FOR_THE_SILENT);
   }
 
   private void follow(Bench bench) {

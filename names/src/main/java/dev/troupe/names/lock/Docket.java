@@ -6,21 +6,28 @@ import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Pleas;
 import dev.troupe.names.wire.Pleas.Verb;
 import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what is to be said under one lease into petitions, which keep its order. */
 final class Docket {
+  /** Hears a ruling, and with a grant perhaps the signature of the last holder. */
+  interface Listener {
+    void onRuling(Plain ruling, @Nullable Signature previous);
+  }
+
   private static final int BYTES_PER_PETITION = 8 << 10;
 
   private final Site site;
   private final Lease lease;
+  private final List<Signature> signatures = new ArrayList<>(0);
   private Pleas pleas = new Pleas();
-  private List<@Nullable Consumer<Plain>> listeners = new ArrayList<>();
+  private List<@Nullable Listener> listeners = new ArrayList<>();
 
   Docket(Site site, Lease lease) {
     this.site = site;
@@ -28,7 +35,7 @@ final class Docket {
   }
 
   /** {@code then} hears the ruling, in a later step. */
-  void add(Verb verb, int shard, long since, Spelling name, @Nullable Consumer<Plain> then) {
+  void add(Verb verb, int shard, long since, Spelling name, @Nullable Listener then) {
     if (listeners.isEmpty()) {
       site.soon(this::submit);
     }
@@ -39,12 +46,18 @@ final class Docket {
     }
   }
 
+  void sign(int shard, Spelling name, Signature signature) {
+    signatures.add(signature);
+    add(Verb.SIGN, shard, signature.group(), name, null);
+  }
+
   private void submit() {
     if (listeners.isEmpty()) {
       return;
     }
-    var petition = new Question.Petition(lease.number, pleas.toBytes());
-    List<@Nullable Consumer<Plain>> waiting = listeners;
+    var petition = new Question.Petition(lease.number, pleas.toBytes(), List.copyOf(signatures));
+    signatures.clear();
+    List<@Nullable Listener> waiting = listeners;
     pleas = new Pleas();
     listeners = new ArrayList<>();
     if (waiting.stream().allMatch(Objects::isNull)) {
@@ -54,11 +67,17 @@ final class Docket {
     }
   }
 
-  private static void announce(Answer answer, List<@Nullable Consumer<Plain>> waiting) {
+  private static void announce(Answer answer, List<@Nullable Listener> waiting) {
+    if (!(answer instanceof Answer.Rulings rulings)) {
+      waiting.stream().filter(Objects::nonNull).forEach(it -> it.onRuling(Plain.UNSURE, null));
+      return;
+    }
+    Iterator<Signature> signatures = rulings.signatures().iterator();
     for (int i = 0; i < waiting.size(); i++) {
-      Consumer<Plain> listener = waiting.get(i);
+      Signature previous = rulings.isSigned(i) ? signatures.next() : null;
+      Listener listener = waiting.get(i);
       if (listener != null) {
-        listener.accept(answer instanceof Answer.Rulings rulings ? rulings.get(i) : Plain.UNSURE);
+        listener.onRuling(rulings.get(i), previous);
       }
     }
   }

@@ -1,16 +1,22 @@
 package dev.troupe.names.lock;
 
-import dev.troupe.names.lock.Tenant.Grant;
 import dev.troupe.names.lock.Tenant.Standing;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * To whom this replica has granted the names of one shard.
@@ -35,9 +41,14 @@ public final class Grants {
   public record Orphans(
       Object origin, String sample, boolean doubtful, Supplier<List<String>> names) {}
 
+  private static final int MOST_SHARED = 4096;
+
   private final Site site;
   private final Tenant nobody;
   private final NameTable<Grant> table;
+
+  /** Lets names share their signed grants. To forget one costs only memory. */
+  private final Map<Grant, Grant> shared = new HashMap<>();
 
   /** The newest group that a holder has spoken for. */
   private long since;
@@ -51,17 +62,19 @@ public final class Grants {
   /** The orphans, by the lease that left them. */
   public List<Orphans> orphans() {
     long now = site.now();
-    List<Orphans> orphans = new ArrayList<>();
+    Map<Grant, String> samples = new LinkedHashMap<>();
     table
         .samplesWhere(grant -> isOrphan(grant, now), site.random().nextInt())
-        .forEach(
-            (grant, sample) ->
-                orphans.add(
-                    new Orphans(
-                        grant,
-                        sample,
-                        grant.standing() == Standing.DOUBTFUL,
-                        () -> table.namesWhere(other -> other == grant))));
+        .forEach((grant, sample) -> samples.putIfAbsent(grant.unsigned(), sample));
+    List<Orphans> orphans = new ArrayList<>();
+    samples.forEach(
+        (grant, sample) ->
+            orphans.add(
+                new Orphans(
+                    grant,
+                    sample,
+                    grant.standing() == Standing.DOUBTFUL,
+                    () -> table.namesWhere(other -> other.unsigned() == grant))));
     return orphans;
   }
 
@@ -70,10 +83,10 @@ public final class Grants {
     Spelling name = Spelling.of(text);
     Grant grant = table.get(name);
     if (grant == null) {
-      leaveAs(Standing.DOUBTFUL, name);
+      leaveAs(Standing.DOUBTFUL, null, name);
     } else if (grant.before() == Standing.NONE) {
       // The claim that has it now may yet be withdrawn.
-      table.put(name, grant.tenant().grant(Standing.DOUBTFUL, grant.standing()));
+      put(name, grant.with(Standing.DOUBTFUL, grant.standing()));
     }
   }
 
@@ -87,7 +100,8 @@ public final class Grants {
     return table.size();
   }
 
-  Plain claim(Tenant claimant, long group, Spelling name, long now) {
+  /** {@code previous} is given the last holder's signature, if the grant comes with one. */
+  Plain claim(Tenant claimant, long group, Spelling name, long now, Consumer<Signature> previous) {
     follow(group);
     Grant grant = table.get(name);
     if (grant != null && isRivals(grant, claimant.node, now)) {
@@ -95,7 +109,12 @@ public final class Grants {
     }
     Standing before = grant == null ? Standing.NONE : grant.standing();
     boolean isNew = before == Standing.NONE && name.isKept();
-    table.put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before));
+    // Under one lease, a release would have come first. So this is the same claim, made again.
+    Signature signature = grant == null ? null : grant.signatureLeft(grant.tenant() == claimant);
+    put(name, claimant.grant(before, isNew ? Standing.DOUBTFUL : before).with(signature, true));
+    if (signature != null) {
+      previous.accept(signature);
+    }
     return switch (before) {
       case NONE, DOUBTFUL -> Plain.YES;
       case FADED -> Plain.KNOWN_ONCE;
@@ -105,20 +124,18 @@ public final class Grants {
 
   Plain affirm(Tenant holder, long group, Spelling name) {
     follow(group);
-    if (group != since || !isGrantedTo(holder, name)) {
-      return Plain.NO;
-    }
-    table.put(name, holder.grant(Standing.SURE, Standing.SURE));
-    return Plain.YES;
+    return group == since
+        ? change(holder, name, grant -> grant.with(Standing.SURE, Standing.SURE))
+        : Plain.NO;
   }
 
   /** Leaves the grant as if it had been the first that this replica made of the name. */
   Plain disaffirm(Tenant holder, Spelling name) {
-    if (!isGrantedTo(holder, name)) {
-      return Plain.NO;
-    }
-    table.put(name, holder.grant(Standing.NONE, Standing.DOUBTFUL));
-    return Plain.YES;
+    return change(holder, name, grant -> grant.with(Standing.NONE, Standing.DOUBTFUL));
+  }
+
+  Plain sign(Tenant holder, Spelling name, Signature signature) {
+    return change(holder, name, grant -> grant.with(signature, false));
   }
 
   boolean isGrantedTo(Tenant tenant, Spelling name) {
@@ -127,9 +144,9 @@ public final class Grants {
   }
 
   /** Returns whether this left an orphan. */
-  boolean release(NodeId holder, Spelling name, Parting parting, long now) {
+  boolean release(Tenant holder, Spelling name, Parting parting, long now) {
     Grant grant = table.get(name);
-    if (grant == null || isRivals(grant, holder, now)) {
+    if (grant == null || isRivals(grant, holder.node, now)) {
       return false;
     }
     Standing left =
@@ -138,7 +155,12 @@ public final class Grants {
           case ABANDON -> grant.standing();
           case FORGET -> Standing.NONE;
         };
-    leaveAs(left, name);
+    // Under an older lease, an earlier claim of the same node may have won.
+    boolean unused = parting == Parting.WITHDRAW && grant.tenant() == holder;
+    Signature signature = parting == Parting.FORGET ? null : grant.signatureLeft(unused);
+    // A signature stays only with an orphan, which somebody will claim and in the end forget.
+    left = left == Standing.NONE && signature != null ? Standing.DOUBTFUL : left;
+    leaveAs(left, signature, name);
     return left != Standing.NONE;
   }
 
@@ -157,8 +179,7 @@ public final class Grants {
   private void follow(long group) {
     if (group > since) {
       since = group;
-      table.replaceAll(
-          grant -> grant.tenant().grant(faded(grant.before()), faded(grant.standing())));
+      table.replaceAll(grant -> share(grant.with(faded(grant.before()), faded(grant.standing()))));
     }
   }
 
@@ -166,11 +187,34 @@ public final class Grants {
     return standing == Standing.SURE ? Standing.FADED : standing;
   }
 
-  private void leaveAs(Standing standing, Spelling name) {
+  private Plain change(Tenant holder, Spelling name, UnaryOperator<Grant> change) {
+    Grant grant = table.get(name);
+    if (grant == null || grant.tenant() != holder) {
+      return Plain.NO;
+    }
+    put(name, change.apply(grant));
+    return Plain.YES;
+  }
+
+  private void put(Spelling name, Grant grant) {
+    table.put(name, share(grant));
+  }
+
+  private Grant share(Grant grant) {
+    if (grant.signature() == null) {
+      return grant;
+    }
+    if (shared.size() == MOST_SHARED) {
+      shared.clear();
+    }
+    return shared.computeIfAbsent(grant, _ -> grant);
+  }
+
+  private void leaveAs(Standing standing, @Nullable Signature signature, Spelling name) {
     if (standing == Standing.NONE) {
       table.remove(name);
     } else {
-      table.put(name, nobody.grant(standing, standing));
+      put(name, nobody.grant(standing, standing).with(signature, false));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.troupe.names.lock;
 
+import dev.troupe.process.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /** One claim of a name, and the lock if it wins. A node has at most one per name at a time. */
@@ -16,8 +17,17 @@ public final class Hold {
       return false;
     }
 
-    /** The name is this node's. */
-    void onWon(Memory memory);
+    /** Whether the next winner is to learn of this hold. It must be false until this one is won. */
+    default boolean signs() {
+      return false;
+    }
+
+    /**
+     * The name is this node's.
+     *
+     * @param previous the node of the last hold that {@link #signs}, if that is certain
+     */
+    void onWon(Memory memory, @Nullable NodeId previous);
 
     /** The claim cannot win: there is a rival, or no majority within reach. */
     void onRefused();

@@ -83,6 +83,17 @@ public final class Holder {
     return now < allValidUntil || hold.isValid(now);
   }
 
+  /** Whether every seat has granted the hold, but for the silent. A lease may still be opening. */
+  public boolean isGrantedByAllInReach(Hold hold) {
+    for (String voter : hold.shard.group().seats()) {
+      NodeId node = site.reachable(voter);
+      if (node != null && isResponsive(node) && !hold.backing.hasGrantOf(node)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether there is a stream to the node, and no sign that it has gone silent. */
   public boolean isResponsive(NodeId node) {
     return leases.isResponsive(node);
@@ -158,18 +169,27 @@ public final class Holder {
       boundValidityBy(hold);
     } else if (!hold.shard.hasMajorityWithout(ballot.refusals, now)) {
       hold.owner.onRefused();
-    } else if (hold.isValid(now)
-        && (hold.shard.isGrantedByAllThatAnswer(hold, now) || ballot.hasWaitedEnough(now))) {
+    } else if (hold.isValid(now) && hasHeardEnough(hold, ballot, now)) {
       undecided.remove(hold);
       hold.ballot = null;
       boundValidityBy(hold);
       Bench bench = hold.shard.bench();
       Memory memory = ballot.memory(bench);
-      hold.owner.onWon(memory);
+      hold.owner.onWon(memory, ballot.previous(hold, now));
+      hold.shard.sign(hold);
       if (memory == Memory.SURE) {
         hold.shard.affirm(hold, ballot.sure(bench));
       }
     }
+  }
+
+  private boolean hasHeardEnough(Hold hold, Ballot ballot, long now) {
+    boolean lacksSignatures = ballot.lacksSignatures(hold, now);
+    boolean complete =
+        lacksSignatures
+            ? isGrantedByAllInReach(hold)
+            : hold.shard.isGrantedByAllThatAnswer(hold, now);
+    return complete || ballot.hasWaitedEnough(lacksSignatures, now);
   }
 
   private void boundValidityBy(Hold hold) {

@@ -8,14 +8,15 @@ import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Pleas;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
-import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,28 +160,31 @@ public final class Replica {
     if (tenant == null) {
       return Plain.UNSURE;
     }
-    ByteBuffer rulings = ByteBuffer.allocate(petition.pleas().length() / Pleas.LEAST_BYTES);
+    var rulings = new Answer.Rulings.Builder(petition.pleas().length() / Pleas.LEAST_BYTES);
+    Consumer<Signature> previous = rulings::signNext;
+    Iterator<Signature> signatures = petition.signatures().iterator();
     Pleas.read(
         petition.pleas(),
         (verb, shard, since, name) -> {
           Plain ruling =
               switch (verb) {
-                case CLAIM -> grants(shard).claim(tenant, since, name, now);
+                case CLAIM -> grants(shard).claim(tenant, since, name, now, previous);
                 case AFFIRM -> grants(shard).affirm(tenant, since, name);
+                case SIGN -> grants(shard).sign(tenant, name, signatures.next());
                 case DISAFFIRM -> grants(shard).disaffirm(tenant, name);
                 case WITHDRAW -> release(tenant, shard, name, Parting.WITHDRAW, now);
                 case ABANDON -> release(tenant, shard, name, Parting.ABANDON, now);
                 case FORGET -> release(tenant, shard, name, Parting.FORGET, now);
               };
-          rulings.put((byte) ruling.ordinal());
+          rulings.add(ruling);
         });
-    return new Answer.Rulings(Bytes.copyOf(rulings.array(), 0, rulings.position()));
+    return rulings.build();
   }
 
   /** Tells whether the tenant had the grant. */
   private Plain release(Tenant tenant, int shard, Spelling name, Parting parting, long now) {
     boolean had = grants(shard).isGrantedTo(tenant, name);
-    if (grants(shard).release(tenant.node, name, parting, now)) {
+    if (grants(shard).release(tenant, name, parting, now)) {
       listener.onAbandoned(shard);
     }
     return had ? Plain.YES : Plain.NO;

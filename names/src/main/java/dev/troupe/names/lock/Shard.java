@@ -5,6 +5,7 @@ import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Pleas.Verb;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Signature;
 import dev.troupe.names.wire.Spelling;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,7 @@ final class Shard {
     if (since != bench.since()) {
       // What the replicas were sure of under the last group no longer counts.
       site.soon(() -> holds.forEach(hold -> affirm(hold, 0)));
+      site.soon(() -> holds.forEach(this::sign));
     }
   }
 
@@ -113,7 +115,21 @@ final class Shard {
     }
   }
 
+  /** Signs a hold where it is granted. */
+  void sign(Hold hold) {
+    if (hold.owner.signs()) {
+      hold.backing.seats.forEach(seat -> sign(hold, seat));
+    }
+  }
+
   void release(Hold hold, Parting parting) {
+    if (parting == Parting.WITHDRAW && hold.owner.signs()) {
+      throw new IllegalStateException(
+          "To withdraw a hold that was used would hide it from the next");
+    }
+    if (parting == Parting.ABANDON) {
+      sign(hold); // With the present view, in case the group changes before the next claim.
+    }
     remove(hold);
     Spelling name = nameOf(hold);
     seats.forEach(seat -> plead(seat, Verb.releasing(parting), name, null));
@@ -136,7 +152,7 @@ final class Shard {
     var poll = new Poll(seats.size(), bench.majority(), done -> then.accept(valid && done));
     for (Seat seat : seats) {
       boolean votes = seat.votes();
-      plead(seat, verb, name, ruling -> poll.count(ruling == Plain.YES && votes));
+      plead(seat, verb, name, (ruling, _) -> poll.count(ruling == Plain.YES && votes));
     }
   }
 
@@ -178,7 +194,7 @@ final class Shard {
         seat,
         Verb.CLAIM,
         name,
-        ruling -> {
+        (ruling, previous) -> {
           if (isLive(hold, seat)) {
             Memory memory = memoryIn(ruling, since);
             boolean granted = ruling == Plain.YES || memory != Memory.NONE;
@@ -186,6 +202,9 @@ final class Shard {
               insist(hold, seat, failures);
             }
             if (seat.votes()) {
+              if (previous != null && hold.ballot != null) {
+                hold.ballot.addSignature(seat, previous);
+              }
               count(hold, seat, granted, memory);
             }
           }
@@ -207,8 +226,11 @@ final class Shard {
     }
     if (hold.ballot != null) {
       hold.ballot.count(seat, granted, memory, bench);
-    } else if (granted && memory != Memory.SURE) {
-      affirm(hold, seat);
+    } else if (granted) {
+      sign(hold, seat);
+      if (memory != Memory.SURE) {
+        affirm(hold, seat);
+      }
     }
     listener.onChange(hold, now);
   }
@@ -230,6 +252,14 @@ final class Shard {
     }
   }
 
+  private void sign(Hold hold, Seat seat) {
+    if (hold.owner.signs() && seat.votes() && seat.isInUse() && hold.isValid(site.now())) {
+      var signature =
+          new Signature(site.self(), bench.since(), bench.majority(), bench.view().number());
+      seat.docket.sign(number, nameOf(hold), signature);
+    }
+  }
+
   private void vacateFormerSeats() {
     long now = site.now();
     List<Seat> due = seats.stream().filter(seat -> seat.isDueToLeave(now)).toList();
@@ -247,7 +277,7 @@ final class Shard {
     }
   }
 
-  private void plead(Seat seat, Verb verb, Spelling name, @Nullable Consumer<Plain> then) {
+  private void plead(Seat seat, Verb verb, Spelling name, Docket.@Nullable Listener then) {
     seat.docket.add(verb, number, bench.since(), name, then);
   }
 

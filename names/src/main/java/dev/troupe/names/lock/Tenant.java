@@ -18,14 +18,6 @@ final class Tenant {
     SURE
   }
 
-  /**
-   * What a replica's table says of a name. All the names that are alike share one.
-   *
-   * @param before what remains if the claim is withdrawn
-   * @param standing what remains if the lease runs out
-   */
-  record Grant(Tenant tenant, Standing before, Standing standing) {}
-
   final NodeId node;
   final long number;
   private final List<Grant> grants = new ArrayList<>(2);
@@ -50,13 +42,14 @@ final class Tenant {
     return true;
   }
 
+  /** The one unsigned grant of this lease with these standings. */
   Grant grant(Standing before, Standing standing) {
     for (Grant grant : grants) {
       if (grant.before() == before && grant.standing() == standing) {
         return grant;
       }
     }
-    grants.add(new Grant(this, before, standing));
+    grants.add(new Grant(this, before, standing, null, false));
     return grants.getLast();
   }
 }

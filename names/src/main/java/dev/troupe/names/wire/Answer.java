@@ -3,6 +3,8 @@ package dev.troupe.names.wire;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The answer to a {@link Question}. */
@@ -25,12 +27,46 @@ public sealed interface Answer {
     DORMANT
   }
 
-  /** A byte for each plea of a petition: the ordinal of a {@link Plain}. */
-  record Rulings(Bytes each) implements Answer {
+  /**
+   * What a replica has made of a petition.
+   *
+   * @param each a byte for each plea: the ordinal of a {@link Plain}, and a bit if it is signed
+   * @param signatures those of the last holders, one for each ruling that is signed
+   */
+  record Rulings(Bytes each, List<Signature> signatures) implements Answer {
     private static final Plain[] PLAIN = Plain.values();
+    private static final int SIGNED = 0x40;
+
+    /** Collects rulings in the order of the pleas. */
+    public static final class Builder {
+      private final byte[] each;
+      private final List<Signature> signatures = new ArrayList<>(0);
+      private int count;
+
+      public Builder(int most) {
+        each = new byte[most];
+      }
+
+      public void signNext(Signature signature) {
+        each[count] = SIGNED;
+        signatures.add(signature);
+      }
+
+      public void add(Plain ruling) {
+        each[count++] |= (byte) ruling.ordinal();
+      }
+
+      public Rulings build() {
+        return new Rulings(Bytes.copyOf(each, 0, count), List.copyOf(signatures));
+      }
+    }
 
     public Plain get(int index) {
-      return PLAIN[each.get(index)];
+      return PLAIN[each.get(index) & ~SIGNED];
+    }
+
+    public boolean isSigned(int index) {
+      return (each.get(index) & SIGNED) != 0;
     }
 
     @Override

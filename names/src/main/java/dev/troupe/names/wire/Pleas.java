@@ -19,7 +19,9 @@ public final class Pleas {
     ABANDON,
     FORGET,
     /** Its process has ended for good, but I keep the grant. */
-    DISAFFIRM;
+    DISAFFIRM,
+    /** You have granted it to me, and I hold it now. Tell that to whoever claims it next. */
+    SIGN;
 
     public static Verb releasing(Question.Parting parting) {
       return switch (parting) {

@@ -9,8 +9,11 @@ public sealed interface Question {
   /** For a replica of the name. */
   sealed interface ToReplica extends Question {}
 
-  /** Claims, affirmations and releases under one lease, packed as {@link Pleas}. */
-  record Petition(long lease, Bytes pleas) implements ToReplica {
+  /**
+   * Claims, affirmations and releases under one lease, packed as {@link Pleas}. It has one
+   * signature for each {@code SIGN}.
+   */
+  record Petition(long lease, Bytes pleas, List<Signature> signatures) implements ToReplica {
     @Override
     public String toString() {
       var text = new StringJoiner(", ", "Petition[lease=" + lease + ", ", "]");
@@ -56,7 +59,7 @@ public sealed interface Question {
 
   /** What a replica remembers of a kept process whose name is released. */
   enum Parting {
-    /** The claim lost, so all is as it was before. */
+    /** The claim lost, or nothing was done under it, so all is as it was before. */
     WITHDRAW,
     /** The process should run again somewhere. */
     ABANDON,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
 import dev.troupe.names.wire.Answer;
+import dev.troupe.process.NodeId;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class ReviewerTest {
@@ -51,7 +53,7 @@ class ReviewerTest {
     public void onLost() {}
 
     @Override
-    protected void onHeld(Memory memory) {}
+    protected void onHeld(Memory memory, @Nullable NodeId previous) {}
 
     @Override
     protected void onRival(Sighting rival) {}

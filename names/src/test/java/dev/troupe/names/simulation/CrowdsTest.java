@@ -25,6 +25,7 @@ import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Pleas;
 import dev.troupe.names.wire.Question;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -38,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -193,7 +195,7 @@ class CrowdsTest implements Scenario {
     }
 
     @Override
-    protected void onHeld(Memory memory) {
+    protected void onHeld(Memory memory, @Nullable NodeId previous) {
       won++;
     }
 

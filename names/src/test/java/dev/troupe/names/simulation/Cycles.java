@@ -37,29 +37,35 @@ public final class Cycles implements Scenario {
     /** The node whose request is under way, unless it has crashed. */
     @Nullable SimulatedNode client;
 
-    Lamp(int number) {
-      name = Keys.kept(KIND, Integer.toString(number));
+    Lamp(String kind, int number) {
+      name = Keys.kept(kind, Integer.toString(number));
     }
   }
 
   private final Simulation simulation;
   private final Stage stage;
-  private final List<Lamp> lamps = IntStream.range(0, LAMPS).mapToObj(Lamp::new).toList();
+  private final List<Lamp> lamps;
   private boolean quiet;
 
   /** Load for a scenario that has installed the protocol of names. */
   public Cycles(Simulation simulation) {
+    this(simulation, new Stage(simulation), KIND, LAMPS);
+  }
+
+  /** For a kind that the caller declares in place of {@link #boot}, with {@link #onStart}. */
+  Cycles(Simulation simulation, Stage stage, String kind, int count) {
     this.simulation = simulation;
-    stage = new Stage(simulation);
+    this.stage = stage;
+    lamps = IntStream.range(0, count).mapToObj(number -> new Lamp(kind, number)).toList();
   }
 
   @Override
   public void boot(SimulatedNode node) {
-    stage.declare(
-        node,
-        KIND,
-        KeepAliveOptions.DEFAULT,
-        holder -> checkNotRunningIfStopped(lamps.get(Integer.parseInt(Keys.id(holder.name())))));
+    stage.declare(node, KIND, KeepAliveOptions.DEFAULT, this::onStart);
+  }
+
+  void onStart(NameHolder holder) {
+    checkNotRunningIfStopped(lamps.get(Integer.parseInt(Keys.id(holder.name()))));
   }
 
   @Override

@@ -21,10 +21,17 @@ public class NamesLoad implements Scenario {
   private final Stage stage;
   private final Race race;
   private final Herd herd;
+  private final List<Scenario> more;
   private long healedAt;
 
   /** {@code ledgers} gives a booting node its way to the ids of kept processes. */
   public NamesLoad(Simulation simulation, Function<SimulatedNode, Ledger> ledgers) {
+    this(simulation, ledgers, List.of());
+  }
+
+  /** The same, with more load on top. */
+  NamesLoad(Simulation simulation, Function<SimulatedNode, Ledger> ledgers, List<Scenario> more) {
+    this.more = more;
     this.simulation = simulation;
     this.ledgers = ledgers;
     stage = new Stage(simulation);
@@ -48,22 +55,26 @@ public class NamesLoad implements Scenario {
   public void boot(SimulatedNode node) {
     install(simulation, node, node, ledgers.apply(node));
     herd.declareOn(node);
+    more.forEach(load -> load.boot(node));
   }
 
   @Override
   public void startLoad() {
     race.start(Duration.ofMillis(simulation.pick(List.of(50, 200))));
     herd.start();
+    more.forEach(Scenario::startLoad);
   }
 
   @Override
   public void onCrash(SimulatedNode node) {
     stage.onCrash(node);
+    more.forEach(load -> load.onCrash(node));
   }
 
   @Override
   public void checkSafety() {
     stage.checkOneHolderEach();
+    more.forEach(Scenario::checkSafety);
   }
 
   @Override
@@ -71,6 +82,7 @@ public class NamesLoad implements Scenario {
     healedAt = simulation.now();
     race.hurry();
     herd.quieten();
+    more.forEach(Scenario::onHealed);
   }
 
   @Override
@@ -80,5 +92,6 @@ public class NamesLoad implements Scenario {
         simulation.now() - healedAt > Duration.ofSeconds(12).toNanos(), "it is too early to tell");
     race.checkEveryNameWasWonSince(healedAt);
     herd.checkAllAreAsTheyShouldBe();
+    more.forEach(Scenario::checkProgress);
   }
 }

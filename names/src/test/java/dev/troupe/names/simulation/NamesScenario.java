@@ -5,6 +5,7 @@ import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.Operator;
@@ -32,8 +33,13 @@ public final class NamesScenario extends NamesLoad {
 
   /** A scenario for one simulation. */
   public NamesScenario(Simulation simulation) {
+    this(simulation, List.of());
+  }
+
+  /** The same, with more load on top. */
+  public NamesScenario(Simulation simulation, List<Scenario> more) {
     var ledger = new FlakyLedger(simulation);
-    super(simulation, _ -> ledger);
+    super(simulation, _ -> ledger, more);
     this.simulation = simulation;
     repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 5, 20)));
   }

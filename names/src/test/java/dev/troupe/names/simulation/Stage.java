@@ -52,6 +52,11 @@ final class Stage {
             kind, id -> new Idle(node, Keys.kept(kind, id), onStart), options.withOwner(owner));
   }
 
+  /** The behaviour of a kept process that does nothing, for a kind that is declared elsewhere. */
+  Behavior<Object> idle(SimulatedNode node, String name, Consumer<NameHolder> onStart) {
+    return new Idle(node, name, onStart);
+  }
+
   /** Spawns a process that does nothing, for {@link #register}. */
   NameHolder applicant(SimulatedNode node, String name) {
     return new NameHolder(Keys.registered(name), node, engineOf(node).spawn((_, _) -> {}));

@@ -6,6 +6,7 @@ import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
 import dev.troupe.names.simulation.Cycles;
+import dev.troupe.names.simulation.Handovers;
 import dev.troupe.names.simulation.NamesScenario;
 import dev.troupe.names.simulation.node.EntityWritesScenario;
 import dev.troupe.names.simulation.node.NodeScenario;
@@ -38,6 +39,12 @@ final class Scenarios {
     all.put("stack", StackScenario::new);
     all.put(
         "keeping", simulation -> new StackScenario(simulation, List.of(new Cycles(simulation))));
+    all.put(
+        "resources",
+        simulation -> new NamesScenario(simulation, List.of(new Handovers(simulation))));
+    all.put(
+        "resources-stack",
+        simulation -> new StackScenario(simulation, List.of(new Handovers(simulation))));
     all.put("node", NodeScenario::new);
     all.put("entity-writes", EntityWritesScenario::new);
     return all;

@@ -13,6 +13,7 @@ import dev.troupe.names.simulation.FlakyLedger;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -95,7 +96,7 @@ final class Claimants {
     }
 
     @Override
-    public void onWon(Memory memory) {
+    public void onWon(Memory memory, @Nullable NodeId previous) {
       draw();
     }
 
