@@ -32,7 +32,11 @@ final class Nursery {
   }
 
   /** A factory is application code, so each request gets a process of its own. */
-  void accept(Birth.Prepare request) {
+  void accept(Object message) {
+    if (!(message instanceof Birth.Prepare request)) {
+      LOG.debug("Ignored a {} that asks to start nothing", message.getClass());
+      return;
+    }
     try {
       engine.spawn(new Midwife(request));
     } catch (IllegalStateException closed) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
@@ -121,7 +122,17 @@ final class Tls {
 
   /** A handshake's arithmetic runs on {@code helper}. */
   SslHandler newHandler(boolean dialed, ByteBufAllocator allocator, Executor helper) {
-    SslHandler handler = (dialed ? client : server).newHandler(allocator, helper);
+    SslHandler handler =
+        new SslHandler((dialed ? client : server).newEngine(allocator), helper) {
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable failure)
+              throws Exception {
+            // A task may fail after its connection has closed, and Netty would log a stack trace.
+            if (context.channel().isOpen()) {
+              super.exceptionCaught(context, failure);
+            }
+          }
+        };
     if (dialed) {
       SSLParameters parameters = handler.engine().getSSLParameters();
       parameters.setServerNames(List.of(ownHint));

@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import static dev.troupe.process.Reason.KILLED;
 import static dev.troupe.process.Reason.NO_CONNECTION;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.troupe.cluster.transport.Warnings;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -160,6 +162,23 @@ class RemoteMessagesTest extends TwoNodes {
     assertThat(refused).isBetween(1_000, 49_000);
     reconnect();
     assertThat(network.await(ask(a.see(doubler()), 4))).isEqualTo(8);
+  }
+
+  @Test
+  void aKillWithoutAReasonIsRefusedAndLeavesItsTargetWorking() {
+    a.engine.kill(ann.see(bob));
+    byte[] whole = Objects.requireNonNull(wire.near().take());
+    int reason = a.cluster.codec().encode(KILLED).length;
+    String bytes = new String(whole, ISO_8859_1);
+    int at = bytes.indexOf(new String(a.cluster.codec().encode(KILLED), ISO_8859_1));
+    byte[] frame =
+        (bytes.substring(0, at) + "\0" + bytes.substring(at + reason)).getBytes(ISO_8859_1);
+    ByteBuffer.wrap(frame).putInt(frame.length - Integer.BYTES);
+
+    assertThatThrownBy(() -> wire.far().receiver.onFrame(frame, 0, frame.length))
+        .isInstanceOf(DecodeException.class);
+    ann.see(bob).send("still there");
+    assertThat(arrivals(bob)).containsExactly("still there");
   }
 
   private Pid<Twice> doubler() {

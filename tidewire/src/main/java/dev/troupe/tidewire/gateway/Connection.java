@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
@@ -75,7 +76,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       outbox.stopListening();
       return;
     }
-    if (!(failure instanceof IOException)) {
+    if (!(failure instanceof IOException || failure instanceof PrematureChannelClosureException)) {
       LOG.warn("Closing the connection from {}", context.channel().remoteAddress(), failure);
     }
     context.close();

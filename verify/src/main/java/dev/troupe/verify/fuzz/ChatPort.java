@@ -112,7 +112,7 @@ final class ChatPort implements Port {
         case TOKEN -> client.send(frame(TEXT, signIn(signed(text))));
         default -> client.send(bytes);
       }
-      String heard = client.finish();
+      String heard = client.finish("too_big", "bad_frame", "flood");
       check(mode > FRAMES && mode <= TOKEN || !heard.contains("\"signed_in\""), "a stranger is in");
       check(!heard.contains("\3\363session_lost"), "a session has died: %s", heard);
     }

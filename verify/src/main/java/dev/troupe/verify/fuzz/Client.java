@@ -45,14 +45,17 @@ final class Client implements AutoCloseable {
     return false;
   }
 
-  /** Closes this side, and returns all that the node has sent once it has closed too. */
-  String finish() throws IOException {
+  /**
+   * Closes this side, and returns all that the node has sent once it has closed too, or said that
+   * it will.
+   */
+  String finish(String... farewells) throws IOException {
     try {
       socket.shutdownOutput();
     } catch (SocketException _) {
       // It was reset.
     }
-    awaitAny();
+    awaitAny(farewells);
     return heard.toString();
   }
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -26,8 +25,7 @@ import picocli.CommandLine.Parameters;
 public final class Fuzz implements Callable<Integer> {
   private static final int SECONDS_TO_END = 300;
   private static final Pattern RUNS = Pattern.compile("Done (\\d+) runs");
-  private static final Pattern COVERED =
-      Pattern.compile("(dev/troupe/\\S+)/\\S+: (\\d+)/(\\d+) .*");
+  private static final Pattern COVERED = Pattern.compile("(\\w+)\\.java: (\\d+)/(\\d+) .*");
 
   @Parameters(paramLabel = "PORT", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
   private List<Target> targets = List.of(Target.values());
@@ -77,6 +75,9 @@ public final class Fuzz implements Callable<Integer> {
             "--target_args=%s %s %s".formatted(target, forTheNode, corpus),
             "--instrumentation_includes=" + String.join(".**:", target.packages) + ".**",
             "--custom_hook_includes=" + String.join(".**:", target.packages) + ".**",
+            // That detector would report the harness's own connections to the node.
+            "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.ServerSideRequestForgery",
+            "--keep_going=10",
             "--coverage_report=" + file(target, "coverage"),
             "--reproducer_path=" + forTheNode,
             "-artifact_prefix=" + file(target, "failing-"),
@@ -94,38 +95,34 @@ public final class Fuzz implements Callable<Integer> {
         .words();
   }
 
-  private boolean report(Target target, boolean clean) throws IOException {
-    if (!clean) {
+  /** Jazzer goes on after the first failures, so they are counted in its log. */
+  private boolean report(Target target, boolean ended) throws IOException {
+    String log = Files.readString(file(target, "log"), StandardCharsets.ISO_8859_1);
+    Matcher runs = RUNS.matcher(log);
+    if (!ended || log.contains("== Java Exception") || !runs.find()) {
       IO.println(
           "%s FAILED: see %s. Once it is mended, add the input to verify/src/test/resources/fuzz/%s"
               .formatted(target, file(target, "log"), target));
       return false;
     }
-    String log = new String(Files.readAllBytes(file(target, "log")), StandardCharsets.ISO_8859_1);
-    Matcher runs = RUNS.matcher(log);
-    IO.println("%s: no harm from %s inputs".formatted(target, runs.find() ? runs.group(1) : "any"));
-    linesByPackage(Files.readAllLines(file(target, "coverage")))
-        .forEach(
-            (name, lines) ->
-                IO.println("  %s: %d of %d lines".formatted(name, lines[0], lines[1])));
+    IO.println("%s: no harm from %s inputs; %s".formatted(target, runs.group(1), coverage(target)));
     return true;
   }
 
-  /** Sums the report's section on lines, which has one row for each file. */
-  private static Map<String, int[]> linesByPackage(List<String> report) {
-    Map<String, int[]> sums = new TreeMap<>();
-    report.stream()
-        .dropWhile(row -> !row.startsWith("Line coverage"))
-        .takeWhile(row -> !row.isBlank())
-        .map(COVERED::matcher)
-        .filter(Matcher::matches)
-        .forEach(
-            row -> {
-              int[] sum = sums.computeIfAbsent(row.group(1).replace('/', '.'), _ -> new int[2]);
-              sum[0] += Integer.parseInt(row.group(2));
-              sum[1] += Integer.parseInt(row.group(3));
-            });
-    return sums;
+  /** Sums the rows of the report's section on lines, as far as they are for Troupe's own files. */
+  private String coverage(Target target) throws IOException {
+    List<Matcher> rows =
+        Files.readAllLines(file(target, "coverage")).stream()
+            .dropWhile(row -> !row.startsWith("Line coverage"))
+            .takeWhile(row -> !row.isBlank())
+            .map(COVERED::matcher)
+            .filter(row -> row.matches() && target.hasOwnClass(row.group(1)))
+            .toList();
+    return "%d of %d lines reached in Troupe's part of %s"
+        .formatted(
+            rows.stream().mapToInt(row -> Integer.parseInt(row.group(2))).sum(),
+            rows.stream().mapToInt(row -> Integer.parseInt(row.group(3))).sum(),
+            target.packages);
   }
 
   private Path file(Target target, String name) {
