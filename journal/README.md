@@ -16,6 +16,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.
 - [One connection for a pair](one-connection-for-a-pair.md): how pings, messages and repair share it.
 - [Flushing a stream](flushing-a-stream.md): latency against CPU.
+- [Decoding off the network's thread](decoding-off-the-network-thread.md): why no message can delay a ping.
 - [Watches across nodes](watches-across-nodes.md): links, monitors, a mass death, and back-pressure.
 
 **Membership**
