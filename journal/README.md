@@ -38,6 +38,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
+- [Ordering an entity's writes across its moves](ordering-an-entitys-writes.md): stamps, fences, and when a fence may go.
+- [One deadline for a write](one-deadline-for-a-write.md): three timeouts in a row made 28 s.
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
 - [Resetting counters](resetting-counters.md): how a reset undoes exactly what it has observed, with a bounded number of rows.
 

@@ -82,7 +82,8 @@ final class Parting implements Behavior<UserMessage> {
     if (!committed || sessions.contains(down.pid())) {
       user.onDown(self, down);
     } else {
-      self.stop(Reason.NO_CONNECTION);
+      // The sessions are told this reason. An orderly one would not restart the user.
+      self.stop(down.reason().isOrderly() ? Reason.TIMEOUT : down.reason());
     }
   }
 
@@ -106,7 +107,7 @@ final class Parting implements Behavior<UserMessage> {
 
   private void onHeld(Context<UserMessage> self, boolean held, Set<String> rooms) {
     if (!held) {
-      self.stop(Reason.NO_CONNECTION);
+      self.stop(Reason.TIMEOUT);
       return;
     }
     // Not to one that was out of reach meanwhile, and has missed posts.
