@@ -11,6 +11,8 @@ import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,9 @@ import java.util.Map;
  */
 final class Fences {
   private static final int ROWS_PER_STEP = 4096;
+
+  /** So many fences on a key are quicker to read than to search. */
+  private static final int FEW = 8;
 
   private record Arrival(int shard, Row row) {}
 
@@ -97,7 +102,7 @@ final class Fences {
       if (Fence.is(row)) {
         Fence fence = Fence.of(row);
         sweep(new Sweep(fence, Bytes.EMPTY), removals);
-        noteSuperseded(fence);
+        noteSuperseded(row, fence);
       } else {
         check(arrival.shard, row.asWritten(), removals);
       }
@@ -116,7 +121,7 @@ final class Fences {
   private void sweep(Sweep sweep, List<Delta> removals) {
     Fence fence = sweep.fence;
     Slice slice =
-        rows.within(fence.shard(), fence.key(), fence.scope(), sweep.from, ROWS_PER_STEP, false);
+        rows.stored(fence.shard(), fence.key(), fence.scope(), sweep.from, ROWS_PER_STEP, false);
     List<Row> covered = slice.rows().stream().filter(fence::covers).toList();
     if (!covered.isEmpty()) {
       removals.add(removal(fence, covered));
@@ -128,32 +133,34 @@ final class Fences {
 
   private void check(int shard, Row row, List<Delta> removals) {
     String key = Fence.keyFor(Stamp.of(row).entity(), row.key());
-    if (rows.within(shard, key, Bytes.EMPTY, Bytes.EMPTY, 1, false).rows().isEmpty()) {
-      return;
+    Slice few = rows.stored(shard, key, Bytes.EMPTY, Bytes.EMPTY, FEW, true);
+    List<Row> candidates =
+        few.hasMore()
+            ? Trace.around(row.place()).stream()
+                .flatMap(at -> all(shard, key, at).stream())
+                .toList()
+            : few.rows();
+    for (Row candidate : candidates) {
+      Fence fence = Fence.of(candidate);
+      if (fence.covers(row)) {
+        removals.add(removal(fence, List.of(row)));
+        return;
+      }
     }
-    Trace.around(row.place()).stream()
-        .flatMap(place -> all(shard, key, place).stream())
-        .map(Fence::of)
-        .filter(fence -> fence.covers(row))
-        .findFirst()
-        .ifPresent(fence -> removals.add(removal(fence, List.of(row))));
   }
 
   /** One fence for each scope is enough, however often an entity sets a register. */
-  private void noteSuperseded(Fence fence) {
-    int shard = fence.shard();
-    String key = Fence.keyFor(fence.entity(), fence.key());
-    List<Row> older =
-        all(shard, key, Trace.exactly(fence.scope())).stream()
-            .filter(row -> Fence.of(row).before().compareTo(fence.before()) < 0)
-            .toList();
-    if (!older.isEmpty()) {
-      superseded.add(new Delta(shard, List.of(), Dots.of(older).encode()));
+  private void noteSuperseded(Row row, Fence fence) {
+    List<Row> all = all(fence.shard(), row.key(), Trace.exactly(fence.scope()));
+    if (all.size() > 1) {
+      var older = new ArrayList<>(all);
+      older.remove(Collections.max(all, Comparator.comparing(each -> Fence.of(each).before())));
+      superseded.add(new Delta(fence.shard(), List.of(), Dots.of(older).encode()));
     }
   }
 
   private List<Row> all(int shard, String key, Bytes place) {
-    return rows.within(shard, key, place, Bytes.EMPTY, Integer.MAX_VALUE, true).rows();
+    return rows.stored(shard, key, place, Bytes.EMPTY, Integer.MAX_VALUE, true).rows();
   }
 
   /** Like every removal it leaves a trace, since the fence may be on this disk alone. */

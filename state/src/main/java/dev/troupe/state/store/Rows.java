@@ -94,6 +94,16 @@ public final class Rows {
     return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
   }
 
+  /** Like {@link #within}, but with the rows as they are stored, and no check of the key's type. */
+  Slice stored(int shard, String key, Bytes scope, Bytes from, int limit, boolean withValues) {
+    Shard held = shards.get(shard);
+    var found = new Gatherer(limit, withValues);
+    if (held != null) {
+      gather(held, key, scope, from, found);
+    }
+    return new Slice(found.rows, found.next, "");
+  }
+
   /** The rows of a counter's share, as a reader gets them. */
   public List<Row> of(int shard, Share share) {
     return within(shard, share.key(), share.place(), Bytes.EMPTY, Integer.MAX_VALUE, true)
