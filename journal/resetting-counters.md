@@ -33,3 +33,6 @@ must know how much of its total the other side had seen.
 - **A half-done reset** is [completed](completing-half-done-removals.md) by the next one, from its trace. The trace must carry the baselines, or the removal would outlive them.
 
 An increment no longer asks the homes whether it has been reset, so it takes one round trip instead of two. Only a share's first still asks, to check the key's type.
+
+`TypesTest`'s reference model still described the old counter, in which a writer's next increment brought its whole share back. It then disagreed with the
+store whenever a reset raced with such an increment beyond a cut. The model now has one entry for each increment, which is the definition above.

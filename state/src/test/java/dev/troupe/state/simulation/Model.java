@@ -19,25 +19,18 @@ record Model(Leaf leaf, int depth, Set<Entry> entries) {
   }
 
   /** {@code tag} makes it unique. */
-  record Entry(List<Integer> path, int number, int writer, int tag) {}
+  record Entry(List<Integer> path, int number, int tag) {}
 
   Model copy() {
     return new Model(leaf, depth, new HashSet<>(entries));
   }
 
-  void write(List<Integer> path, int number, int writer, int tag) {
-    int stored = number;
+  /** Each increment is an entry of its own, so a reset undoes just those that it can see. */
+  void write(List<Integer> path, int number, int tag) {
     if (leaf == Leaf.REGISTER) {
       clear(path);
-    } else if (leaf == Leaf.COUNTER) {
-      for (Entry share : List.copyOf(entries)) {
-        if (share.path.equals(path) && share.writer == writer) {
-          entries.remove(share);
-          stored += share.number;
-        }
-      }
     }
-    entries.add(new Entry(path, stored, writer, tag));
+    entries.add(new Entry(path, number, tag));
   }
 
   void removeElement(List<Integer> path, int number) {

@@ -137,7 +137,7 @@ class TypesTest {
     }
     boolean writes = operation.verb == Verb.WRITE;
     if (writes) {
-      model.write(path, number, machine.index(), tags++);
+      model.write(path, number, tags++);
     } else if (model.leaf() == Leaf.SET) {
       model.removeElement(path, number);
     } else {
