@@ -30,6 +30,10 @@ message is dropped and its loss is signalled, which P1 allows.
 A `HashSet` bears collisions only if its elements are `Comparable`, and a secret mixed into `hashCode` leaves equal hash codes equal. Decoded sets and maps
 are now our own, on a secret hash of the content (`KeyedHash`). `CollisionsTest` decodes and searches 131,072 colliding elements of five kinds.
 
+## The same fault in shared state
+We first missed that a subscriber's values were decoded on the thread of shared state. No ping waits for that thread, but a node whose thread is stuck for 15 s
+[fails](busy-handlers.md#a-node-that-cannot-go-on). So one stored value with a constructor that blocks would have ended every node that subscribed to it. Our own test
+of a stuck thread used that very trick, and nobody saw it as a bug. That thread now only copies the changed rows, and a worker decodes them.
+
 ## What remains
-- A record with an `equals` of its own is hashed by its own `hashCode`, since nothing else is known to agree with it. Its sets can still be quadratic, but on a worker.
-- Values of shared state are decoded for subscribers on the thread of shared state. A constructor that blocks there [fails the node](busy-handlers.md#a-node-that-cannot-go-on) after 15 s.
+A record with an `equals` of its own is hashed by its own `hashCode`, since nothing else is known to agree with it. Its sets can still be quadratic, but on a worker.

@@ -168,6 +168,37 @@ class StateTest {
     }
   }
 
+  /** Decoding one blocks for as long as the test says. */
+  record Slow(int number) {
+    static volatile CompletableFuture<?> gate = CompletableFuture.completedFuture(null);
+
+    Slow {
+      gate.join();
+    }
+  }
+
+  @Test
+  void aStoredValuesSlowConstructorHoldsUpOnlyItsSubscribers() throws Exception {
+    Node node = nodes.get(0);
+    nodes.forEach(each -> each.cluster().register(Slow.class));
+    SharedSet<Slow> set = node.state().set("slow", Slow.class);
+    var elements = List.of(new Slow(1), new Slow(2));
+    set.add(elements.getFirst()).join();
+    var seen = new LinkedBlockingQueue<Slow>();
+    var gate = new CompletableFuture<Void>();
+    Slow.gate = gate;
+
+    try (var _ = set.subscribe(change -> seen.addAll(change.added()))) {
+      await().until(() -> gate.getNumberOfDependents() > 0);
+      set.add(elements.getLast()).get(10, SECONDS);
+      gate.complete(null);
+
+      await().until(() -> List.copyOf(seen).equals(elements));
+    } finally {
+      gate.complete(null);
+    }
+  }
+
   /** Kotlin's functions throw checked exceptions unasked, and its {@code TODO()} a plain error. */
   @Test
   void whateverIsThrownInMakingAMessageEndsOnlyItsSubscription() throws Exception {

@@ -101,7 +101,7 @@ final class Audience<M> implements Follower {
   @Override
   public synchronized void onChange(Transition transition) {
     group
-        .change(transition)
+        .change(group.differences(transition))
         .ifPresent(
             change -> {
               change.removed().forEach(members::remove);

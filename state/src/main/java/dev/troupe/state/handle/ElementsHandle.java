@@ -1,10 +1,8 @@
 package dev.troupe.state.handle;
 
-import dev.troupe.process.Bytes;
 import dev.troupe.process.message.IndexedSet;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.read.Transition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,12 +27,12 @@ abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
   }
 
   @Override
-  final Optional<SharedSet.Change<E>> change(Transition transition) {
+  final Optional<SharedSet.Change<E>> change(List<Difference> differences) {
     var added = new ArrayList<Row>();
     var removed = new ArrayList<Row>();
-    for (Bytes child : location.changedChildren(transition)) {
-      List<Row> before = transition.before(child);
-      List<Row> after = transition.after(child);
+    for (Difference difference : differences) {
+      List<Row> before = difference.before();
+      List<Row> after = difference.after();
       added.addAll(before.isEmpty() ? after : List.of());
       removed.addAll(after.isEmpty() ? before : List.of());
     }

@@ -39,8 +39,15 @@ abstract class Handle<V, C> implements Shared<V, C> {
   /** What a subscriber is told first. */
   abstract C snapshot(List<Row> rows);
 
-  /** What a subscriber is told of a transition, if it makes a difference. */
-  abstract Optional<C> change(Transition transition);
+  /** Copies what {@link #change} needs of a transition, and decodes nothing. */
+  List<Difference> differences(Transition transition) {
+    return location.changedChildren(transition).stream()
+        .map(child -> Difference.at(child, transition))
+        .toList();
+  }
+
+  /** What a subscriber is told of them, unless the value is the same as before. */
+  abstract Optional<C> change(List<Difference> differences);
 
   @Override
   public final CompletableFuture<V> read() {

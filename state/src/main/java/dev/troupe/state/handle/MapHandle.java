@@ -11,7 +11,6 @@ import dev.troupe.state.SharedMap;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.read.Transition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,12 +77,13 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
   }
 
   @Override
-  Optional<Change<K, V>> change(Transition transition) {
+  Optional<Change<K, V>> change(List<Difference> differences) {
     var updated = new ArrayList<Map.Entry<K, V>>();
     var removed = new ArrayList<K>();
-    for (Bytes child : location.changedChildren(transition)) {
-      List<Row> before = transition.before(child);
-      List<Row> after = transition.after(child);
+    for (Difference difference : differences) {
+      Bytes child = difference.place();
+      List<Row> before = difference.before();
+      List<Row> after = difference.after();
       if (after.isEmpty()) {
         removed.add(location.segment(child, keyType));
         continue;

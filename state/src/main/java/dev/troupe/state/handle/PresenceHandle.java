@@ -6,7 +6,6 @@ import dev.troupe.state.Presence;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.read.Transition;
 import dev.troupe.state.write.Mutation;
 import java.util.HashMap;
 import java.util.List;
@@ -55,12 +54,12 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
   }
 
   @Override
-  Optional<Change<T>> change(Transition transition) {
+  Optional<Change<T>> change(List<Difference> differences) {
     var joined = new HashMap<Pid<?>, T>();
     var left = new HashMap<Pid<?>, T>();
-    for (Bytes child : location.changedChildren(transition)) {
-      Map<Pid<?>, T> before = value(transition.before(child));
-      Map<Pid<?>, T> after = value(transition.after(child));
+    for (Difference difference : differences) {
+      Map<Pid<?>, T> before = value(difference.before());
+      Map<Pid<?>, T> after = value(difference.after());
       if (!before.equals(after)) {
         left.putAll(before);
         joined.putAll(after);

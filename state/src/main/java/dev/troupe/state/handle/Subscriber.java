@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One subscription: it turns a mirror's transitions into messages for a process, and ends when that
  * process dies. It is a single object, as a node may have one for each of its processes.
+ *
+ * <p>Invariant: the protocol's thread only queues rows here. A worker decodes them, since that runs
+ * the application's constructors, and then calls {@code toMessage}.
  */
 final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
@@ -36,8 +39,8 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
 
-  /** Changes that {@code toMessage} has yet to see. It is null unless a worker is sending them. */
-  private @Nullable Queue<C> waiting;
+  /** Each decodes and sends one change. It is null unless a worker is running them. */
+  private @Nullable Queue<Runnable> waiting;
 
   private Subscriber(
       Handle<?, C> handle,
@@ -88,12 +91,16 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> deliver(handle.snapshot(rows)));
+    guard(() -> onWorker(() -> convertAndSend(handle.snapshot(rows))));
   }
 
   @Override
   public void onChange(Transition transition) {
-    guard(() -> handle.change(transition).ifPresent(this::deliver));
+    guard(
+        () -> {
+          List<Difference> differences = handle.differences(transition);
+          onWorker(() -> handle.change(differences).ifPresent(this::convertAndSend));
+        });
   }
 
   @Override
@@ -123,16 +130,14 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
     end(null);
   }
 
-  private void deliver(C change) {
-    if (ownsProcess) {
-      convertAndSend(change); // That runs nothing of the application's.
-    } else if (enqueue(change)) {
+  private void onWorker(Runnable sending) {
+    if (enqueue(sending)) {
       processes().execute(this::sendWaiting);
     }
   }
 
   /** Returns whether it is the first, so that nobody is sending yet. */
-  private synchronized boolean enqueue(C change) {
+  private synchronized boolean enqueue(Runnable sending) {
     if (closed) {
       return false;
     }
@@ -141,14 +146,15 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
       waiting = new ArrayDeque<>(2);
     } else if (waiting.size() >= MAX_WAITING) {
       throw new IllegalStateException(
-          "Its toMessage function is %d changes behind. Make that quicker".formatted(MAX_WAITING));
+          "It is %d changes behind. Look for a slow toMessage function or constructor"
+              .formatted(MAX_WAITING));
     }
-    waiting.add(change);
+    waiting.add(sending);
     return first;
   }
 
-  private synchronized @Nullable C dequeue() {
-    C next = waiting == null ? null : waiting.poll();
+  private synchronized @Nullable Runnable dequeue() {
+    Runnable next = waiting == null ? null : waiting.poll();
     if (next == null) {
       waiting = null;
     }
@@ -158,8 +164,8 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private void sendWaiting() {
     guard(
         () -> {
-          for (C change; (change = dequeue()) != null; ) {
-            convertAndSend(change);
+          for (Runnable sending; (sending = dequeue()) != null; ) {
+            sending.run();
           }
         });
   }

@@ -17,10 +17,13 @@ abstract class WholeHandle<V> extends Handle<V, V> {
   }
 
   @Override
-  final Optional<V> change(Transition transition) {
-    V now = value(transition.after(location.place()));
-    return now.equals(value(transition.before(location.place())))
-        ? Optional.empty()
-        : Optional.of(now);
+  final List<Difference> differences(Transition transition) {
+    return List.of(Difference.at(location.place(), transition));
+  }
+
+  @Override
+  final Optional<V> change(List<Difference> differences) {
+    V now = value(differences.getFirst().after());
+    return now.equals(value(differences.getFirst().before())) ? Optional.empty() : Optional.of(now);
   }
 }

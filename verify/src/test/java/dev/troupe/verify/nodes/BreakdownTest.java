@@ -8,6 +8,7 @@ import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
+import dev.troupe.state.Subscription;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,22 +27,13 @@ class BreakdownTest {
 
   record Where(Pid<String> reply) {}
 
-  /** Making one never ends on the thread of shared state, which does so for a subscriber. */
-  record Trap(int unused) {
-    Trap {
-      if (Thread.currentThread().getName().startsWith("troupe-state")) {
-        new CompletableFuture<>().join();
-      }
-    }
-  }
-
   static final class Fragile implements NodeProgram {
     private static final List<long[]> HOARD = new LinkedList<>();
     private static volatile boolean over;
 
     @Override
     public void configure(NodeBuilder builder) {
-      builder.messages(Where.class, Trap.class);
+      builder.messages(Where.class);
     }
 
     @Override
@@ -56,10 +48,18 @@ class BreakdownTest {
       console.on("fill-heap", _ -> fillHeap(node));
     }
 
+    /** Keeps a lock for ever that the thread of shared state needs to announce a change. */
     private static Object blockState(Node node) {
-      var traps = node.state().set("traps", Trap.class);
-      traps.add(new Trap(0)).join();
-      return traps.subscribe(_ -> {});
+      var flag = node.state().flag("watched");
+      Subscription subscription = flag.subscribe(_ -> {});
+      return Thread.ofPlatform()
+          .start(
+              () -> {
+                synchronized (subscription) {
+                  var _ = flag.enable();
+                  new CompletableFuture<>().join();
+                }
+              });
     }
 
     /** Blocks every carrier, and holds the lock that is needed to add more. */
@@ -126,7 +126,7 @@ class BreakdownTest {
                       .matches("n[012]n[012]"));
       assertThat(healthy.ask("write")).contains("Acknowledged");
       assertThat(Files.readString(stuck.machine().log()))
-          .contains("Node n3 failed: its thread troupe-state-n3 is stuck", "Trap.<init>");
+          .contains("Node n3 failed: its thread troupe-state-n3 is stuck", "Subscriber.enqueue");
       assertThat(Files.readString(frozen.machine().log()))
           .contains("Node n4 failed: no process gets a turn");
     }
