@@ -22,6 +22,10 @@ The price is that a link which fails three times, with less than the limit's per
 child that is linked to one is restarted just the same. So a process remembers, in one flag, that the signal which ended it came from
 another node or from a process with that flag. A crash that begins on the supervisor's own node counts in full, as in OTP.
 
+At first that flag only decided how a restart was *counted*. An independent check then stopped one node gracefully, and 11,000 transient children on each other node
+stayed down without a word: `SHUTDOWN` is orderly, so no restart was due. A kill was healed, and a deploy was not. Now the flag also makes a restart due,
+and only links set it, so that an `exit` sent on purpose still stops a child for good.
+
 **Pacing is a window, not a rate.** A rate is too slow for cheap starts, and too fast for starts that all call one server, where the
 timeouts would then count as failures. With 512 under way the supervisor goes as fast as starts finish. The price: if each start waits a
 second for something, 250,000 take eight minutes. A child that has failed before goes to the front, or a long queue would hide its loop.

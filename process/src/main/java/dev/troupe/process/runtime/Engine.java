@@ -115,8 +115,8 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /**
-   * Whether a local process died of a signal that began on another node, directly or through a
-   * chain of links, or crashed because a call found another node out of reach.
+   * Whether a local process died of a death on another node, through a link or a chain of links, or
+   * crashed because a call found another node out of reach.
    */
   public static boolean isVictimOfAnotherNode(Pid<?> pid) {
     return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();

@@ -199,7 +199,8 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** Acts under the lock, so that a link has no effect once {@link #unlink} has returned. */
   @Override
   public final synchronized void linkBroken(AnyPid<?> other, Reason reason) {
-    if (removeLink(other) && trapsOrObeys(other, reason)) {
+    boolean beganElsewhere = !other.node().equals(node()) || Engine.isVictimOfAnotherNode(other);
+    if (removeLink(other) && trapsOrObeys(reason, beganElsewhere)) {
       post(Letter.notice(new Exit(other, reason)));
     }
   }
@@ -207,7 +208,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** Anybody can send any number of these, so unlike a link's they count against the mailbox. */
   @Override
   public final void exitFrom(AnyPid<?> sender, Reason reason) {
-    if (trapsOrObeys(sender, reason)) {
+    if (trapsOrObeys(reason, false)) {
       postCounted(new Exit(sender, reason), Messages.weigh(reason));
     }
   }
@@ -215,15 +216,14 @@ abstract class Mortal<M> extends Mailbox<M> {
   /**
    * Returns true if the process traps this exit signal. Otherwise the signal has had its effect.
    */
-  private synchronized boolean trapsOrObeys(AnyPid<?> sender, Reason reason) {
+  private synchronized boolean trapsOrObeys(Reason reason, boolean byDeathElsewhere) {
     if (engine.isClosed()) {
       // Everyone is about to end. A supervisor must not take the first to go for a failure.
       terminate(Reason.SHUTDOWN);
     } else if (trapping) {
       return true;
     } else if (reason != Reason.NORMAL) {
-      if (!sender.node().equals(node())
-          || (sender instanceof Mortal<?> local && local.isVictimOfAnotherNode())) {
+      if (byDeathElsewhere) {
         blameAnotherNode();
       }
       terminate(attached instanceof Attachment held ? held.deathBy(reason) : reason);

@@ -215,6 +215,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
 
   private void onDeath(Context<Request> self, DynamicChild<K, M> child, Reason signalled) {
     boolean loss = RestartBudget.isLoss(child.pid, signalled);
+    Pid<M> dead = child.pid;
     children.setPid(child, null);
     window.remove(child);
     boolean starting = child.state() == State.STARTING;
@@ -223,7 +224,8 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       onStopped(self, child, reason);
     } else if (!child.everStarted()) {
       forget(child, reason);
-    } else if (!policy.restart().test(reason) || (starting && reason.equals(Reason.NORMAL))) {
+    } else if (!Restart.isDue(policy.restart(), dead, reason)
+        || (starting && reason.equals(Reason.NORMAL))) {
       forget(child, reason);
       spec.listener().onEnded(child.key, reason);
     } else {

@@ -1,20 +1,26 @@
 package dev.troupe.process.supervision;
 
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Engine;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Which deaths of a child lead to a restart. */
 public enum Restart implements Predicate<Reason> {
   /** All of them. */
   PERMANENT,
 
-  /** Those that are not {@linkplain Reason#isOrderly orderly}. */
+  /**
+   * Those that are not {@linkplain Reason#isOrderly orderly}, and those that came through a link
+   * from another node. That node's {@code SHUTDOWN} does not mean that this child's work is done.
+   */
   TRANSIENT,
 
   /** None. The child is forgotten, even when it is only stopped along with a sibling. */
   TEMPORARY;
 
-  /** Whether a child that ended with {@code reason} is restarted. */
+  /** Whether a child that ended with {@code reason}, for a cause on its own node, is restarted. */
   @Override
   public boolean test(Reason reason) {
     return switch (this) {
@@ -22,5 +28,12 @@ public enum Restart implements Predicate<Reason> {
       case TRANSIENT -> !reason.isOrderly();
       case TEMPORARY -> false;
     };
+  }
+
+  /** Asks a rule about a death. Another node's orderly end is to it like a lost connection. */
+  static boolean isDue(Predicate<? super Reason> rule, @Nullable Pid<?> child, Reason reason) {
+    boolean othersShutdown =
+        reason.isOrderly() && child != null && Engine.isVictimOfAnotherNode(child);
+    return rule.test(othersShutdown ? Reason.NO_CONNECTION : reason);
   }
 }

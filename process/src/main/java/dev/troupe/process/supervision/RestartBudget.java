@@ -31,7 +31,7 @@ public final class RestartBudget {
 
   /**
    * Whether a child died of trouble with another node, and not of a fault of its own: it lost its
-   * connection or its name, or a signal from another node ended it, perhaps through other links.
+   * connection or its name, or a death on another node reached it through one or more links.
    *
    * @param child the process that died, if there was one
    */

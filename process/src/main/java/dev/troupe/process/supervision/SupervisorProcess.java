@@ -123,7 +123,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   }
 
   private void onChildDeath(Context<Request> self, Child child, Exit exit) {
-    if (child.spec.restart().test(exit.reason())) {
+    if (Restart.isDue(child.spec.restart(), exit.pid(), exit.reason())) {
       restart(self, child, exit.reason(), isLoss(self, exit), self::continueWith);
       return;
     }

@@ -3,6 +3,7 @@ package dev.troupe.process.conformance;
 import static dev.troupe.process.conformance.Fixtures.BOOM;
 import static dev.troupe.process.conformance.Fixtures.SECOND;
 import static dev.troupe.process.conformance.Fixtures.mortal;
+import static dev.troupe.process.supervision.Restart.TRANSIENT;
 import static dev.troupe.process.supervision.Strategy.ONE_FOR_ALL;
 import static dev.troupe.process.supervision.Strategy.ONE_FOR_ONE;
 import static java.time.Duration.ofSeconds;
@@ -88,6 +89,38 @@ class LostNodeTest extends SupervisorFixture {
         parent.expectNothing();
         assertThat(starts).hasValue(20);
       }
+    }
+  }
+
+  @Test
+  void transientChildrenComeBackAfterAnotherNodesShutdown() {
+    try (Testbed otherNode = Testbed.withVirtualTime()) {
+      Pid<Reason> room = otherNode.start(mortal());
+      onStart = linkTo(room);
+      startDynamic(10, spec());
+      start(
+          SupervisorSpec.of(
+              "tree", ONE_FOR_ONE, ChildSpec.worker("a", this::session).withRestart(TRANSIENT)));
+      testbed.settle();
+      onStart = _ -> {};
+      room.send(Reason.SHUTDOWN);
+      otherNode.settle();
+      testbed.advance(SECOND);
+      assertThat(starts).hasValue(22);
+    }
+  }
+
+  @Test
+  void aTransientChildThatIsToldToShutDownFromAnotherNodeStaysDown() {
+    try (Testbed otherNode = Testbed.withVirtualTime()) {
+      startDynamic(0, spec());
+      Pid<Reason> child =
+          testbed.await(DynamicSupervisor.of(testbed.processes(), spec()).startChild(0));
+      otherNode.<String>start((self, _) -> self.exit(child, Reason.SHUTDOWN)).send("now");
+      otherNode.settle();
+      testbed.advance(SECOND);
+      assertThat(testbed.processes().isAlive(child)).isFalse();
+      assertThat(starts).hasValue(1);
     }
   }
 
