@@ -81,6 +81,36 @@ class ArchitectureTest {
               "(java\\.net|java\\.nio\\.file|java\\.nio\\.channels|java\\.security)\\..*",
               "(io\\.netty|org\\.rocksdb)\\..*"));
 
+  /**
+   * What runs in simulated processes too. It is concurrent, so it may ask which thread it is on.
+   */
+  private static final String[] ON_THE_ENGINE = {
+    "dev.troupe.process.runtime",
+    "dev.troupe.process.supervision",
+    "dev.troupe.cluster.remote",
+    "dev.troupe.names.route",
+    "dev.troupe.names.runtime"
+  };
+
+  /**
+   * They serve only a real node: its settings, its plain threads, its closing and its full heap.
+   */
+  private static final Pattern NEVER_SIMULATED =
+      Pattern.compile(
+          ".*\\.(EngineSettings|Patience|Engine\\.awaitInRealTime|FullHeap|Escalation)\\b.*");
+
+  private static final Pattern CANNOT_BE_REPLAYED =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(.*",
+              "java\\.lang\\.Thread\\.(sleep|join|start|of\\w+|<init>)\\(.*",
+              "java\\.lang\\.Object\\.wait\\(.*",
+              ".*(Random\\.(current|<init>)|Math\\.random)\\(\\)",
+              "java\\.util\\.concurrent\\.(Executors|ForkJoinPool|locks\\.LockSupport)\\..*",
+              "java\\.util\\.concurrent\\.[\\w.]+\\.(timedWait|sleep|await\\w*|acquire\\w*)\\(.*",
+              "java\\.util\\.concurrent\\.\\w*Future\\.(get|join|\\w+Timeout|delayedExecutor)\\(.*"));
+
   private static final Path SIMULATOR =
       Path.of("../cluster/target/test-classes/dev/troupe/cluster/simulation");
 
@@ -143,11 +173,24 @@ class ArchitectureTest {
     List<String> offences =
         CLASSES.stream()
             .filter(resideInAnyPackage(PROTOCOLS))
-            // It keeps the stacks of blocked processes, on threads of which only one runs at a
-            // time.
+            // It has a thread for each blocked process, but lets only one run at a time.
             .filter(type -> !type.getName().startsWith("dev.troupe.cluster.simulation.Coroutines"))
             .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
             .filter(call -> OUTSIDE_WORLD.matcher(call.getTarget().getFullName()).matches())
+            .map(call -> call.getDescription())
+            .toList();
+
+    assertThat(offences).isEmpty();
+  }
+
+  @Test
+  void whatRunsOnTheEngineUsesItsClockAndBlocksOnlyInItsWaits() {
+    List<String> offences =
+        CLASSES.stream()
+            .filter(resideInAnyPackage(ON_THE_ENGINE))
+            .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
+            .filter(call -> CANNOT_BE_REPLAYED.matcher(call.getTarget().getFullName()).matches())
+            .filter(call -> !NEVER_SIMULATED.matcher(call.getOrigin().getFullName()).matches())
             .map(call -> call.getDescription())
             .toList();
 
