@@ -60,6 +60,19 @@ final class DeliveryCheck {
     return send;
   }
 
+  /**
+   * The same for the request of a call. If one by name never leaves its node, only the call fails,
+   * and that cannot be told from a loss on the way. So no other watch is held to it.
+   */
+  Send onCall(Participant sender, Target target) {
+    Send send = onSend(sender, target);
+    send.isCall = true;
+    if (target instanceof Target.ByName) {
+      send.watches.clear();
+    }
+    return send;
+  }
+
   /** A reply keeps its place in the order, and its loss shows as a call that has no end. */
   Send onReply(Participant sender, Participant caller) {
     return add(sender, new Target.ByPid(caller), List.of());
@@ -129,6 +142,7 @@ final class DeliveryCheck {
     while (!young.isEmpty() && simulation.now() - young.element().sentAt > FATE_WITHIN) {
       Send send = young.remove();
       checkProgress(send);
+      checkRefusal(send);
       if (!send.handled && !send.undelivered) {
         simulation.count(send.watches.isEmpty() ? "lost unwatched" : "lost under a watch");
         overdue.add(send);
@@ -146,6 +160,18 @@ final class DeliveryCheck {
       check(
           !send.unanswered || !send.sender.takesMessages(),
           "progress: no fault excuses that the call %s failed",
+          send);
+    }
+  }
+
+  private void checkRefusal(Send send) {
+    if (send.target instanceof Target.ByName(String name)
+        && history.world.mustHaveFailed(send.sender.node, name, send.sentAt)) {
+      simulation.count("sent by name on a side without a majority");
+      check(!send.handled, "P3: %s was handled on a side without a majority", send);
+      check(
+          send.undelivered || send.isCall || !send.sender.takesMessages(),
+          "P1: %s found no holder, and did not come back",
           send);
     }
   }

@@ -188,7 +188,7 @@ final class Initiative {
 
   private void ask(Context<Message> self, Target target) {
     Watch watch = history.signals.open(Watch.Kind.CALL, me, target);
-    Send send = history.deliveries.onSend(me, target);
+    Send send = history.deliveries.onCall(me, target);
     send.watches.add(watch);
     send.unanswered = true;
     self.<Message, Message.Reply>ask(
@@ -214,7 +214,7 @@ final class Initiative {
     if (isMyself(target)) {
       return; // That is refused at once.
     }
-    Send send = history.deliveries.onSend(me, target);
+    Send send = history.deliveries.onCall(me, target);
     try {
       checkAnswers(
           recipient(target)

@@ -21,6 +21,7 @@ final class Send {
   /** If it went to several at once, all of those sends. The note has the id of the first. */
   List<Send> fanOut = List.of();
 
+  boolean isCall;
   boolean handled;
   boolean undelivered;
 

@@ -20,4 +20,9 @@ public interface World {
   default boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
     return false;
   }
+
+  /** Whether no holder of this name can have been within reach since that time. */
+  default boolean mustHaveFailed(SimulatedNode sender, String name, long sentAt) {
+    return false;
+  }
 }

@@ -206,6 +206,13 @@ public final class NodeScenario implements Scenario, World {
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
   }
 
+  @Override
+  public boolean mustHaveFailed(SimulatedNode sender, String name, long sentAt) {
+    List<SimulatedNode> side = sides.sideSince(sender, sentAt - TO_RECOVER);
+    List<String> seats = named(sender, name).replicaGroup();
+    return !side.isEmpty() && !hasMajority(side, seats, Long.MAX_VALUE);
+  }
+
   /** A node that has lost its disk may not vote until it is ready, which can take an operator. */
   private static boolean hasMajority(List<SimulatedNode> side, List<String> seats, long time) {
     var voting = side.stream().filter(node -> WholeNode.of(node).wasReadyAt(time));
