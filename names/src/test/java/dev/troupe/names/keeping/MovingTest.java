@@ -15,8 +15,10 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -26,8 +28,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A kept process finishes its work before it leaves. Each begins on n1, and n0 sends to it. */
 class MovingTest {
-  private static final int BY_PID = -1;
-
   record Job(int number, long millis) {}
 
   sealed interface Payment {}
@@ -36,6 +36,7 @@ class MovingTest {
 
   record Credit(Pid<Boolean> reply) implements Payment {}
 
+  private final Set<Job> seen = new HashSet<>();
   private final List<Integer> done = new ArrayList<>();
   private final List<Outcome<Boolean>> transfers = new ArrayList<>();
   private final SimulatedCluster cluster =
@@ -95,8 +96,8 @@ class MovingTest {
         cluster.spawn(
             0,
             self -> {
-              while (!down.isDone()) {
-                pid.send(new Job(BY_PID, 10));
+              for (int number = -1; !down.isDone(); number--) {
+                pid.send(new Job(number, 10));
                 self.processes().sleep(ofMillis(5));
               }
             });
@@ -105,7 +106,8 @@ class MovingTest {
     assertThat(cluster.await(serial("a").moveTo("n2"))).isTrue();
 
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
-    assertThat(done).filteredOn(number -> number != BY_PID).isEqualTo(upTo(100));
+    assertThat(done).filteredOn(number -> number >= 0).isEqualTo(upTo(100));
+    assertThat(done).as("all that it had seen").hasSameSizeAs(seen);
   }
 
   @Test
@@ -245,6 +247,7 @@ class MovingTest {
 
     @Override
     public void onMessage(Context<Job> self, Job job) {
+      seen.add(job);
       if (busy) {
         self.postpone();
         return;

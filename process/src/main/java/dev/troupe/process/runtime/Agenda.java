@@ -20,6 +20,8 @@ final class Agenda {
   /** The request to stop that the process has reached and is working towards. */
   private @Nullable PendingStop pendingStop;
 
+  private @Nullable RemainingWork remainingWork;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -29,16 +31,8 @@ final class Agenda {
     this.process = process;
   }
 
-  /** Keeps {@code copy}, which has the same message as the letter that is being handled. */
-  void postpone(Letter original, Letter copy) {
-    postponed = keep(postponed, copy);
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onPostponed(original, copy);
-    }
-  }
-
-  List<Letter> postponed() {
-    return postponed != null ? postponed : List.of();
+  void postpone(Letter letter) {
+    postponed = keep(postponed, letter);
   }
 
   /** From any thread. The list only ever grows, so reading it without a lock can only miss some. */
@@ -60,9 +54,19 @@ final class Agenda {
 
   void continueWith(Letter letter) {
     continuations = keep(continuations, letter);
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onContinuation(letter);
+  }
+
+  /** From the first call on, it is kept up to date. Call it only between handlers. */
+  RemainingWork remainingWork() {
+    if (remainingWork == null) {
+      remainingWork = new RemainingWork(process, postponed != null ? postponed : List.of());
     }
+    return remainingWork;
+  }
+
+  /** See {@link RemainingWork#holdsBack}. */
+  boolean holdsBack(Letter letter) {
+    return remainingWork != null && remainingWork.holdsBack(letter);
   }
 
   /** Whether a stop now would drop something that the process has already taken on. */
@@ -82,8 +86,8 @@ final class Agenda {
 
   /** A handler has dealt with this letter, or has taken it with a blocking receive. */
   void onHandled(Letter letter) {
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onHandled(letter);
+    if (remainingWork != null) {
+      remainingWork.onHandled(letter);
     }
   }
 
@@ -196,6 +200,9 @@ final class Agenda {
     List<Letter> kept = letters != null ? letters : new ArrayList<>();
     if (process.charge(letter)) {
       kept.add(letter);
+    }
+    if (remainingWork != null) {
+      remainingWork.add(letter);
     }
     return kept;
   }

@@ -28,6 +28,11 @@ final class Letter {
     return new Letter(notice, 0);
   }
 
+  /** The same, in no mailbox. */
+  Letter copy() {
+    return new Letter(content, bytes);
+  }
+
   /** Whether this is the signal of a monitor, or the tick of a timer, that has been cancelled. */
   boolean isCancelled() {
     return !isMessage()

@@ -5,12 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The callback of an {@code ask} or {@code onComplete}, which counts as work until it has run. */
 final class PendingCallback implements Errand {
+  /** Whether it is that of an {@code ask}, and so has a place among the replier's messages. */
+  final boolean isReply;
+
   private final Process<?> process;
   private @Nullable Errand body;
   private boolean counted;
 
-  PendingCallback(Process<?> process) {
+  PendingCallback(Process<?> process, boolean isReply) {
     this.process = process;
+    this.isReply = isReply;
   }
 
   /** On the process's thread, once it is certain that {@link #post} will be called. */

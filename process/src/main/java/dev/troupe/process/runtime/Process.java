@@ -226,6 +226,9 @@ final class Process<M> extends Mortal<M> {
         if (letter == null || !mayAct()) {
           return null;
         }
+        if (agenda != null && agenda.holdsBack(letter)) {
+          continue;
+        }
         mine.handling = letter;
         handle(letter, self);
         if (agenda instanceof Agenda held) {

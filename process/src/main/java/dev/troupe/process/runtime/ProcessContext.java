@@ -70,7 +70,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       Duration timeout,
       Callback<Outcome<R>> then) {
     requireCallbacks("call()");
-    var callback = new PendingCallback(process);
+    var callback = new PendingCallback(process, true);
     Call.<Q, R>withListener(
         Destination.of(target),
         request,
@@ -84,7 +84,7 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
       CompletionStage<T> stage, Callback<T> then, Callback<Throwable> otherwise) {
     requireCallbacks("the future's get()");
     Headroom.require();
-    var callback = new PendingCallback(process);
+    var callback = new PendingCallback(process, false);
     stage.whenComplete(
         (value, failure) ->
             callback.post(
@@ -177,14 +177,13 @@ record ProcessContext<M>(Process<M> process) implements Context<M> {
   @Override
   public void postpone() {
     Turn turn = turn();
-    Letter original = turn.handling;
-    M message = original == null ? null : messageIn(original);
-    if (original == null || message == null) {
+    M message = turn.handling == null ? null : messageIn(turn.handling);
+    if (message == null) {
       throw new IllegalStateException("Only onMessage can postpone, and only once");
     }
     var letter = Letter.message(message, turn.weigh(message));
     turn.handling = null;
-    turn.act(() -> process.agenda().postpone(original, letter));
+    turn.act(() -> process.agenda().postpone(letter));
   }
 
   @Override

@@ -30,7 +30,7 @@ public class Correspondent implements Behavior<Message> {
   private final @Nullable Duration pace;
   private @Nullable Participant participant;
   private @Nullable Initiative initiative;
-  private int unhandledByName;
+  private int unhandled;
 
   /** {@code pace} is the mean time between its own actions, or null if it only answers. */
   public Correspondent(History history, SimulatedNode node, @Nullable Duration pace) {
@@ -48,8 +48,8 @@ public class Correspondent implements Behavior<Message> {
     return false;
   }
 
-  /** Runs after it has handled a note, which came by name or by pid. */
-  protected void afterNote(Context<Message> self, boolean byName) {}
+  /** Runs after it has handled a note. */
+  protected void afterNote(Context<Message> self) {}
 
   /** Runs in its stop hook. */
   protected void onStopping(Context<Message> self, Reason reason) {}
@@ -80,9 +80,10 @@ public class Correspondent implements Behavior<Message> {
     return Objects.requireNonNull(participant);
   }
 
-  /** How many notes that came by name it has postponed, and not yet handled. */
-  protected final int unhandledByName() {
-    return unhandledByName;
+  /** How many notes it has postponed and not handled, and how many of its calls have not ended. */
+  protected final long unfinishedWork() {
+    return unhandled
+        + participant().watches.stream().filter(it -> it.kind == Watch.Kind.CALL).count();
   }
 
   /** Runs the body of any handler or callback. */
@@ -158,27 +159,26 @@ public class Correspondent implements Behavior<Message> {
   private void onNote(Context<Message> self, Message.Note note) {
     Participant me = participant();
     Send send = history.deliveries.get(note.id()).copyFor(me);
-    boolean byName = send.target instanceof Target.ByName;
     if (send.arrivedAt != me || send.handled) {
       if (send.target instanceof Target.ByName(String name) && name.equals(me.claim)) {
         onClaimEnded(true);
       }
       history.deliveries.onArrival(me, send);
-      unhandledByName += byName ? 1 : 0;
+      unhandled++;
       history.links.onMessage(me, send.sender);
     }
     if (postpones(self)) {
       return;
     }
     history.deliveries.onHandled(me, send);
-    unhandledByName -= byName ? 1 : 0;
+    unhandled--;
     if (note.reply() != null) {
       note.reply().send(new Message.Reply(history.deliveries.onReply(me, send.sender).id, send.id));
     }
     if (initiative != null) {
       initiative.onHeardFrom(self, send.sender);
     }
-    afterNote(self, byName);
+    afterNote(self);
   }
 
   private void runMayBlock(Runnable body) {

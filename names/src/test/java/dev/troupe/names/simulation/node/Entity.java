@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A kept process. Now and then it waits for a future, as it would for a database, and postpones its
- * messages meanwhile. When it stops in an orderly way, nothing may be left of the work that came by
- * name. What is sent to its pid may be lost, as with any process that ends, which P1 covers.
+ * messages meanwhile. When it stops in an orderly way, none of that work may be left.
  */
 final class Entity extends Correspondent {
   private final String name;
   private final @Nullable Duration idleTimeout;
   private boolean waiting;
-  private boolean waitingForWorkByName;
 
   /** With an {@code idleTimeout}, it passivates itself. */
   Entity(
@@ -52,13 +50,12 @@ final class Entity extends Correspondent {
   }
 
   @Override
-  protected void afterNote(Context<Message> self, boolean byName) {
+  protected void afterNote(Context<Message> self) {
     if (simulation.random().nextInt(10) > 0) {
       awaitIdleness(self);
       return;
     }
     waiting = true;
-    waitingForWorkByName = byName;
     var saved = new CompletableFuture<Boolean>();
     simulation.after(upTo(Duration.ofMillis(50)), () -> node.execute(() -> saved.complete(true)));
     self.onComplete(saved, _ -> handle(() -> resume(self)));
@@ -73,7 +70,7 @@ final class Entity extends Correspondent {
   protected void onStopping(Context<Message> self, Reason reason) {
     simulation.count("kept processes stopped: " + reason);
     check(
-        !reason.isOrderly() || (!waitingForWorkByName && unhandledByName() == 0),
+        !reason.isOrderly() || (!waiting && unfinishedWork() == 0),
         "P1: %s stops with %s, and drops postponed messages or callbacks",
         participant(),
         reason);
@@ -84,7 +81,6 @@ final class Entity extends Correspondent {
 
   private void resume(Context<Message> self) {
     waiting = false;
-    waitingForWorkByName = false;
     self.become(this);
     awaitIdleness(self);
   }

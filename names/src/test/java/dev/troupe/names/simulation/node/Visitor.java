@@ -26,7 +26,7 @@ final class Visitor extends Correspondent {
   }
 
   @Override
-  protected void afterNote(Context<Message> self, boolean byName) {
+  protected void afterNote(Context<Message> self) {
     if (!hasTried && simulation.random().nextInt(10) == 0) {
       register(self);
     }

@@ -1,0 +1,91 @@
+package dev.troupe.process.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a process has taken on and must finish before a {@link GracefulStop}: its postponed
+ * messages, its continuations and its callbacks.
+ *
+ * <p>New messages are handled meanwhile, since the work may be waiting for them. But a steady
+ * stream of them could add work for ever. So after a second they are held back, for as long as
+ * callbacks keep coming. Those that are still held when the process stops are lost, like any that
+ * come later.
+ *
+ * <p>Invariant: only timers and the callbacks of futures overtake a message that is held back. A
+ * reply or a signal may be from the same sender, so it sets all of them free.
+ */
+final class RemainingWork {
+  private static final long TICK = Duration.ofSeconds(1).toNanos();
+
+  private final Process<?> process;
+
+  /** The letters that must be handled, wherever they are now. */
+  private final Set<Letter> owed = Collections.newSetFromMap(new IdentityHashMap<>(2));
+
+  /** Empty whenever a handler runs, so that a blocking receive finds them in the mailbox. */
+  private final List<Letter> held = new ArrayList<>(0);
+
+  private boolean timerRuns;
+  private boolean holding;
+  private boolean hadCallback;
+
+  RemainingWork(Process<?> process, List<Letter> postponed) {
+    this.process = process;
+    owed.addAll(postponed);
+  }
+
+  int count() {
+    return owed.size() + process.pendingCallbacks;
+  }
+
+  void startTimer() {
+    if (!timerRuns) {
+      timerRuns = true;
+      var _ = ProcessTimer.every(process, TICK, (Errand) this::onTick);
+    }
+  }
+
+  void add(Letter letter) {
+    owed.add(letter);
+  }
+
+  void onHandled(Letter letter) {
+    owed.remove(letter);
+  }
+
+  /** Returns true if the letter, which was next in the mailbox, must not be handled now. */
+  boolean holdsBack(Letter letter) {
+    if (letter.isMessage() && holding && process.pendingCallbacks > 0 && !owed.contains(letter)) {
+      Letter own = letter.copy(); // Other receivers may share the letter.
+      if (process.charge(own)) {
+        held.add(own);
+      }
+      return true;
+    }
+    hadCallback |= !letter.isMessage() && letter.content instanceof PendingCallback;
+    boolean waits = !held.isEmpty() && !mayOvertake(letter);
+    if (waits) {
+      owed.addAll(held);
+      held.add(letter.copy());
+    }
+    held.reversed().forEach(process::putFirst);
+    held.clear();
+    return waits;
+  }
+
+  private static boolean mayOvertake(Letter notice) {
+    return notice.content instanceof ProcessTimer
+        || (notice.content instanceof PendingCallback callback && !callback.isReply);
+  }
+
+  /** If no callback has come for a whole tick, they may depend on a message that is held. */
+  private void onTick() {
+    holding = !holding || hadCallback;
+    hadCallback = false;
+  }
+}
