@@ -10,6 +10,7 @@ public sealed interface Sighting {
   default Optional<NodeId> host() {
     return switch (this) {
       case Found found -> Optional.of(found.node());
+      case Leaving leaving -> Optional.of(leaving.holder().node());
       case Busy busy -> Optional.of(busy.node());
       case GivenUp givenUp -> Optional.of(givenUp.node());
       case Vacant _, Unsure _ -> Optional.empty();
@@ -18,6 +19,9 @@ public sealed interface Sighting {
 
   /** The holder, as its node has confirmed. */
   record Found(NodeId node, long process) implements Sighting {}
+
+  /** The holder is finishing its work, and takes only the messages that this may depend on. */
+  record Leaving(Found holder) implements Sighting {}
 
   /** That node has the name, but no process to offer just now. */
   record Busy(NodeId node) implements Sighting {}

@@ -142,7 +142,7 @@ public final class Seeker {
 
   private void use(Quest<Sighting> quest, String name, Placement placement, Sighting sighting) {
     switch (sighting) {
-      case Sighting.Found _ -> quest.finish(sighting);
+      case Sighting.Found _, Sighting.Leaving _ -> quest.finish(sighting);
       // Only its own node knows whether it has rested.
       case Sighting.GivenUp(NodeId node, _) -> summon(quest, node, name, Purpose.USE);
       case Sighting.Busy(NodeId node) -> summon(quest, node, name, Purpose.USE);
@@ -160,7 +160,7 @@ public final class Seeker {
       case Sighting.GivenUp _ -> quest.finish(Optional.of(false));
       case Sighting.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
           quest.finish(Optional.of(false));
-      case Sighting.Vacant _, Sighting.Busy _, Sighting.Unsure _ -> quest.retry();
+      case Sighting.Vacant _, Sighting.Leaving _, Sighting.Busy _, Sighting.Unsure _ -> quest.retry();
     }
   }
 
@@ -184,6 +184,8 @@ public final class Seeker {
         (node, answer) -> {
           switch (answer) {
             case Answer.Here(long process) -> quest.finish(new Sighting.Found(node, process));
+            case Answer.Leaving(long process) ->
+                quest.finish(new Sighting.Leaving(new Sighting.Found(node, process)));
             case Answer.GivenUp(var reason) -> quest.finish(new Sighting.GivenUp(node, reason));
             default -> quest.retry();
           }

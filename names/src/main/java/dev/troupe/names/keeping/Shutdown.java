@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  * {@link Kept#UNFINISHED}, or is killed.
  *
  * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
- * each other are moved at once. So if the process gets no further, the waiting messages are let in,
- * and a new round begins. The same happens before they would have waited too long.
+ * each other are moved at once. So if the process gets no further, waiting messages are let in, and
+ * a new round begins. But those may bring new work, so two rounds in three let in only the senders
+ * that are finishing too, or have a reply stuck behind their messages. All are also let in before
+ * they would have waited too long.
  */
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
   private static final long SLOWEST_CHECKS = Duration.ofSeconds(3).toNanos();
-  private static final long LONGEST_ROUND = Seeker.PATIENCE.minusSeconds(2).toNanos();
+  private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(2).toNanos();
+
+  private static final int ROUNDS_PER_FULL_ADMISSION = 3;
 
   /** From the end of its time until it is killed. */
   static final Duration FOR_STOP_HOOK = Duration.ofSeconds(5);
@@ -38,7 +42,8 @@ final class Shutdown {
   private long began;
   private long allowance;
   private long betweenChecks = FIRST_CHECK;
-  private long roundBegan;
+  private long lastFullAdmission;
+  private int rounds;
   private int leastWorkLeft;
   private boolean recalled;
   private boolean cancelled;
@@ -56,6 +61,7 @@ final class Shutdown {
   void start(Duration timeout, Runnable whenWaiting) {
     this.whenWaiting = whenWaiting;
     began = site.now();
+    lastFullAdmission = began;
     allowance = Clock.nanos(timeout);
     beginRound();
   }
@@ -74,7 +80,7 @@ final class Shutdown {
 
   private void beginRound() {
     recalled = false;
-    roundBegan = site.now();
+    rounds++;
     leastWorkLeft = StopRequest.IN_MAILBOX;
     ward.keeper.directory.recall(ward, this::onRecalled);
   }
@@ -118,9 +124,11 @@ final class Shutdown {
     if (waiting) {
       whenWaiting.run();
     }
-    boolean overdue = now + betweenChecks - roundBegan > LONGEST_ROUND;
+    boolean overdue = now + betweenChecks - lastFullAdmission > LONGEST_WAIT;
     if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
-      ward.admitWaitingSenders();
+      boolean all = overdue || rounds % ROUNDS_PER_FULL_ADMISSION == 0;
+      lastFullAdmission = all ? now : lastFullAdmission;
+      ward.admitWaitingSenders(all);
       beginRound();
     } else {
       checkLater(worker, request);

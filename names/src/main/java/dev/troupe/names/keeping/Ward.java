@@ -229,9 +229,11 @@ final class Ward extends Enrolment {
     return waiting != null && waiting.stream().anyMatch(it -> it.purpose() == Purpose.USE);
   }
 
-  /** Offers a process that is leaving to those who have messages for it. */
-  void admitWaitingSenders() {
-    answerIfAlive(summons -> summons.purpose() == Purpose.USE);
+  /** Offers a process that is leaving to the waiting senders: {@code all}, or those it may need. */
+  void admitWaitingSenders(boolean all) {
+    if (whereabouts() instanceof Answer.Here here) {
+      answer(it -> it.purpose() == Purpose.USE, all ? here : new Answer.Leaving(here.process()));
+    }
   }
 
   /** Stays down until it is started by hand, or is used after its rest. */
@@ -430,13 +432,13 @@ final class Ward extends Enrolment {
   private void serve() {
     if (phase instanceof Failed(Reason reason, _)) {
       answerAll(new Answer.GivenUp(reason));
-    } else if (takesMessages()) {
-      answerIfAlive(_ -> true);
+    } else if (waiting != null && takesMessages() && whereabouts() instanceof Answer.Here here) {
+      answer(_ -> true, here);
     }
   }
 
-  private void answerIfAlive(Predicate<Summons> which) {
-    if (waiting != null && whereabouts() instanceof Answer.Here here) {
+  private void answer(Predicate<Summons> which, Answer here) {
+    if (waiting != null) {
       waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
       waiting = waiting.isEmpty() ? null : waiting;
     }

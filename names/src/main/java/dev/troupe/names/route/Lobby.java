@@ -1,5 +1,9 @@
 package dev.troupe.names.route;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.Map;
+import java.util.HashMap;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -148,18 +152,19 @@ final class Lobby implements Slot {
     router.resolver.resolve(
         routes.name(id),
         patience,
-        this::onFound,
+        holder -> onFound(holder, this::flush),
+        holder -> onFound(holder, this::flushForLeavingHolder),
         reason -> router.engine.execute(() -> onNotFound(reason)));
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
-  private void onFound(Pid<?> holder) {
+  private void onFound(Pid<?> holder, Consumer<Binding> flush) {
     var binding = new Binding(routes, id, AnyPid.of((Pid<Object>) holder));
     synchronized (this) {
       found = binding;
     }
     binding.holder.watch(binding);
-    router.engine.execute(() -> flush(binding));
+    router.engine.execute(() -> flush.accept(binding));
   }
 
   private void flush(Binding binding) {
@@ -170,6 +175,45 @@ final class Lobby implements Slot {
         binding.leave();
       }
     }
+  }
+
+  /**
+   * Hands over only the parcels of senders that may be holding the holder up. The others would give
+   * it new work, and wait for its successor.
+   */
+  private void flushForLeavingHolder(Binding binding) {
+    Map<Sender, Boolean> chosen = new HashMap<>();
+    for (Parcel parcel : all()) {
+      if (parcel.sender() instanceof Sender sender) {
+        chosen.computeIfAbsent(sender, Sender::holdsUpOthers);
+      }
+    }
+    if (binding.enter()) {
+      try {
+        take(parcel -> !(parcel.sender() instanceof Sender its) || chosen.getOrDefault(its, false))
+            .forEach(parcel -> parcel.hand(binding.holder));
+      } finally {
+        binding.leave();
+      }
+    }
+    binding.recall(() -> {});
+    synchronized (this) {
+      found = null;
+      recalls.forEach(Runnable::run);
+      recalls.clear();
+      searchAgainOrClose();
+    }
+  }
+
+  private synchronized List<Parcel> all() {
+    return Stream.concat(earlier.stream(), later.stream()).toList();
+  }
+
+  private synchronized List<Parcel> take(Predicate<Parcel> which) {
+    List<Parcel> taken = new ArrayList<>();
+    earlier.removeIf(parcel -> which.test(parcel) && taken.add(parcel));
+    later.removeIf(parcel -> which.test(parcel) && taken.add(parcel));
+    return taken;
   }
 
   /** Returns the next parcel, with the binding entered for it, or else ends the flush. */
@@ -216,10 +260,9 @@ final class Lobby implements Slot {
 
   private void expire() {
     long now = router.engine.nanoTime();
-    List<Parcel> overdue = new ArrayList<>();
+    List<Parcel> overdue;
     synchronized (this) {
-      earlier.removeIf(parcel -> parcel.deadline() <= now && overdue.add(parcel));
-      later.removeIf(parcel -> parcel.deadline() <= now && overdue.add(parcel));
+      overdue = take(parcel -> parcel.deadline() <= now);
       if (expiry != null) {
         expiry.cancel();
         expiry = null;

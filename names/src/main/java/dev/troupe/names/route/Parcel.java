@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import org.jspecify.annotations.Nullable;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 
@@ -8,6 +9,11 @@ interface Parcel {
   /** False for a monitor or an inquiry, which is never refused. */
   default boolean isMessage() {
     return false;
+  }
+
+  /** Null for a monitor or an inquiry. */
+  default @Nullable Sender sender() {
+    return null;
   }
 
   /** When it fails if no holder has been found, by the engine's clock. */

@@ -47,6 +47,11 @@ final class SendByName implements Send, Parcel {
   }
 
   @Override
+  public Sender sender() {
+    return sender;
+  }
+
+  @Override
   public boolean isMessage() {
     return true;
   }

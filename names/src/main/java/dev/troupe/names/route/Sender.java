@@ -149,6 +149,15 @@ final class Sender implements Attachment, Sequencer {
         });
   }
 
+  /**
+   * Whether a process that is finishing its work may be waiting for this sender's parked messages:
+   * other sends, such as a reply, are queued behind them, or the sender is finishing too.
+   */
+  synchronized boolean holdsUpOthers() {
+    return !queue.isEmpty()
+        || (author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid));
+  }
+
   /** The number of its newest send. Hold the lock. */
   long newestSend() {
     return sends;

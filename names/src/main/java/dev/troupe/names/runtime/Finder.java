@@ -32,7 +32,7 @@ record Finder(
     return switch (sighting) {
       case Sighting.GivenUp givenUp -> new Reason.Shutdown("given up after " + givenUp.reason());
       case Sighting.Unsure _ -> Reason.NO_CONNECTION;
-      case Sighting.Vacant _, Sighting.Busy _, Sighting.Found _ -> Reason.NO_PROCESS;
+      case Sighting.Vacant _, Sighting.Busy _, Sighting.Found _, Sighting.Leaving _ -> Reason.NO_PROCESS;
     };
   }
 
@@ -43,11 +43,13 @@ record Finder(
 
   @Override
   public void resolve(
-      String name, Duration patience, Consumer<Pid<?>> found, Consumer<Reason> failed) {
+      String name, Duration patience, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving, Consumer<Reason> failed) {
     Consumer<Sighting> then =
         sighting -> {
           if (sighting instanceof Sighting.Found holder) {
             found.accept(pid(holder));
+          } else if (sighting instanceof Sighting.Leaving(var holder)) {
+            leaving.accept(pid(holder));
           } else {
             failed.accept(reasonOf(sighting));
           }

@@ -52,6 +52,9 @@ public sealed interface Answer {
   /** The answering node's process of this number holds the name. */
   record Here(long process) implements Answer {}
 
+  /** As {@link Here}, but it is finishing its work, and takes only what that may depend on. */
+  record Leaving(long process) implements Answer {}
+
   /** Ask that node instead. */
   record Elsewhere(NodeId node) implements Answer {}
 

@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,7 +33,7 @@ class MovingTest {
 
   sealed interface Payment {}
 
-  record Transfer(String to) implements Payment {}
+  record Transfer(String to, int saveMillis) implements Payment {}
 
   record Credit(Pid<Boolean> reply) implements Payment {}
 
@@ -154,8 +155,8 @@ class MovingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 100})
-  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets) {
+  @CsvSource({"2, 10", "2, 0", "10, 0", "100, 10"})
+  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets, int saveMillis) {
     var random = new Random(1);
     List<CompletableFuture<Reason>> downs = new ArrayList<>();
     for (int i = 0; i < wallets; i++) {
@@ -170,7 +171,7 @@ class MovingTest {
                 cluster
                     .node(0)
                     .<Payment>kept("wallet", "" + random.nextInt(wallets))
-                    .send(new Transfer("" + random.nextInt(wallets)));
+                    .send(new Transfer("" + random.nextInt(wallets), saveMillis));
                 self.processes().sleep(ofMillis(1));
               }
               self.processes().sleep(ofSeconds(5));
@@ -231,14 +232,15 @@ class MovingTest {
     return (self, payment) -> {
       switch (payment) {
         case Credit(var reply) -> reply.send(true);
-        case Transfer(String to) ->
-            self.onComplete(
-                Delay.of(self, 10),
-                _ ->
-                    self.<Payment, Boolean>ask(
-                        wallets.apply(to), Credit::new, ofSeconds(5), transfers::add));
+        case Transfer(String to, int millis) when millis == 0 -> credit(self, wallets.apply(to));
+        case Transfer(String to, int millis) ->
+            self.onComplete(Delay.of(self, millis), _ -> credit(self, wallets.apply(to)));
       }
     };
+  }
+
+  private void credit(Context<Payment> self, Kept<Payment> wallet) {
+    self.<Payment, Boolean>ask(wallet, Credit::new, ofSeconds(5), transfers::add);
   }
 
   /** Does one job at a time, and postpones the others. */

@@ -64,6 +64,10 @@ final class Agenda {
     return remainingWork;
   }
 
+  boolean isFinishing() {
+    return remainingWork != null;
+  }
+
   /** See {@link RemainingWork#holdsBack}. */
   boolean holdsBack(Letter letter) {
     return remainingWork != null && remainingWork.holdsBack(letter);

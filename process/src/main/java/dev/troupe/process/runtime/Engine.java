@@ -369,6 +369,12 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null ? new IdleStop(process, ifUnused, ifAlive) : StopRequest.OF_THE_DEAD;
   }
 
+  /** Whether a local process has come to a {@link #stopWhenFinished} request. It may be stale. */
+  public boolean isFinishing(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null && process.isFinishing();
+  }
+
   /** Visits the live processes without disturbing them. */
   public void forEachProcess(Consumer<ProcessInfo> visitor) {
     table.forEach(

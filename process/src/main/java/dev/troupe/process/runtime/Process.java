@@ -135,6 +135,11 @@ final class Process<M> extends Mortal<M> {
     return handled;
   }
 
+  /** From any thread, which may get an old value. */
+  boolean isFinishing() {
+    return agenda instanceof Agenda held && held.isFinishing();
+  }
+
   /** A blocking receive has taken this letter. */
   void onReceived(Letter letter) {
     onActivity();
