@@ -160,7 +160,8 @@ public final class Seeker {
       case Sighting.GivenUp _ -> quest.finish(Optional.of(false));
       case Sighting.Vacant(boolean orphan, boolean certain) when certain && !orphan ->
           quest.finish(Optional.of(false));
-      case Sighting.Vacant _, Sighting.Leaving _, Sighting.Busy _, Sighting.Unsure _ -> quest.retry();
+      case Sighting.Vacant _, Sighting.Leaving _, Sighting.Busy _, Sighting.Unsure _ ->
+          quest.retry();
     }
   }
 

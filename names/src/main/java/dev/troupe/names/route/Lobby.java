@@ -1,9 +1,5 @@
 package dev.troupe.names.route;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.HashMap;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -15,7 +11,11 @@ import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.troupe.names.route;
 
-import org.jspecify.annotations.Nullable;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import org.jspecify.annotations.Nullable;
 
 /** Something that waits for a name's holder. It is either handed over or fails, once. */
 interface Parcel {

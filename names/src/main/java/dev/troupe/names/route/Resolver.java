@@ -13,9 +13,15 @@ import java.util.function.LongPredicate;
 public interface Resolver {
   /**
    * Finds the holder to cache, within {@code patience}. {@code found} must run before the holder's
-   * recall is passed to {@link Routes#recall}. So must {@code leaving}, which runs instead for a holder that is finishing its work.
+   * recall is passed to {@link Routes#recall}. So must {@code leaving}, which runs instead for a
+   * holder that is finishing its work.
    */
-  void resolve(String name, Duration patience, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving, Consumer<Reason> failed);
+  void resolve(
+      String name,
+      Duration patience,
+      Consumer<Pid<?>> found,
+      Consumer<Pid<?>> leaving,
+      Consumer<Reason> failed);
 
   /** How long it may take to find the holder of this name. */
   Duration patience(String name);

@@ -154,7 +154,7 @@ final class Sender implements Attachment, Sequencer {
    * other sends, such as a reply, are queued behind them, or the sender is finishing too.
    */
   synchronized boolean holdsUpOthers() {
-    return !queue.isEmpty()
+    return queued() > 0
         || (author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid));
   }
 

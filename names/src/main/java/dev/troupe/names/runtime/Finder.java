@@ -32,7 +32,8 @@ record Finder(
     return switch (sighting) {
       case Sighting.GivenUp givenUp -> new Reason.Shutdown("given up after " + givenUp.reason());
       case Sighting.Unsure _ -> Reason.NO_CONNECTION;
-      case Sighting.Vacant _, Sighting.Busy _, Sighting.Found _, Sighting.Leaving _ -> Reason.NO_PROCESS;
+      case Sighting.Vacant _, Sighting.Busy _, Sighting.Found _, Sighting.Leaving _ ->
+          Reason.NO_PROCESS;
     };
   }
 
@@ -43,7 +44,11 @@ record Finder(
 
   @Override
   public void resolve(
-      String name, Duration patience, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving, Consumer<Reason> failed) {
+      String name,
+      Duration patience,
+      Consumer<Pid<?>> found,
+      Consumer<Pid<?>> leaving,
+      Consumer<Reason> failed) {
     Consumer<Sighting> then =
         sighting -> {
           if (sighting instanceof Sighting.Found holder) {

@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A kept process finishes its work before it leaves. Each begins on n1, and n0 sends to it. */
@@ -156,7 +156,8 @@ class MovingTest {
 
   @ParameterizedTest
   @CsvSource({"2, 10", "2, 0", "10, 0", "100, 10"})
-  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets, int saveMillis) {
+  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(
+      int wallets, int saveMillis) {
     var random = new Random(1);
     List<CompletableFuture<Reason>> downs = new ArrayList<>();
     for (int i = 0; i < wallets; i++) {
