@@ -52,8 +52,11 @@ final class Bookkeeper {
     write();
   }
 
-  /** Writes a stop, and tells whether it is on disk, where it outweighs every earlier start. */
-  void erase(Resident resident, Consumer<Boolean> then) {
+  /**
+   * Writes a stop, and tells whether it is on disk, where it outweighs every earlier start. {@code
+   * onStamped} runs when the write no longer needs the name to be held.
+   */
+  void erase(Resident resident, Runnable onStamped, Consumer<Boolean> then) {
     String name = resident.name();
     stamp(
         resident,
@@ -68,6 +71,7 @@ final class Bookkeeper {
                 done.ifPresent(_ -> removeStartsBefore(name, stamp.getAsLong()));
                 then.accept(done.isPresent());
               });
+          onStamped.run();
         });
   }
 

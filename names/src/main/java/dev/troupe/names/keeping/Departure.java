@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
@@ -33,6 +34,7 @@ final class Departure implements Phase {
   private final Shutdown shutdown;
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
+  private @Nullable NameRelease release;
   private boolean over;
 
   Departure(
@@ -62,6 +64,12 @@ final class Departure implements Phase {
     shutdown.onDeath();
   }
 
+  void onWantedBy(Asker sender) {
+    if (release != null) {
+      release.onWantedBy(sender);
+    }
+  }
+
   /** The name has been lost. */
   void abort() {
     over = true;
@@ -81,12 +89,15 @@ final class Departure implements Phase {
       handOver(heir);
       return;
     }
+    var release = new NameRelease(keeper, ward, () -> ward.onGone(Plain.NO));
+    this.release = release;
     switch (ending) {
-      case STOP -> keeper.bookkeeper.erase(ward, this::forget);
-      case RETIREMENT -> ward.removeStarts(() -> forget(true));
-      case RETRACTION -> forget(true);
+      case STOP -> release.afterStopIsWritten(then);
+      case RETIREMENT -> ward.removeStarts(release::release);
+      case RETRACTION -> release.release();
       case CLOSING -> ward.onLost();
     }
+    ward.waitingSenders().forEach(release::onWantedBy);
   }
 
   /** The summons goes after the release, or the heir would find the name taken. */
@@ -95,13 +106,5 @@ final class Departure implements Phase {
     var summon = new Question.Summon(ward.name(), Purpose.REVIVE);
     keeper.site.soon(() -> keeper.site.tell(node, summon));
     then.accept(true);
-  }
-
-  /** The ledger goes first, so that whoever wins the name next finds the process stopped. */
-  private void forget(boolean removed) {
-    if (!over) {
-      keeper.directory.forget(ward, forgotten -> then.accept(removed && forgotten));
-      ward.onGone(Plain.NO);
-    }
   }
 }

@@ -7,11 +7,13 @@ import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
+import org.jspecify.annotations.Nullable;
 
 /** Stops a process that is not running but may be about to: takes its name, and forgets it. */
 final class Eraser extends Resident {
   private final Keeper keeper;
   private final Asker asker;
+  private @Nullable NameRelease release;
 
   Eraser(Keeper keeper, String name, Asker asker) {
     super(name);
@@ -24,7 +26,8 @@ final class Eraser extends Resident {
     asker.isStillWaiting(
         waiting -> {
           if (waiting && isResident()) {
-            keeper.bookkeeper.erase(this, this::onErased);
+            release = new NameRelease(keeper, this, () -> {});
+            release.afterStopIsWritten(done -> asker.reply(done ? Plain.NO : Plain.UNSURE));
           } else if (isResident()) {
             leave(Plain.UNSURE);
           }
@@ -51,14 +54,9 @@ final class Eraser extends Resident {
     return Plain.BUSY;
   }
 
-  private void onErased(boolean erased) {
-    if (!isResident()) {
-      return;
-    }
-    if (erased) {
-      keeper.directory.forget(this, forgotten -> asker.reply(forgotten ? Plain.NO : Plain.UNSURE));
-    } else {
-      leave(Plain.UNSURE);
+  void onWantedBy(Asker sender) {
+    if (release != null) {
+      release.onWantedBy(sender);
     }
   }
 

@@ -196,6 +196,9 @@ public final class Keeper {
       directory.admit(resident);
     }
     if (!(resident instanceof Ward ward)) {
+      if (resident instanceof Eraser eraser && summons.purpose() == Purpose.USE) {
+        eraser.onWantedBy(summons.asker()); // First, since the reply ends the asker's wait.
+      }
       summons.asker().reply(Plain.UNSURE);
     } else if (summons.purpose() != Purpose.REVIVE) {
       ward.summon(summons);

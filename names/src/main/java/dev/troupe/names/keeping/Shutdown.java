@@ -22,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * a new round begins. But those may bring new work, so two rounds in three let in only the senders
  * that are finishing too, or have a reply stuck behind their messages. All are also let in before
  * they would have waited too long.
+ *
+ * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
+ * out of reach. Those are then dropped, and it ends with {@link Kept#UNFINISHED}.
  */
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
   private static final long SLOWEST_CHECKS = Duration.ofSeconds(3).toNanos();
-  private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(2).toNanos();
+  private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
 
+  private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
   private static final int ROUNDS_PER_FULL_ADMISSION = 3;
 
   /** From the end of its time until it is killed. */
@@ -42,12 +46,19 @@ final class Shutdown {
   private long began;
   private long allowance;
   private long betweenChecks = FIRST_CHECK;
-  private long lastFullAdmission;
+
+  /** No sender that is waiting now was waiting then. */
+  private long noneWaitedAt;
+
   private int rounds;
   private int leastWorkLeft;
   private boolean recalled;
   private boolean cancelled;
+  private boolean wasEnding;
   private Host.@Nullable Scheduled timer;
+
+  /** Null until its time has run out. */
+  private Host.@Nullable Scheduled killer;
 
   /** {@code then} runs once the process is dead, and all that was sent by name has arrived. */
   Shutdown(Ward ward, Reason reason, Runnable then) {
@@ -61,13 +72,13 @@ final class Shutdown {
   void start(Duration timeout, Runnable whenWaiting) {
     this.whenWaiting = whenWaiting;
     began = site.now();
-    lastFullAdmission = began;
+    noneWaitedAt = began;
     allowance = Clock.nanos(timeout);
     beginRound();
   }
 
   void onDeath() {
-    cancelTimer();
+    cancelTimers();
     if (recalled) {
       then.run();
     }
@@ -75,7 +86,7 @@ final class Shutdown {
 
   void cancel() {
     cancelled = true;
-    cancelTimer();
+    cancelTimers();
   }
 
   private void beginRound() {
@@ -109,9 +120,15 @@ final class Shutdown {
 
   private void check(Worker worker, StopRequest request) {
     long now = site.now();
-    if (now - began >= allowance) {
+    if (!ward.hasWaitingSenders()) {
+      noneWaitedAt = now;
+    }
+    if (now - began >= allowance && killer == null) {
       worker.stopAfterBacklog(Kept.UNFINISHED);
-      timer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
+      killer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
+    }
+    if (killer != null || !worker.isAlive()) {
+      checkEnding(worker);
       return;
     }
     int workLeft = request.workLeft();
@@ -124,10 +141,10 @@ final class Shutdown {
     if (waiting) {
       whenWaiting.run();
     }
-    boolean overdue = now + betweenChecks - lastFullAdmission > LONGEST_WAIT;
+    boolean overdue = isOverdueAfter(betweenChecks);
     if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
       boolean all = overdue || rounds % ROUNDS_PER_FULL_ADMISSION == 0;
-      lastFullAdmission = all ? now : lastFullAdmission;
+      noneWaitedAt = all ? now : noneWaitedAt;
       ward.admitWaitingSenders(all);
       beginRound();
     } else {
@@ -135,7 +152,25 @@ final class Shutdown {
     }
   }
 
-  private void cancelTimer() {
+  /** A process that takes no messages and is not dead yet is waiting for its last sends. */
+  private void checkEnding(Worker worker) {
+    if (!ward.hasWaitingSenders()) {
+      noneWaitedAt = site.now();
+    } else if (wasEnding && isOverdueAfter(0)) {
+      worker.evict(Kept.UNFINISHED);
+    }
+    wasEnding = !worker.isAlive();
+    timer = site.after(CHECKS_WHILE_ENDING, () -> checkEnding(worker));
+  }
+
+  private boolean isOverdueAfter(long delay) {
+    return site.now() + delay - noneWaitedAt > LONGEST_WAIT;
+  }
+
+  private void cancelTimers() {
+    if (killer != null) {
+      killer.cancel();
+    }
     if (timer != null) {
       timer.cancel();
     }

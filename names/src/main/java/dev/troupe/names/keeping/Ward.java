@@ -100,6 +100,8 @@ final class Ward extends Enrolment {
       inquire(summons);
     } else if (phase instanceof Passivation passivation && passivation.callOff()) {
       phase = Simple.RUNNING;
+    } else if (phase instanceof Departure departure && summons.purpose() == Purpose.USE) {
+      departure.onWantedBy(summons.asker());
     }
     serve();
   }
@@ -226,7 +228,13 @@ final class Ward extends Enrolment {
   }
 
   boolean hasWaitingSenders() {
-    return waiting != null && waiting.stream().anyMatch(it -> it.purpose() == Purpose.USE);
+    return !waitingSenders().isEmpty();
+  }
+
+  List<Asker> waitingSenders() {
+    return waiting == null
+        ? List.of()
+        : waiting.stream().filter(it -> it.purpose() == Purpose.USE).map(Summons::asker).toList();
   }
 
   /** Offers a process that is leaving to the waiting senders: {@code all}, or those it may need. */

@@ -24,7 +24,11 @@ final class Binding extends Watch implements Slot {
   /** The number of senders inside, plus {@link #CLOSED}. */
   private volatile int state;
 
-  private volatile @Nullable Runnable onStill;
+  /** The holder has died or is out of reach. */
+  private volatile boolean lost;
+
+  /** What waits for the last sender to leave. The lock guards it. */
+  private @Nullable Runnable onStill;
 
   Binding(Routes routes, String id, AnyPid<Object> holder) {
     this.routes = routes;
@@ -34,6 +38,10 @@ final class Binding extends Watch implements Slot {
 
   boolean isOpen() {
     return state >= 0;
+  }
+
+  boolean isLost() {
+    return lost;
   }
 
   /** If this returns true, the caller may deliver, and must then {@link #leave}. */
@@ -48,27 +56,27 @@ final class Binding extends Watch implements Slot {
 
   void leave() {
     if ((int) STATE.getAndAdd(this, -1) == CLOSED + 1) {
-      Runnable then = onStill;
-      if (then != null) {
-        then.run();
-      }
+      runIfStill();
     }
   }
 
   /** Lets no more senders in, and runs {@code then} when those inside have left. */
   void recall(Runnable then) {
-    if (enter()) {
-      onStill = then;
-      close();
-      holder.unwatch(this);
-      leave();
-    } else {
-      then.run();
+    synchronized (this) {
+      Runnable first = onStill != null ? onStill : () -> holder.unwatch(this);
+      onStill =
+          () -> {
+            first.run();
+            then.run();
+          };
     }
+    close();
+    runIfStill();
   }
 
   @Override
   public void fire(Pid<?> pid, Reason reason) {
+    lost = true;
     close();
   }
 
@@ -82,6 +90,18 @@ final class Binding extends Watch implements Slot {
   @Override
   protected boolean firesFirst() {
     return true;
+  }
+
+  private void runIfStill() {
+    Runnable due;
+    synchronized (this) {
+      if (state != CLOSED || onStill == null) {
+        return;
+      }
+      due = onStill;
+      onStill = null;
+    }
+    due.run();
   }
 
   private void close() {

@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 record Inquiry(long deadline, Consumer<AnyPid<Object>> found, Consumer<Reason> failed)
     implements Parcel {
   @Override
-  public void hand(AnyPid<Object> holder) {
-    found.accept(holder);
+  public void hand(Binding binding) {
+    found.accept(binding.holder);
   }
 
   @Override

@@ -170,7 +170,7 @@ final class Lobby implements Slot {
   private void flush(Binding binding) {
     for (Parcel next; (next = takeFor(binding)) != null; ) {
       try {
-        next.hand(binding.holder);
+        next.hand(binding);
       } finally {
         binding.leave();
       }
@@ -191,18 +191,19 @@ final class Lobby implements Slot {
     if (binding.enter()) {
       try {
         take(parcel -> !(parcel.sender() instanceof Sender its) || chosen.getOrDefault(its, false))
-            .forEach(parcel -> parcel.hand(binding.holder));
+            .forEach(parcel -> parcel.hand(binding));
       } finally {
         binding.leave();
       }
     }
-    binding.recall(() -> {});
-    synchronized (this) {
-      found = null;
-      recalls.forEach(Runnable::run);
-      recalls.clear();
-      searchAgainOrClose();
-    }
+    binding.recall(this::onLeavingHolderServed);
+  }
+
+  private synchronized void onLeavingHolderServed() {
+    found = null;
+    recalls.forEach(Runnable::run);
+    recalls.clear();
+    searchAgainOrClose();
   }
 
   private synchronized List<Parcel> all() {

@@ -62,9 +62,9 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   }
 
   @Override
-  public void hand(AnyPid<Object> holder) {
-    this.holder = holder;
-    holder.watch(onHolder);
+  public void hand(Binding binding) {
+    holder = binding.holder;
+    binding.holder.watch(onHolder);
     if (watcher == null) {
       leaveHolder();
     }

@@ -1,7 +1,6 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
 import org.jspecify.annotations.Nullable;
 
 /** Something that waits for a name's holder. It is either handed over or fails, once. */
@@ -19,7 +18,8 @@ interface Parcel {
   /** When it fails if no holder has been found, by the engine's clock. */
   long deadline();
 
-  void hand(AnyPid<Object> holder);
+  /** The caller has entered the binding, and leaves it afterwards. */
+  void hand(Binding binding);
 
   /** It will never reach a holder. */
   void fail(Reason reason);

@@ -38,7 +38,7 @@ public final class Routes {
         }
         case Binding binding when binding.enter() -> {
           try {
-            parcel.hand(binding.holder);
+            parcel.hand(binding);
           } finally {
             binding.leave();
           }

@@ -62,8 +62,8 @@ final class SendByName implements Send, Parcel {
   }
 
   @Override
-  public void hand(AnyPid<Object> holder) {
-    sender.onHolderFound(this, holder);
+  public void hand(Binding binding) {
+    sender.onHolderFound(this, binding);
   }
 
   @Override

@@ -163,8 +163,8 @@ final class Sender implements Attachment, Sequencer {
     return sends;
   }
 
-  /** The holder can be sent to only during this call, since it may have been recalled already. */
-  void onHolderFound(SendByName send, AnyPid<Object> holder) {
+  /** The holder may have been recalled already, and then waits only for what is reserved now. */
+  void onHolderFound(SendByName send, Binding binding) {
     step(
         () -> {
           leaveLobby(send);
@@ -172,7 +172,10 @@ final class Sender implements Attachment, Sequencer {
           if (dead) {
             discard(send);
           }
-          while (!queue.isEmpty() && !isInLobby(queue.first()) && goes(queue, holder)) {}
+          while (isFirstOutOfLobby(queue) && goes(queue, binding.holder)) {}
+          if (isFirstOutOfLobby(queue)) {
+            queue.reserve(binding);
+          }
         });
   }
 
@@ -238,11 +241,13 @@ final class Sender implements Attachment, Sequencer {
 
   private void advance() {
     for (SendQueue queue; (queue = order.nextDue()) != null; ) {
-      if (!queue.isEmpty() && !isInLobby(queue.first())) {
-        switch (queue.first()) {
-          case Send.ToPid toPid -> tryFirst(queue, toPid);
-          case SendByName byName -> tryFirst(queue, byName);
-        }
+      if (!isFirstOutOfLobby(queue)) {
+        queue.release();
+        continue;
+      }
+      switch (queue.first()) {
+        case Send.ToPid toPid -> tryFirst(queue, toPid);
+        case SendByName byName -> tryFirst(queue, byName);
       }
     }
     if (queued() > 0) {
@@ -273,6 +278,10 @@ final class Sender implements Attachment, Sequencer {
   }
 
   private void tryFirst(SendQueue queue, SendByName send) {
+    if (queue.reserved() instanceof Binding reserved) {
+      goes(queue, reserved.holder);
+      return;
+    }
     Binding binding = send.route.binding();
     if (binding != null && binding.enter()) {
       try {
@@ -325,6 +334,10 @@ final class Sender implements Attachment, Sequencer {
     if (send instanceof SendByName byName) {
       byName.mail.fail(Reason.KILLED);
     }
+  }
+
+  private static boolean isFirstOutOfLobby(SendQueue queue) {
+    return !queue.isEmpty() && !isInLobby(queue.first());
   }
 
   private static boolean isInLobby(Send send) {

@@ -49,9 +49,6 @@ public final class NodeScenario implements Scenario, World {
   /** The time that a side has to recover from a change, as the promise of progress gives it. */
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
-  /** A stop is tried for 10 s, and its last try may take as long again. */
-  private static final long STOP_LASTS = Duration.ofSeconds(20).toNanos();
-
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final History history;
@@ -60,7 +57,6 @@ public final class NodeScenario implements Scenario, World {
   private final Duration idleTimeout;
   private final @Nullable LastingFaults lastingFaults;
   private final Map<String, Long> killedAt = new HashMap<>();
-  private final Map<String, Long> stopAskedAt = new HashMap<>();
   private @Nullable SimulatedNode draining;
   private boolean healed;
   private boolean recovered;
@@ -191,16 +187,13 @@ public final class NodeScenario implements Scenario, World {
   public boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
     long from = sentAt - TO_RECOVER;
     List<SimulatedNode> side = sides.sideSince(sender, from);
-    if (side.isEmpty() || !hasMajority(side, named(sender, name).replicaGroup(), sentAt)) {
+    var counting = side.stream().filter(node -> sides.mustCountSince(node, from)).toList();
+    if (!hasMajority(counting, named(sender, name).replicaGroup(), sentAt)) {
       return false;
     }
     if (KEPT.contains(name)) {
       boolean hasHost = side.size() > 1 || sender != draining;
-      // A stop keeps the name until it is on three disks, so that it outranks any earlier start.
-      boolean stopWaitsForDisks =
-          stopAskedAt.getOrDefault(name, Long.MIN_VALUE) > sentAt - STOP_LASTS
-              && !sides.hasTakenWritesSince(side, sentAt - STOP_LASTS);
-      return hasHost && !stopWaitsForDisks && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
+      return hasHost && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
     }
     Participant holder = history.holder(name);
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
@@ -247,7 +240,6 @@ public final class NodeScenario implements Scenario, World {
   }
 
   private void stop(WholeNode from, String name) {
-    stopAskedAt.put(name, simulation.now());
     var _ = from.kept(Keys.kind(name), Keys.id(name)).stop();
   }
 

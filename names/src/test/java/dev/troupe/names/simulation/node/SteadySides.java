@@ -1,10 +1,11 @@
 package dev.troupe.names.simulation.node;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.processes.Reachability;
-import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class SteadySides {
   private final Simulation simulation;
   private final Reachability reachability;
   private Map<SimulatedNode, Side> sides = Map.of();
+  private final Map<SimulatedNode, Long> unconfirmableAt = new HashMap<>();
   private long slowDiskAt = Long.MIN_VALUE;
 
   SteadySides(Simulation simulation, Reachability reachability) {
@@ -41,9 +43,12 @@ final class SteadySides {
     return steady ? side.nodes : List.of();
   }
 
-  /** Whether a side has enough disks for a write, and none of them has been slow since then. */
-  boolean hasTakenWritesSince(List<SimulatedNode> side, long time) {
-    return side.size() >= Group.HOMES && slowDiskAt < time;
+  /**
+   * Whether a node's seats must count since then. Those of a start that may have a running namesake
+   * do not, until that is fenced off. That excuses it only while its side cannot do the fencing.
+   */
+  boolean mustCountSince(SimulatedNode node, long time) {
+    return unconfirmableAt.getOrDefault(node, Long.MIN_VALUE) < time;
   }
 
   private void look() {
@@ -66,6 +71,32 @@ final class SteadySides {
       }
     }
     sides = next;
+    all.stream()
+        .filter(this::isUnconfirmable)
+        .forEach(node -> unconfirmableAt.put(node, simulation.now()));
+  }
+
+  private boolean isUnconfirmable(SimulatedNode node) {
+    View view = node.view().orElse(null);
+    String name = node.id().name();
+    if (view == null || !(view.unconfirmed().get(name) instanceof Long since)) {
+      return false;
+    }
+    Side side = sides.get(node);
+    boolean viewCanChange =
+        node.part(Membership.class).status().leader().isPresent() && slowDiskAt < simulation.now();
+    if (side == null || !viewCanChange) {
+      return true;
+    }
+    List<String> fencing =
+        side.nodes.stream()
+            .filter(other -> view.holds(other.id()) && WholeNode.of(other).settledView() >= since)
+            .map(other -> other.id().name())
+            .filter(other -> !view.unconfirmed().containsKey(other))
+            .toList();
+    return view.groups().stream()
+        .filter(group -> group.seats().contains(name))
+        .anyMatch(it -> it.seats().stream().filter(fencing::contains).count() < it.majority());
   }
 
   private boolean isSide(List<SimulatedNode> nodes, List<SimulatedNode> all) {

@@ -1,0 +1,66 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.directory.Resident;
+import dev.troupe.names.site.Asker;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Gives up the name of a process that has ended for good. The ledger is told first, so that whoever
+ * wins the name next finds the process stopped. But a sender that is waiting will start it again
+ * whatever the ledger says, so it is not made to wait for disks that may be slow or away.
+ *
+ * <p>Invariant: the name is held until a stop has its stamp, so every later start outweighs it.
+ */
+final class NameRelease {
+  private final Keeper keeper;
+  private final Resident resident;
+  private final Runnable onGone;
+  private final CompletableFuture<Boolean> forgotten = new CompletableFuture<>();
+  private boolean drawingStamp;
+  private boolean wanted;
+
+  /** {@code onGone} runs when the resident has left the directory. */
+  NameRelease(Keeper keeper, Resident resident, Runnable onGone) {
+    this.keeper = keeper;
+    this.resident = resident;
+    this.onGone = onGone;
+  }
+
+  /** {@code then} hears whether the stop is certain, unless the name is lost first. */
+  void afterStopIsWritten(Consumer<Boolean> then) {
+    drawingStamp = true;
+    keeper.bookkeeper.erase(
+        resident,
+        () -> {
+          drawingStamp = false;
+          releaseIfWanted();
+        },
+        written -> {
+          release();
+          var _ = forgotten.thenAccept(done -> then.accept(written && done));
+        });
+  }
+
+  /** Somebody has a message for the process, or had: the request may have been slow. */
+  void onWantedBy(Asker sender) {
+    sender.isStillWaiting(
+        waiting -> {
+          wanted |= waiting;
+          releaseIfWanted();
+        });
+  }
+
+  void release() {
+    if (keeper.directory.get(resident.name()) == resident) {
+      keeper.directory.forget(resident, forgotten::complete);
+      onGone.run();
+    }
+  }
+
+  private void releaseIfWanted() {
+    if (wanted && !drawingStamp) {
+      release();
+    }
+  }
+}
