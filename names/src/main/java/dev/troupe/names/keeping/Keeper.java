@@ -130,6 +130,13 @@ public final class Keeper {
     }
   }
 
+  /** A process has asked to stop after its passivation had ended, and may have work by now. */
+  public void onLateStop(String name, Worker worker, Reason reason) {
+    if (directory.get(name) instanceof Ward ward && ward.worker() == worker && ward.isRunning()) {
+      ward.retire(reason);
+    }
+  }
+
   public void onView(View view) {
     mover.onView(view);
     if (!draining && view.leaving().contains(site.self().name())) {

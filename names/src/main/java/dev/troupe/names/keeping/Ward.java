@@ -197,7 +197,11 @@ final class Ward extends Enrolment {
 
   /** Stops for good, with nobody waiting to hear of it. */
   void retire() {
-    depart(Ending.RETIREMENT, Reason.SHUTDOWN, _ -> {});
+    retire(Reason.SHUTDOWN);
+  }
+
+  void retire(Reason reason) {
+    depart(Ending.RETIREMENT, reason, _ -> {});
   }
 
   /** Stops because the node is closing. It is started again on another. */
@@ -220,7 +224,7 @@ final class Ward extends Enrolment {
       return;
     }
     if (stopsLater != null) {
-      depart(Ending.RETIREMENT, stopsLater, _ -> {});
+      retire(stopsLater);
     } else {
       phase = Simple.RUNNING;
       serve();

@@ -124,6 +124,12 @@ final class KeptRun extends Tenure implements Worker, Author {
   }
 
   @Override
+  public boolean deferStop(Reason reason) {
+    desk.post(() -> desk.protocol.keeper.onLateStop(name, this, reason));
+    return true;
+  }
+
+  @Override
   @SuppressWarnings(
       "NonAtomicVolatileUpdate") // A lost reset ends a process early, and loses nothing.
   public int countIdleness() {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An idle kept process stops, and no call fails for it. */
 class PassivationTest {
@@ -43,6 +44,7 @@ class PassivationTest {
           3,
           node -> {
             node.cluster().register(Ping.class);
+            node.names().keepAlive("saver", millis -> saver(Long.parseLong(millis)));
             for (Style style : Style.values()) {
               KeepAliveOptions plain = KeepAliveOptions.DEFAULT;
               var options = style == Style.OPTION ? plain.withIdleTimeout(IDLE) : plain;
@@ -86,6 +88,35 @@ class PassivationTest {
 
     assertThat(idles).isEqualTo(11);
     assertThat(cluster.await(sleeper.whereIs())).contains(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"400", "4000"})
+  void aStopAfterASaveWaitsForOlderCallbacksWhenOneOfThemEndsDuringTheSave(String saveMillis) {
+    Kept<Ping> saver = cluster.node(0).kept("saver", saveMillis);
+
+    var early = saver.<Boolean>ask(it -> new Ping(200, it), ofSeconds(10));
+    var late = saver.<Boolean>ask(it -> new Ping(5000, it), ofSeconds(10));
+
+    assertThat(cluster.await(early)).isTrue();
+    assertThat(cluster.await(late)).isTrue();
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(cluster.await(saver.whereIs())).isEmpty();
+  }
+
+  private static Behavior<Ping> saver(long saveMillis) {
+    return new Behavior<>() {
+      @Override
+      public void onMessage(Context<Ping> self, Ping ping) {
+        self.onComplete(Delay.of(self, ping.millis()), ping.reply()::send);
+        self.idleTimeout(IDLE);
+      }
+
+      @Override
+      public void onIdle(Context<Ping> self) {
+        self.onComplete(Delay.of(self, saveMillis), _ -> self.stop());
+      }
+    };
   }
 
   private CompletableFuture<?> callAtRandom(int node, Style style, String id, Random random) {

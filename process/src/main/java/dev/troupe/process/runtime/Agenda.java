@@ -22,6 +22,12 @@ final class Agenda {
 
   private @Nullable RemainingWork remainingWork;
 
+  /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
+  boolean inIdleWork;
+
+  /** How many such callbacks have yet to run. */
+  int idleCallbacks;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -97,6 +103,10 @@ final class Agenda {
 
   void afterHandler(Letter letter) {
     PendingStop request = pendingStop;
+    if (inIdleWork) {
+      inIdleWork = false;
+      deferIdleStop();
+    }
     if (request != null) {
       onHandled(letter);
       request.review();
@@ -126,7 +136,12 @@ final class Agenda {
 
   /** Takes back an orderly stop that would drop work, and returns its reason. */
   Optional<Reason> putOffStop() {
-    return hasWork() ? takeBackOrderlyStop() : Optional.empty();
+    Reason reason = stopReason;
+    if (reason == null || !reason.isOrderly() || !hasWork()) {
+      return Optional.empty();
+    }
+    stopReason = null;
+    return Optional.of(reason);
   }
 
   @Nullable Reason stopReason() {
@@ -165,16 +180,18 @@ final class Agenda {
 
   void runIdle() throws Exception {
     idleArmed = false;
+    inIdleWork = true;
     process.idle();
   }
 
-  private Optional<Reason> takeBackOrderlyStop() {
-    Reason reason = stopReason;
-    if (reason == null || !reason.isOrderly()) {
-      return Optional.empty();
+  /** A stop for idleness must lose nothing, also if it comes during a move or after a slow save. */
+  private void deferIdleStop() {
+    if (stopReason instanceof Reason reason
+        && reason.isOrderly()
+        && !(pendingStop instanceof IdleStop)
+        && (pendingStop instanceof GracefulStop || process.deferStop(reason))) {
+      stopReason = null;
     }
-    stopReason = null;
-    return Optional.of(reason);
   }
 
   private void setIdleTimer(long nanos) {
@@ -190,12 +207,7 @@ final class Agenda {
     long left = idleDeadline - process.engine.clock.now();
     if (idleArmed && left > 0) {
       setIdleTimer(left);
-    } else if (idleArmed && pendingStop != null) {
-      runIdle();
-      if (pendingStop instanceof GracefulStop) {
-        var _ = takeBackOrderlyStop(); // It will stop anyway, once that loses nothing.
-      }
-    } else if (idleArmed && !process.deferIdle()) {
+    } else if (idleArmed && (pendingStop != null || !process.deferIdle())) {
       runIdle();
     }
   }

@@ -29,6 +29,16 @@ public interface Attachment {
     return false;
   }
 
+  /**
+   * Runs on the process's thread when a callback that {@code onIdle} began stops it, after the
+   * {@link StopRequest} has ceased to wait for that.
+   *
+   * @return true to have the stop wait for another request, which must then follow
+   */
+  default boolean deferStop(Reason reason) {
+    return false;
+  }
+
   /** What the process dies of when it gets an exit signal that it does not trap. */
   default Reason deathBy(Reason signal) {
     return signal;

@@ -64,6 +64,11 @@ record Attachments(List<Attachment> all) implements Attachment {
   }
 
   @Override
+  public boolean deferStop(Reason reason) {
+    return all.stream().anyMatch(attachment -> attachment.deferStop(reason));
+  }
+
+  @Override
   public Reason deathBy(Reason signal) {
     Reason reason = signal;
     for (Attachment attachment : all) {

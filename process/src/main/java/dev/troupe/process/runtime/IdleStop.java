@@ -17,7 +17,6 @@ final class IdleStop extends PendingStop {
   private final @Nullable Reason ifUnused;
   private final Consumer<Optional<Reason>> ifAlive;
   private final int handledBefore;
-  private int callbacksBefore;
   private @Nullable ProcessTimer timeout;
 
   /** See {@link Engine#stopIfIdle}. */
@@ -35,7 +34,6 @@ final class IdleStop extends PendingStop {
       agenda.retryIdle();
       return;
     }
-    callbacksBefore = process.pendingCallbacks;
     agenda.workTowards(this);
     if (agenda.isIdleDue()) {
       agenda.runIdle();
@@ -47,7 +45,7 @@ final class IdleStop extends PendingStop {
 
   @Override
   void review() {
-    if (process.agenda().stopReason() != null || process.pendingCallbacks <= callbacksBefore) {
+    if (process.agenda().stopReason() != null || process.agenda().idleCallbacks == 0) {
       conclude();
     } else if (timeout == null) {
       timeout = ProcessTimer.once(process, FOR_CALLBACKS, (Errand) this::conclude);

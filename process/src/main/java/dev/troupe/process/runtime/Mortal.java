@@ -106,6 +106,11 @@ abstract class Mortal<M> extends Mailbox<M> {
     return held != null && held.deferIdle();
   }
 
+  final boolean deferStop(Reason reason) {
+    Attachment held = attached;
+    return held != null && held.deferStop(reason);
+  }
+
   final List<Attachment> attachments() {
     return Attachments.listOf(attached);
   }

@@ -11,6 +11,7 @@ final class PendingCallback implements Errand {
   private final Process<?> process;
   private @Nullable Errand body;
   private boolean counted;
+  private boolean isIdleWork;
 
   PendingCallback(Process<?> process, boolean isReply) {
     this.process = process;
@@ -21,6 +22,10 @@ final class PendingCallback implements Errand {
   void count() {
     counted = true;
     process.pendingCallbacks++;
+    isIdleWork = process.isInIdleWork();
+    if (isIdleWork) {
+      process.agenda().idleCallbacks++;
+    }
   }
 
   /** From any thread. */
@@ -33,6 +38,10 @@ final class PendingCallback implements Errand {
   public void run() throws Exception {
     if (counted) {
       process.pendingCallbacks--;
+    }
+    if (isIdleWork) {
+      process.agenda().idleCallbacks--;
+      process.agenda().inIdleWork = true;
     }
     Objects.requireNonNull(body).run();
   }

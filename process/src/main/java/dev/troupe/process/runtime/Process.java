@@ -140,6 +140,10 @@ final class Process<M> extends Mortal<M> {
     return agenda instanceof Agenda held && held.isFinishing();
   }
 
+  boolean isInIdleWork() {
+    return agenda instanceof Agenda held && held.inIdleWork;
+  }
+
   /** A blocking receive has taken this letter. */
   void onReceived(Letter letter) {
     onActivity();

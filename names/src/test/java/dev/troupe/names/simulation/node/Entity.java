@@ -51,19 +51,16 @@ final class Entity extends Correspondent {
 
   @Override
   protected void afterNote(Context<Message> self) {
-    if (simulation.random().nextInt(10) > 0) {
-      awaitIdleness(self);
-      return;
+    awaitIdleness(self);
+    if (simulation.random().nextInt(10) == 0) {
+      waiting = true;
+      save(self, () -> resume(self));
     }
-    waiting = true;
-    var saved = new CompletableFuture<Boolean>();
-    simulation.after(upTo(Duration.ofMillis(50)), () -> node.execute(() -> saved.complete(true)));
-    self.onComplete(saved, _ -> handle(() -> resume(self)));
   }
 
   @Override
   public void onIdle(Context<Message> self) {
-    handle(self::stop);
+    handle(simulation.random().nextBoolean() ? self::stop : () -> save(self, self::stop));
   }
 
   @Override
@@ -77,6 +74,12 @@ final class Entity extends Correspondent {
     if (simulation.random().nextInt(4) == 0) {
       self.processes().sleep(upTo(Duration.ofMillis(20)));
     }
+  }
+
+  private void save(Context<Message> self, Runnable then) {
+    var saved = new CompletableFuture<Boolean>();
+    simulation.after(upTo(Duration.ofMillis(50)), () -> node.execute(() -> saved.complete(true)));
+    self.onComplete(saved, _ -> handle(then));
   }
 
   private void resume(Context<Message> self) {

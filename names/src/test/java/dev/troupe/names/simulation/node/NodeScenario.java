@@ -188,7 +188,8 @@ public final class NodeScenario implements Scenario, World {
     long from = sentAt - TO_RECOVER;
     List<SimulatedNode> side = sides.sideSince(sender, from);
     var counting = side.stream().filter(node -> sides.mustCountSince(node, from)).toList();
-    if (!hasMajority(counting, named(sender, name).replicaGroup(), sentAt)) {
+    String key = KEPT.contains(name) ? name : Keys.kept("", name);
+    if (!hasMajority(counting, sides.seatsAt(sender, key, sentAt), sentAt)) {
       return false;
     }
     if (KEPT.contains(name)) {

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Finds the groups of nodes that must work while a fault lasts. A <em>side</em> is a group within
@@ -25,6 +27,7 @@ final class SteadySides {
   private final Reachability reachability;
   private Map<SimulatedNode, Side> sides = Map.of();
   private final Map<SimulatedNode, Long> unconfirmableAt = new HashMap<>();
+  private final Map<SimulatedNode, NavigableMap<Long, View>> views = new HashMap<>();
   private long slowDiskAt = Long.MIN_VALUE;
 
   SteadySides(Simulation simulation, Reachability reachability) {
@@ -51,6 +54,14 @@ final class SteadySides {
     return unconfirmableAt.getOrDefault(node, Long.MIN_VALUE) < time;
   }
 
+  /** The seats of a name's group, as a node knew them at that time. */
+  List<String> seatsAt(SimulatedNode node, String name, long time) {
+    var known = views.getOrDefault(node, new TreeMap<>()).floorEntry(time);
+    return known == null
+        ? List.of()
+        : known.getValue().group(known.getValue().shardOf(name)).seats();
+  }
+
   private void look() {
     simulation.after(BETWEEN_LOOKS, this::look);
     if (simulation.machines().stream().anyMatch(Machine::hasSlowDisk)) {
@@ -59,6 +70,7 @@ final class SteadySides {
     List<SimulatedNode> all = simulation.nodes();
     Map<SimulatedNode, Side> next = new HashMap<>();
     for (SimulatedNode node : all) {
+      node.view().ifPresent(view -> noteView(node, view));
       if (next.containsKey(node)) {
         continue;
       }
@@ -74,6 +86,13 @@ final class SteadySides {
     all.stream()
         .filter(this::isUnconfirmable)
         .forEach(node -> unconfirmableAt.put(node, simulation.now()));
+  }
+
+  private void noteView(SimulatedNode node, View view) {
+    var known = views.computeIfAbsent(node, _ -> new TreeMap<>());
+    if (known.isEmpty() || known.lastEntry().getValue().number() != view.number()) {
+      known.put(simulation.now(), view);
+    }
   }
 
   private boolean isUnconfirmable(SimulatedNode node) {
