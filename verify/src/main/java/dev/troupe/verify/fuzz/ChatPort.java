@@ -47,6 +47,11 @@ final class ChatPort implements Port {
   /** The answer to the last request, or the reason in a close frame. */
   private static final String[] ENDS = {LAST_ID, "too_big", "bad_frame", "flood", "session_lost"};
 
+  /** Nothing follows these, and waiting for the node to close could take two seconds. */
+  private static final String[] FAREWELLS = {
+    "too_big", "bad_frame", "flood", "not_text", "bad_token"
+  };
+
   private static final byte[] UPGRADE =
       bytes(
           """
@@ -112,7 +117,7 @@ final class ChatPort implements Port {
         case TOKEN -> client.send(frame(TEXT, signIn(signed(text))));
         default -> client.send(bytes);
       }
-      String heard = client.finish("too_big", "bad_frame", "flood");
+      String heard = client.finish(FAREWELLS);
       check(mode > FRAMES && mode <= TOKEN || !heard.contains("\"signed_in\""), "a stranger is in");
       check(!heard.contains("\3\363session_lost"), "a session has died: %s", heard);
     }
