@@ -48,6 +48,7 @@ final class Admission {
       DataFolder folder,
       LongSupplier settledView,
       CompletableFuture<?> serving,
+      Removal removal,
       Lifetime lifetime)
       throws IOException {
     this.settings = settings;
@@ -70,7 +71,8 @@ final class Admission {
                     membershipSettings(settings),
                     this::onView,
                     settledView,
-                    why -> lifetime.fail(why, null)));
+                    removal,
+                    removal::onOut));
     (settings.network().isPresent() ? folder.founders() : Optional.of(1))
         .ifPresent(membership::init);
   }

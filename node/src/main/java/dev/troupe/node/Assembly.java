@@ -75,7 +75,9 @@ final class Assembly {
     names =
         lifetime.own(
             new NamesService(hosts, engine, remote::pidOf, keepsNothing ? null : state.ownState()));
-    admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
+    var removal = new Removal(state.handover(), lifetime);
+    admission =
+        new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
@@ -85,6 +87,7 @@ final class Assembly {
     // Owned again, to close sooner: protocols before their storage, and before them processes,
     // whose signals must still be able to leave the node.
     lifetime.own(hosts);
+    lifetime.own(removal);
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
     lifetime.own(departure::stopKeptProcesses);

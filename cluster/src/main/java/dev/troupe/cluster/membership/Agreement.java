@@ -16,6 +16,7 @@ import java.util.Set;
  * @param epoch the number of the view with which these voters began
  * @param outgoing the voters before them, if this very agreement sealed their epoch
  * @param locations where the members and the voters run
+ * @param removed former members that have not handed over, oldest first; see {@link Removals}
  */
 record Agreement(
     long cluster,
@@ -23,10 +24,17 @@ record Agreement(
     List<NodeId> voters,
     List<NodeId> outgoing,
     View view,
-    Map<NodeId, Location> locations) {
+    Map<NodeId, Location> locations,
+    List<NodeId> removed) {
   static final Agreement NONE =
       new Agreement(
-          0, 0, List.of(), List.of(), new View(0, Map.of(), Set.of(), List.of()), Map.of());
+          0,
+          0,
+          List.of(),
+          List.of(),
+          new View(0, Map.of(), Set.of(), List.of()),
+          Map.of(),
+          List.of());
 
   /** Drops the locations of all other nodes. */
   Agreement {
@@ -55,19 +63,19 @@ record Agreement(
   }
 
   /** The next agreement of this epoch. */
-  Agreement followedBy(View next) {
-    return new Agreement(cluster, epoch, voters, List.of(), next, locations);
+  Agreement followedBy(View next, List<NodeId> nowRemoved) {
+    return new Agreement(cluster, epoch, voters, List.of(), next, locations, nowRemoved);
   }
 
   /** The last agreement of this epoch, which is also the first of the next. */
-  Agreement sealedBy(View next, List<NodeId> successors) {
-    return new Agreement(cluster, next.number(), successors, voters, next, locations);
+  Agreement sealedBy(View next, List<NodeId> nowRemoved, List<NodeId> successors) {
+    return new Agreement(cluster, next.number(), successors, voters, next, locations, nowRemoved);
   }
 
   /** A copy that also knows where those of its nodes run that have shown this evidence. */
   Agreement locating(Map<NodeId, Evidence> shown) {
     Map<NodeId, Location> more = new HashMap<>(locations);
     shown.forEach((node, evidence) -> more.put(node, evidence.location()));
-    return new Agreement(cluster, epoch, voters, outgoing, view, more);
+    return new Agreement(cluster, epoch, voters, outgoing, view, more, removed);
   }
 }

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 2;
+  private static final byte FORMAT = 3;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -56,6 +56,7 @@ public record Change(Bytes bytes) {
       writeAll(out, next.view().declared(), out::writeUTF);
       writeUnconfirmed(out, next.view().unconfirmed());
       writeLocations(out, base.locations(), next.locations());
+      writeAll(out, next.removed(), node -> writeId(out, node));
       writeGroups(out, base.view().groups(), next.view());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -94,9 +95,10 @@ public record Change(Bytes bytes) {
       readAll(in, () -> Map.entry(in.readUTF(), in.readLong()))
           .forEach(entry -> unconfirmed.put(entry.getKey(), entry.getValue()));
       Map<NodeId, Location> locations = readLocations(in, base.locations());
+      List<NodeId> removed = readAll(in, () -> readId(in));
       List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
       var view = new View(number, members, leaving, declared, unconfirmed, groups);
-      return new Agreement(cluster, epoch, voters, outgoing, view, locations);
+      return new Agreement(cluster, epoch, voters, outgoing, view, locations, removed);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -28,7 +28,7 @@ final class Declarations {
 
   CompletableFuture<Void> declare(String name) {
     View view = agreements.known().view();
-    if (!view.members().containsKey(name)) {
+    if (!isKnown(name, agreements.known())) {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException("'" + name + "' is not a member of view " + view.number()));
     }
@@ -50,13 +50,20 @@ final class Declarations {
   private boolean close(Declaration declaration) {
     String name = declaration.name();
     CompletableFuture<Void> removed = declaration.removed();
-    View view = agreements.released().view();
-    if (view.number() == agreements.known().number() && !view.members().containsKey(name)) {
+    Agreement released = agreements.released();
+    if (released.number() == agreements.known().number() && !isKnown(name, released)) {
       removed.complete(null);
     } else if (peers.reaches(name) && host.nanoTime() - declaration.madeAt() > DOUBT) {
       removed.completeExceptionally(
           new IllegalStateException("'" + name + "' is running; drain it, or stop it first"));
     }
     return removed.isDone();
+  }
+
+  /** Whether it is a member, or a removed node that has not handed over. */
+  private static boolean isKnown(String name, Agreement agreement) {
+    View view = agreement.view();
+    return view.members().containsKey(name)
+        || agreement.removed().stream().anyMatch(node -> Removals.isMeant(name, node, view));
   }
 }

@@ -122,7 +122,7 @@ final class EpochCall {
     View view = Placement.first(promised.values(), shards);
     List<NodeId> voters = Electorate.first(view, host.self().id());
     return new Agreement(
-        host.random().nextLong() | 1, view.number(), voters, voters, view, Map.of());
+        host.random().nextLong() | 1, view.number(), voters, voters, view, Map.of(), List.of());
   }
 
   private Agreement restart(Agreement base) {
@@ -138,7 +138,7 @@ final class EpochCall {
     Map<String, Long> unconfirmed = replacements.among(members.keySet());
     View view = new View(number, members, leaving, Set.of(), unconfirmed, old.groups());
     return new Agreement(
-        base.cluster(), number, survivors(base), List.of(), view, base.locations());
+        base.cluster(), number, survivors(base), List.of(), view, base.locations(), base.removed());
   }
 
   private List<NodeId> survivors(Agreement base) {

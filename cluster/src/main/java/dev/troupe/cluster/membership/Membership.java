@@ -14,6 +14,7 @@ import dev.troupe.cluster.membership.MembershipMessage.Released;
 import dev.troupe.cluster.membership.MembershipMessage.Tell;
 import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
 import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.view.Address;
@@ -23,6 +24,7 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -67,8 +69,21 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Notices notices;
   private final Platform platform;
   private long confirmedAt;
+  private Optional<NodeId> predecessor = Optional.empty();
   private boolean loaded;
   private long ticks;
+
+  /** A node that stores nothing, and so has nothing to hand over if it is removed. */
+  public Membership(
+      Host<MembershipMessage> host,
+      Disk disk,
+      Platform platform,
+      MembershipSettings settings,
+      Consumer<View> views,
+      LongSupplier settledView,
+      Consumer<String> removed) {
+    this(host, disk, platform, settings, views, settledView, Handover.none(), removed);
+  }
 
   /**
    * A node that will look for its cluster.
@@ -76,7 +91,8 @@ public final class Membership implements Protocol<MembershipMessage> {
    * @param views gets each view that this node may use
    * @param settledView the newest view that this node's protocols have finished acting on; no group
    *     takes its next step before that
-   * @param removed is told why, if the cluster has gone on without this node. It must then stop
+   * @param removed is told why, if the cluster has gone on without this node and its {@code
+   *     handover} is over. It must then stop
    */
   public Membership(
       Host<MembershipMessage> host,
@@ -85,6 +101,7 @@ public final class Membership implements Protocol<MembershipMessage> {
       MembershipSettings settings,
       Consumer<View> views,
       LongSupplier settledView,
+      Handover handover,
       Consumer<String> removed) {
     this.host = host;
     this.settings = settings;
@@ -95,7 +112,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     peers = new Peers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
-    standing = new Standing(self, views, removed);
+    standing = new Standing(host, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Steward steward = new Steward(self, heartbeats, settings.repairAfter());
@@ -137,7 +154,8 @@ public final class Membership implements Protocol<MembershipMessage> {
   /**
    * Takes an operator's word that a node is gone for good, so that nothing waits for it any more.
    * If it is in fact running, or held the last copy of something, promises may break. To declare
-   * several nodes, tell the same node about all of them.
+   * several nodes, tell the same node about all of them. It also takes a node off the {@linkplain
+   * MembershipStatus#removed list of removed nodes}; give its id if a member has its name now.
    *
    * @return completes once the node is out of the view. Fails if it is no member, or stays in reach
    */
@@ -166,6 +184,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     agreements.load(
         () -> {
           loaded = true;
+          predecessor = Removals.predecessor(host.self().name(), agreements.known());
           peers.others().forEach(gossip::tell);
           tick();
         });
@@ -186,7 +205,7 @@ public final class Membership implements Protocol<MembershipMessage> {
 
   @Override
   public void onMessage(NodeId from, MembershipMessage message) {
-    if (!isActive()) {
+    if (!isActive() || !(standing.takesPart() || isGossip(message))) {
       return;
     }
     switch (message) {
@@ -209,11 +228,16 @@ public final class Membership implements Protocol<MembershipMessage> {
     followAgreements();
   }
 
+  /** All that a removed node still needs, which is to learn of newer views. */
+  private static boolean isGossip(MembershipMessage message) {
+    return message instanceof Tell || message instanceof Answer || message instanceof Released;
+  }
+
   /** A node that the base has removed must not promise, or it would be taken back in. */
   private void onConvene(NodeId from, Convene convene) {
     agreements.learn(convene.base().applyTo(Agreement.NONE));
     followAgreements();
-    if (isActive()) {
+    if (standing.takesPart()) {
       witness.onConvene(from, convene, evidence());
       convener.gather();
     }
@@ -238,6 +262,16 @@ public final class Membership implements Protocol<MembershipMessage> {
     declarations.review();
     gossip.report();
     peers.any().ifPresent(gossip::tell);
+    if (standing.takesPart()) {
+      tickAsParticipant();
+    } else {
+      followAgreements();
+      search();
+    }
+    notices.update(stage());
+  }
+
+  private void tickAsParticipant() {
     if (agreements.released().keepers().contains(host.self().name())) {
       heartbeats.countSilence(agreements.released().view(), TICK);
     } else {
@@ -252,7 +286,6 @@ public final class Membership implements Protocol<MembershipMessage> {
       // A seed with an empty disk knows nobody if the other seeds have left since it started.
       peers.dial(settings.seeds());
     }
-    notices.update(stage());
   }
 
   /** The host keeps streams open only to the members of a view that is in use. */
@@ -264,7 +297,7 @@ public final class Membership implements Protocol<MembershipMessage> {
 
   private void onAgreementsChange() {
     followAgreements();
-    if (isActive()) {
+    if (isActive() && standing.takesPart()) {
       witness.replyIfSaved();
       declarations.review();
       // Somebody waits for these. The other members' news can wait for their next tick.
@@ -278,7 +311,7 @@ public final class Membership implements Protocol<MembershipMessage> {
 
   private void followAgreements() {
     standing.review(agreements);
-    if (isActive()) {
+    if (isActive() && standing.takesPart()) {
       voting.follow(agreements.released());
     } else {
       voting.quitThrough(Long.MAX_VALUE);
@@ -305,7 +338,8 @@ public final class Membership implements Protocol<MembershipMessage> {
         voting.isLeader(),
         agreements.isDiskFailing(),
         declarations.names(),
-        evidence());
+        evidence(),
+        predecessor);
   }
 
   private Evidence evidence() {

@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param epoch the number of the view with which these voters began
  * @param leader empty if none has been heard from in the last 3 s
  * @param waitingFor in words, why it is not a member or has no leader
+ * @param removed the nodes that were removed while silent, and have not handed over what they store
  */
 public record MembershipStatus(
     Stage stage,
@@ -18,4 +19,5 @@ public record MembershipStatus(
     long epoch,
     List<NodeId> voters,
     Optional<NodeId> leader,
-    Optional<String> waitingFor) {}
+    Optional<String> waitingFor,
+    List<NodeId> removed) {}

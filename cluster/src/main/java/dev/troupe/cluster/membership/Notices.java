@@ -20,7 +20,7 @@ final class Notices {
   private final Convener convener;
   private volatile MembershipStatus status =
       new MembershipStatus(
-          Stage.JOINING, 0, 0, List.of(), Optional.empty(), Optional.of("its disk"));
+          Stage.JOINING, 0, 0, List.of(), Optional.empty(), Optional.of("its disk"), List.of());
   private long quietSince;
   private long foreignerNotedAt;
 
@@ -46,7 +46,13 @@ final class Notices {
     }
     status =
         new MembershipStatus(
-            stage, known.number(), known.epoch(), known.voters(), leader, waitingFor);
+            stage,
+            known.number(),
+            known.epoch(),
+            known.voters(),
+            leader,
+            waitingFor,
+            known.removed());
     if (waitingFor.isEmpty()) {
       quietSince = host.nanoTime();
     } else if (host.nanoTime() - quietSince >= PATIENCE) {
@@ -70,7 +76,9 @@ final class Notices {
       case FOUNDING -> Optional.of(convener.missing().orElse("the founding of the cluster"));
       case JOINING -> Optional.of(whyNotJoined(hasLeader));
       case MEMBER, LEAVING -> hasLeader ? whyUnconfirmed() : Optional.of(whyNoLeader());
-      case OUT -> Optional.empty();
+      case HANDING_OVER ->
+          Optional.of("all three homes of each shard to copy what it stores; then it will exit");
+      case HANDED_OVER, OUT -> Optional.empty();
     };
   }
 

@@ -1,7 +1,9 @@
 package dev.troupe.cluster.membership;
 
 import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a node says about itself. It is at once a heartbeat, a request to join or leave, the
@@ -14,6 +16,7 @@ import java.util.List;
  * @param voting the epoch in which it votes, or 0
  * @param declared the nodes that an operator has told it are gone
  * @param evidence what it can show that earlier starts under its name have ended
+ * @param predecessor the earlier start whose disk it has, if it knows of one
  */
 public record Report(
     Member member,
@@ -26,4 +29,5 @@ public record Report(
     boolean leading,
     boolean diskFailing,
     List<String> declared,
-    Evidence evidence) {}
+    Evidence evidence,
+    Optional<NodeId> predecessor) {}

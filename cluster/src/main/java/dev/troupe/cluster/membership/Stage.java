@@ -10,6 +10,10 @@ public enum Stage {
   MEMBER,
   /** It is in the view, and wants to give up its seats. */
   LEAVING,
+  /** It was removed while out of reach, and is passing on what it stores. */
+  HANDING_OVER,
+  /** It has done so, and is telling the leader. */
+  HANDED_OVER,
   /** It has left or was removed. Only a new start can join again. */
   OUT
 }

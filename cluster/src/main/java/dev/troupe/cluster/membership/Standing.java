@@ -1,11 +1,16 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.protocol.Handover;
+import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,32 +20,53 @@ import org.slf4j.LoggerFactory;
  * <p><b>Invariant:</b> it hands on only released views that hold its incarnation, which were
  * therefore agreed after it started. Once such a view is followed by one without it, it is out. The
  * first waits until the disk has some view, so that no member can wake up as a founder.
+ *
+ * <p>A node that was removed for its silence is out only after its {@link Handover}, which gets the
+ * later views instead.
  */
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+  /** An exit does not harm its disk, and after a restart the node hands over as a member. */
+  private static final Duration HANDOVER_LIMIT = Duration.ofMinutes(10);
+
+  /** How long it then stays, so that the leader can take it off the list of removed nodes. */
+  private static final Duration TELLING_LIMIT = Duration.ofSeconds(10);
+
   private final NodeId self;
+  private final LongSupplier clock;
+  private final Handover handover;
   private final Consumer<View> views;
   private final Consumer<String> removed;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private long published;
   private boolean wantsToLeave;
-  private boolean out;
+  private @Nullable Stage afterRemoval;
+  private long removedIn;
+  private long lastForHandover;
+  private long deadline;
 
-  Standing(NodeId self, Consumer<View> views, Consumer<String> removed) {
-    this.self = self;
+  Standing(Host<?> host, Consumer<View> views, Handover handover, Consumer<String> removed) {
+    self = host.self().id();
+    clock = host::nanoTime;
+    this.handover = handover;
     this.views = views;
     this.removed = removed;
   }
 
   Stage stage() {
-    if (out) {
-      return Stage.OUT;
+    if (afterRemoval != null) {
+      return afterRemoval;
     }
     if (published == 0) {
       return Stage.JOINING;
     }
     return wantsToLeave ? Stage.LEAVING : Stage.MEMBER;
+  }
+
+  /** Whether it is a member, or may yet become one. */
+  boolean takesPart() {
+    return afterRemoval == null;
   }
 
   /** The number of the last view that was handed on, or 0. */
@@ -63,7 +89,7 @@ final class Standing {
     return mayLeave(view)
         .thenCompose(
             _ -> {
-              wantsToLeave = true;
+              wantsToLeave |= takesPart();
               return left;
             });
   }
@@ -71,11 +97,11 @@ final class Standing {
   void review(Agreements agreements) {
     View known = agreements.known().view();
     View released = agreements.released().view();
-    if (out) {
-      return;
-    }
-    if (published > 0 && !known.holds(self)) {
-      end(known);
+    if (afterRemoval != null) {
+      continueHandover(agreements.released());
+    } else if (published > 0 && !known.holds(self)) {
+      onRemoval(agreements.known());
+      continueHandover(agreements.released());
     } else if (released.number() > published && released.holds(self) && agreements.remembers()) {
       if (published == 0) {
         LOG.info("{} is one of {} members", self, released.members().size());
@@ -85,19 +111,59 @@ final class Standing {
     }
   }
 
-  private void end(View view) {
-    out = true;
+  private void onRemoval(Agreement known) {
+    Member namesake = known.view().members().get(self.name());
+    if (wantsToLeave && !known.removed().contains(self)) {
+      end("");
+    } else if (namesake != null) {
+      // The members keep one stream for a name, and that is the namesake's now.
+      end(self + " was replaced by a node of the same name at " + namesake.address());
+    } else {
+      afterRemoval = Stage.HANDING_OVER;
+      removedIn = known.number();
+      deadline = clock.getAsLong() + HANDOVER_LIMIT.toNanos();
+      LOG.warn("{} is no member any more, and hands over what it stores before it exits", self);
+      if (!wantsToLeave) {
+        handover.onRemoved(whyRemoved());
+      }
+    }
+  }
+
+  private void continueHandover(Agreement released) {
+    boolean isLate = clock.getAsLong() - deadline > 0;
+    boolean isCurrent = released.number() >= removedIn;
+    if (afterRemoval == Stage.HANDED_OVER) {
+      if (isLate || !released.removed().contains(self)) {
+        end(whyRemoved());
+      }
+    } else if (afterRemoval == Stage.HANDING_OVER) {
+      if (isLate || (isCurrent && released.view().members().containsKey(self.name()))) {
+        LOG.error("{} could not hand over, and may have the only copies of some writes", self);
+        wantsToLeave = false;
+        end(whyRemoved());
+      } else if (lastForHandover > 0 && handover.isDone()) {
+        LOG.info("{} has handed over all that it stores", self);
+        afterRemoval = Stage.HANDED_OVER;
+        deadline = clock.getAsLong() + TELLING_LIMIT.toNanos();
+      } else if (isCurrent && released.number() > lastForHandover) {
+        lastForHandover = released.number();
+        handover.onView(released.view());
+      }
+    }
+  }
+
+  private String whyRemoved() {
+    return self + " was removed from the cluster while out of reach; restart it to join again";
+  }
+
+  private void end(String reason) {
+    afterRemoval = Stage.OUT;
     left.complete(null);
     if (wantsToLeave) {
       LOG.info("{} has left the cluster", self);
-      return;
+    } else {
+      LOG.error(reason);
+      removed.accept(reason);
     }
-    Member namesake = view.members().get(self.name());
-    String reason =
-        namesake == null
-            ? self + " was removed from the cluster while out of reach; restart it to join again"
-            : self + " was replaced by a node of the same name at " + namesake.address();
-    LOG.error(reason);
-    removed.accept(reason);
   }
 }

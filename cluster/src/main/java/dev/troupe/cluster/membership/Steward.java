@@ -33,15 +33,19 @@ final class Steward {
   /** The agreement that should follow {@code current}, if any should. */
   Optional<Agreement> after(Agreement current, boolean needsNewLog) {
     View next = nextView(current);
+    List<NodeId> removed =
+        Removals.after(current, next, conditions(current.view()), heartbeats.reports());
     List<NodeId> voters = new Electorate(heartbeats, current, next, conditions(next)).choose(self);
     boolean sameVoters = Set.copyOf(voters).equals(Set.copyOf(current.voters()));
     if (!voters.isEmpty() && (!sameVoters || needsNewLog || hasQuitter(current))) {
-      return Optional.of(current.sealedBy(next, voters).locating(heartbeats.evidence()));
+      return Optional.of(current.sealedBy(next, removed, voters).locating(heartbeats.evidence()));
     }
     // Until something follows a seal, a restart would have to wait for the outgoing voters too.
-    return current.outgoing().isEmpty() && isAlike(current.view(), next)
+    return current.outgoing().isEmpty()
+            && isAlike(current.view(), next)
+            && removed.equals(current.removed())
         ? Optional.empty()
-        : Optional.of(current.followedBy(next).locating(heartbeats.evidence()));
+        : Optional.of(current.followedBy(next, removed).locating(heartbeats.evidence()));
   }
 
   private View nextView(Agreement current) {

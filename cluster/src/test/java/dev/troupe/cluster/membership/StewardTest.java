@@ -24,7 +24,7 @@ class StewardTest {
             .collect(Collectors.toMap(Member::name, member -> member));
     var seatsSinceLongAgo = new Group(List.of("a", "b", "c"), 2);
     var view = new View(6, members, Set.of("leaver"), List.of(seatsSinceLongAgo));
-    var agreement = new Agreement(1, 1, List.of(), List.of(), view, Map.of());
+    var agreement = new Agreement(1, 1, List.of(), List.of(), view, Map.of(), List.of());
 
     assertThat(Steward.departed(agreement, leaverHasSettled(5))).isEmpty();
     assertThat(Steward.departed(agreement, leaverHasSettled(6))).containsExactly("leaver");

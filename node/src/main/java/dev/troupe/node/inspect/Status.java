@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view 0 until that node has been admitted
  * @param unreachable what each node that answered cannot reach
+ * @param removed the ids of nodes that were removed while silent, and have not handed over
  * @param problems in words; none if any one node may be restarted now
  * @param warnings what needs attention, but must not hold up the restarts that mend it
  */
@@ -17,6 +18,7 @@ public record Status(
     @Nullable String leader,
     List<Row> members,
     List<Pair> unreachable,
+    List<String> removed,
     Shards shards,
     List<String> problems,
     List<String> warnings) {

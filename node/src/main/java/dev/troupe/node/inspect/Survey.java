@@ -69,6 +69,7 @@ public final class Survey {
         leader,
         rows,
         unreachable,
+        membership.removed().stream().map(NodeId::toString).toList(),
         shards,
         problems(rows, unreachable, shards),
         warnings());
@@ -104,7 +105,7 @@ public final class Survey {
   }
 
   private void requireSilentMember(String name) {
-    if (view.number() > 0 && !view.members().containsKey(name)) {
+    if (view.number() > 0 && !view.members().containsKey(name) && !isRemoved(name)) {
       throw Refusal.unknown("'" + name + "' is not a member");
     }
     answers.forEach(
@@ -115,6 +116,11 @@ public final class Survey {
                     .formatted(name, witness));
           }
         });
+  }
+
+  private boolean isRemoved(String nameOrId) {
+    return membership.removed().stream()
+        .anyMatch(node -> node.name().equals(nameOrId) || node.toString().equals(nameOrId));
   }
 
   private Status.Row row(Member member) {
@@ -175,6 +181,13 @@ public final class Survey {
 
   private List<String> warnings() {
     var warnings = new ArrayList<String>();
+    if (!membership.removed().isEmpty()) {
+      warnings.add(
+          ("These nodes were removed while silent, and have not handed over: %s. Any three of them"
+                  + " may have the only copies of a write. Reconnect them, or start them on their"
+                  + " disks; if they are gone for good, say so with 'down'")
+              .formatted(membership.removed()));
+    }
     answers.forEach(
         (name, vitals) -> {
           Instant expiry = vitals.certificateExpiry();

@@ -56,7 +56,7 @@ public final class Peers {
   public void onView(View newer) {
     view = newer;
     aboutToGo =
-        newer.leaving().contains(self.name())
+        (newer.leaving().contains(self.name()) || isRemoved())
             && newer.groups().stream().noneMatch(group -> group.seats().contains(self.name()));
     recount();
   }
@@ -71,7 +71,12 @@ public final class Peers {
     return view.number() > 0;
   }
 
-  /** Whether this node is leaving and has no seats left, so that it only has to hand over. */
+  /** Whether the cluster has gone on without this node. */
+  public boolean isRemoved() {
+    return hasJoined() && !view.members().containsKey(self.name());
+  }
+
+  /** Whether this node was removed, or is leaving and has no seats left. It only hands over. */
   public boolean isAboutToGo() {
     return aboutToGo;
   }

@@ -101,6 +101,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
   private volatile long settledView;
+  private volatile boolean handedOver;
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true, List.of());
 
   /** See {@link dev.troupe.state.StateMetrics} and {@link CatchUp#awaited}. */
@@ -225,6 +226,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return settledView;
   }
 
+  /** Whether this node was removed, and the homes now have all that it held. Thread-safe. */
+  public boolean hasHandedOver() {
+    return handedOver;
+  }
+
   /**
    * Completes, in a step, once this node has reached the other members and has copied what they
    * hold of its shards. To replace the next disk any sooner could lose data. Thread-safe.
@@ -310,6 +316,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }
+    handedOver = peers.isRemoved() && isSettled();
     if (!ready.isDone() && peers.hasJoined()) {
       checkReadiness(view);
     }

@@ -2,7 +2,9 @@ package dev.troupe.state.service;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.PidMapping;
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Hosts;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
 public final class StateService implements AutoCloseable {
@@ -26,6 +29,7 @@ public final class StateService implements AutoCloseable {
 
   private final Storage storage;
   private final Gateway gateway;
+  private final Executor protocolThread;
   private final NodeState state;
   private final Codec codec;
 
@@ -40,14 +44,17 @@ public final class StateService implements AutoCloseable {
     this.storage = storage;
     this.codec = codec;
     var made = new ArrayList<Gateway>(1);
+    var steps = new ArrayList<Executor>(1);
     hosts.install(
         StateProtocol.NAME,
         StateMessage.class,
         host -> {
+          steps.add(host::execute);
           made.add(new Gateway(host, storage, copies, processes));
           return made.getFirst().protocol();
         });
     gateway = made.getFirst();
+    protocolThread = steps.getFirst();
     state = new NodeState(gateway, codec);
   }
 
@@ -85,6 +92,21 @@ public final class StateService implements AutoCloseable {
   /** See {@link StateProtocol#settledView}. */
   public long settledView() {
     return gateway.protocol().settledView();
+  }
+
+  /** Once this node is removed, it stores no more writes and passes on all that it holds. */
+  public Handover handover() {
+    return new Handover() {
+      @Override
+      public void onView(View view) {
+        protocolThread.execute(() -> gateway.protocol().onView(view));
+      }
+
+      @Override
+      public boolean isDone() {
+        return gateway.protocol().hasHandedOver();
+      }
+    };
   }
 
   /** See {@link StateProtocol#whenReady}. */

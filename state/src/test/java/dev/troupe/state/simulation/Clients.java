@@ -71,9 +71,9 @@ final class Clients {
 
   private @Nullable AssertionError violation;
 
-  Clients(Simulation simulation) {
+  Clients(Simulation simulation, Seats seats) {
     this.simulation = simulation;
-    health = new Health(simulation);
+    health = new Health(simulation, seats::knowsItIsRemoved);
     causality = new Causality(simulation);
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Since when nodes and links have been free of faults. It looks at the machines, the network and
@@ -30,12 +31,14 @@ final class Health {
   private record ViewSeen(long number, long since) {}
 
   private final Simulation simulation;
+  private final Predicate<SimulatedNode> isRemoved;
   private final Map<NodeId, Long> diskFailedAt = new HashMap<>();
   private final Map<NodeId, ViewSeen> views = new HashMap<>();
   private Map<Link, Long> linkedSince = Map.of();
   private long allWellSince = NEVER;
 
-  Health(Simulation simulation) {
+  Health(Simulation simulation, Predicate<SimulatedNode> isRemoved) {
+    this.isRemoved = isRemoved;
     this.simulation = simulation;
   }
 
@@ -61,7 +64,7 @@ final class Health {
 
   /** Since when two nodes have been well, in each other's view, and with a sound link. */
   long linkedSince(SimulatedNode one, SimulatedNode other) {
-    return one.isRunning() && other.isRunning()
+    return isInService(one) && isInService(other)
         ? linkedSince.getOrDefault(new Link(one.id(), other.id()), NEVER)
         : NEVER;
   }
@@ -108,11 +111,16 @@ final class Health {
       diskFailedAt.put(node.id(), simulation.now());
     }
     Long failedAt = diskFailedAt.get(node.id());
-    return !node.isPaused()
+    return isInService(node)
+        && !node.isPaused()
         && !machine.hasSlowDisk()
         && !machine.hasHungDisk()
         && (failedAt == null || simulation.now() - failedAt > REOPENING)
         && node.view().filter(view -> view.holds(node.id())).isPresent();
+  }
+
+  private boolean isInService(SimulatedNode node) {
+    return node.isRunning() && !isRemoved.test(node);
   }
 
   private boolean areLinked(SimulatedNode one, SimulatedNode other) {

@@ -50,11 +50,10 @@ final class LastingFaults {
     simulation.after(LINK_CUT, this::split);
   }
 
-  /** Cuts some machines off from all others, for a while. */
-  void split(List<Machine> side, Duration duration) {
+  /** Cuts some machines off from all others. */
+  Damage split(List<Machine> side) {
     long from = simulation.now();
     Damage cut = simulation.network().isolate(side.toArray(Machine[]::new));
-    healAfter(duration, cut, () -> clients.causality.onSplitEnded(side, from));
     List<SimulatedNode> nodes = simulation.shuffled(simulation.nodes());
     nodes.stream()
         .filter(node -> side.contains(node.machine()))
@@ -65,6 +64,7 @@ final class LastingFaults {
                     .filter(node -> !side.contains(node.machine()))
                     .findFirst()
                     .ifPresent(other -> contested.onSplit(one, other)));
+    return untilTheEnd(cut, () -> clients.causality.onSplitEnded(side, from));
   }
 
   /** Heals all cuts, and calls off those that are waiting. */
@@ -102,7 +102,7 @@ final class LastingFaults {
     List<Machine> ends = simulation.shuffled(simulation.machines());
     simulation.count("links cut");
     Damage cut = simulation.network().cut(List.of(ends.subList(0, 1), ends.subList(1, 2)));
-    healAfter(LINK_CUT, cut, () -> {});
+    simulation.after(LINK_CUT, untilTheEnd(cut, () -> {})::heal);
     for (long at = 0; at < LINK_CUT.toMillis(); at += 200) {
       Machine writer = ends.get(simulation.random().nextInt(2));
       simulation.after(Duration.ofMillis(at), () -> writeOn(writer));
@@ -119,21 +119,22 @@ final class LastingFaults {
   private void split() {
     List<Machine> machines = simulation.shuffled(simulation.machines());
     simulation.count("splits");
-    split(machines.subList(0, machines.size() / 2), SPLIT);
+    simulation.after(SPLIT, split(machines.subList(0, machines.size() / 2))::heal);
   }
 
-  private void healAfter(Duration duration, Damage cut, Runnable then) {
+  /** A cut that {@link #end} heals too. */
+  private Damage untilTheEnd(Damage cut, Runnable onHealed) {
     var once =
         new Damage() {
           @Override
           public void heal() {
             if (damage.remove(this)) {
               cut.heal();
-              then.run();
+              onHealed.run();
             }
           }
         };
     damage.add(once);
-    simulation.after(duration, once::heal);
+    return once;
   }
 }

@@ -16,6 +16,11 @@ public interface Seats {
   /** Has a node leave, or destroys it if it may lose its disk, or does nothing. */
   default void drain(SimulatedNode node, Predicate<Machine> mayLoseDisk) {}
 
+  /** Whether a node has learnt that it is no member any more, and only hands over. */
+  default boolean knowsItIsRemoved(SimulatedNode node) {
+    return false;
+  }
+
   /** The newest view. */
   View view();
 

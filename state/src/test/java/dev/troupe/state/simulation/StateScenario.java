@@ -56,7 +56,7 @@ public sealed class StateScenario extends StateCluster permits SiegeScenario {
   /** With views from elsewhere. */
   public StateScenario(Simulation simulation, int copies, Seats seats) {
     super(simulation, copies, seats);
-    clients = new Clients(simulation);
+    clients = new Clients(simulation, seats);
     sets = new SetWorkload(clients, () -> lostDisks);
     contested = new ContestedWorkload(clients);
     deadlines = new Deadlines(clients);

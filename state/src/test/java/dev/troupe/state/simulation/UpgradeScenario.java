@@ -36,7 +36,7 @@ public final class UpgradeScenario extends StateCluster {
   /** With the promised three copies. */
   public UpgradeScenario(Simulation simulation) {
     super(simulation, Group.HOMES);
-    clients = new Clients(simulation);
+    clients = new Clients(simulation, seats);
   }
 
   static Release releaseOf(Machine machine) {

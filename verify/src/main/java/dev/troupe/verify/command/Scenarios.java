@@ -15,6 +15,7 @@ import dev.troupe.names.simulation.tokens.TokenScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
+import dev.troupe.state.simulation.ZonesScenario;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Scenarios {
     all.put("membership", MembershipScenario::new);
     all.put("state", StateScenario::new);
     all.put("siege", SiegeScenario::new);
+    all.put("zones", ZonesScenario::new);
     all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("tokens", TokenScenario::new);

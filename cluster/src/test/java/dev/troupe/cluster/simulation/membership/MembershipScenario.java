@@ -106,6 +106,7 @@ public final class MembershipScenario implements Scenario {
                     settings,
                     view -> use(node, view, settled),
                     () -> Math.min(settled.get(), tenants.settledView(node)),
+                    tenants.handover(node),
                     _ -> restart(node)));
     if ((setup.allFound() || node.machine().index() == 0) && !node.machine().isReplacement()) {
       membership.init(founders);
@@ -272,9 +273,13 @@ public final class MembershipScenario implements Scenario {
     simulation.after(
         Duration.ofMillis(100),
         () -> {
-          if (node.isRunning()) {
+          if (node.isRunning() && tenants.restartsRemoved()) {
             node.machine().kill();
             node.machine().start();
+          } else if (node.isRunning()) {
+            behind.remove(node.machine().name());
+            node.machine().retire();
+            simulation.join();
           }
         });
   }

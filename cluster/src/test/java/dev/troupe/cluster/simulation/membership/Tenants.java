@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation.membership;
 
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 
@@ -10,6 +11,19 @@ public interface Tenants {
   /** The newest view that they have finished acting on. */
   default long settledView(SimulatedNode node) {
     return Long.MAX_VALUE;
+  }
+
+  /** What they still do on a node that was removed. */
+  default Handover handover(SimulatedNode node) {
+    return Handover.none();
+  }
+
+  /**
+   * Whether a node that has exited because it was removed is started again. If not, a new machine
+   * joins.
+   */
+  default boolean restartsRemoved() {
+    return true;
   }
 
   /** Whether they too can bear the loss of this disk. If so, it is lost. */

@@ -2,6 +2,7 @@ package dev.troupe.names.simulation.node;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -186,6 +187,11 @@ public final class SimulatedCluster implements Scenario {
     @Override
     public long settledView(SimulatedNode node) {
       return WholeNode.of(node).settledView();
+    }
+
+    @Override
+    public Handover handover(SimulatedNode node) {
+      return WholeNode.of(node).state.handover();
     }
 
     @Override

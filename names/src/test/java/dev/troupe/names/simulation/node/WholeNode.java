@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 public final class WholeNode {
   private final SimulatedNode simulated;
   private final SimulatedProcesses processes;
-  private final StateService state;
+  final StateService state;
   private final NamesService names;
   private long servingSince = Long.MAX_VALUE;
 

@@ -1,7 +1,6 @@
 package dev.troupe.names.simulation.stack;
 
-import dev.troupe.cluster.placement.Conditions;
-import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
@@ -9,16 +8,14 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.membership.Tenants;
 import dev.troupe.cluster.view.Group;
-import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.StateLedger;
 import dev.troupe.names.simulation.NamesLoad;
 import dev.troupe.state.service.StateService;
-import dev.troupe.state.simulation.Seats;
+import dev.troupe.state.simulation.AgreedSeats;
 import dev.troupe.state.simulation.StateScenario;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -32,6 +29,7 @@ public final class StackScenario implements Scenario {
 
   private final Simulation simulation;
   private final MembershipScenario membership;
+  private final AgreedSeats seats;
   private final StateScenario state;
   private final List<Scenario> layers;
   private final Set<Machine> askedToGo = new HashSet<>();
@@ -47,7 +45,8 @@ public final class StackScenario implements Scenario {
     var repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 10, 20, 60)));
     var setup = new MembershipScenario.Setup(SHARDS, repairAfter, Duration.ofMillis(1), true);
     membership = new MembershipScenario(simulation, setup, new UpperLayers());
-    state = new StateScenario(simulation, Group.HOMES, new AgreedSeats());
+    seats = new AgreedSeats(simulation, membership.history());
+    state = new StateScenario(simulation, Group.HOMES, seats);
     var names =
         new NamesLoad(
             simulation,
@@ -113,29 +112,13 @@ public final class StackScenario implements Scenario {
     }
 
     @Override
+    public Handover handover(SimulatedNode node) {
+      return seats.handover(node);
+    }
+
+    @Override
     public boolean mayLoseDisk(Machine machine) {
       return state.mayLoseDisk(machine);
-    }
-  }
-
-  private final class AgreedSeats implements Seats {
-    @Override
-    public View view() {
-      return membership.history().newest().orElse(new View(0, Map.of(), Set.of(), List.of()));
-    }
-
-    @Override
-    public boolean isSteady() {
-      View view = view();
-      return view.leaving().isEmpty()
-          && view.members().size() == simulation.machines().size()
-          && simulation.machines().stream().allMatch(machine -> hasSettled(machine, view))
-          && Placement.next(view, Conditions.allSettled(view, Set.of())).equals(view.groups());
-    }
-
-    private static boolean hasSettled(Machine machine, View view) {
-      return machine.isRunning()
-          && machine.node().part(StateService.class).settledView() == view.number();
     }
   }
 }

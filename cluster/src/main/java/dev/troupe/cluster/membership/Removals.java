@@ -1,0 +1,69 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.placement.Conditions;
+import dev.troupe.cluster.protocol.Handover;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps the list of nodes that were removed for their silence, and have not {@linkplain Handover
+ * handed over}. Such a node may run on beyond a cut, and three of them can acknowledge a write.
+ *
+ * <p>A node comes off the list when it has handed over, when a node joins with its disk and so
+ * takes on that duty, or when an operator declares it gone.
+ */
+final class Removals {
+  /**
+   * Machines that die are listed until an operator says so. Beyond this, the oldest are dropped.
+   */
+  private static final int MOST = 1_000;
+
+  private Removals() {}
+
+  /** The list for the agreement that follows {@code current} with the view {@code next}. */
+  static List<NodeId> after(
+      Agreement current, View next, Conditions conditions, List<Report> reports) {
+    View view = current.view();
+    List<NodeId> removed = new ArrayList<>(current.removed());
+    for (Member member : view.members().values()) {
+      String name = member.name();
+      if (!next.members().containsKey(name)
+          && conditions.lost().contains(name)
+          && !conditions.declared().contains(name)) {
+        removed.add(member.id());
+      }
+    }
+    removed.removeIf(node -> reports.stream().anyMatch(report -> clears(report, node, next)));
+    return List.copyOf(removed.subList(Math.max(0, removed.size() - MOST), removed.size()));
+  }
+
+  /**
+   * Whether an operator's {@code word} means a removed node: its id, or a name that is not in use.
+   */
+  static boolean isMeant(String word, NodeId removed, View view) {
+    return word.equals(removed.toString())
+        || (word.equals(removed.name()) && !view.members().containsKey(word));
+  }
+
+  /** The start of a node that last used its disk, going by the agreement that it finds there. */
+  static Optional<NodeId> predecessor(String name, Agreement found) {
+    return Optional.ofNullable(found.view().members().get(name))
+        .map(Member::id)
+        .or(
+            () ->
+                found.removed().reversed().stream()
+                    .filter(id -> id.name().equals(name))
+                    .findFirst());
+  }
+
+  private static boolean clears(Report report, NodeId removed, View next) {
+    NodeId reporter = report.member().id();
+    return (reporter.equals(removed) && report.stage() == Stage.HANDED_OVER)
+        || (next.holds(reporter) && report.predecessor().equals(Optional.of(removed)))
+        || report.declared().stream().anyMatch(word -> isMeant(word, removed, next));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.troupe.node;
+
+import dev.troupe.cluster.protocol.Handover;
+import dev.troupe.cluster.view.View;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stops a node that the cluster has removed. Its processes stop at once. Its store and its network
+ * stay open until it has handed over, since closing this part waits for that.
+ */
+final class Removal implements Handover, AutoCloseable {
+  /** Membership gives up a handover after 10 minutes. This is in case it has stopped itself. */
+  private static final Duration PATIENCE = Duration.ofMinutes(11);
+
+  private final Handover state;
+  private final Lifetime lifetime;
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private volatile boolean begun;
+
+  Removal(Handover state, Lifetime lifetime) {
+    this.state = state;
+    this.lifetime = lifetime;
+  }
+
+  @Override
+  public void onRemoved(String why) {
+    begun = true;
+    lifetime.fail(why, null);
+  }
+
+  @Override
+  public void onView(View view) {
+    state.onView(view);
+  }
+
+  @Override
+  public boolean isDone() {
+    return state.isDone();
+  }
+
+  /** Membership is done with this node, whether or not there was a handover. */
+  void onOut(String why) {
+    over.complete(null);
+    lifetime.fail(why, null);
+  }
+
+  @Override
+  public void close() {
+    if (begun) {
+      Lifetime.await(over, PATIENCE, "Handing over");
+    }
+  }
+}
