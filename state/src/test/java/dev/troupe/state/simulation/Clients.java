@@ -80,6 +80,7 @@ final class Clients {
   /** Records a write, which is retried half of the time. */
   Attempt record(SimulatedNode node, Write write, Runnable onAcknowledged) {
     var attempt = new Attempt(node.id(), simulation.now(), calmSince);
+    checkDeadline(node, write);
     write
         .outcome()
         .thenAccept(
@@ -102,6 +103,21 @@ final class Clients {
               }
             });
     return attempt;
+  }
+
+  /** The deadline runs by the node's own clock, and not while the node is paused. */
+  private void checkDeadline(SimulatedNode node, Write write) {
+    long began = node.nanoTime();
+    long awakeAt = node.awakeAt();
+    write
+        .outcome()
+        .thenAccept(
+            outcome -> {
+              Duration took = Duration.ofNanos(node.nanoTime() - began);
+              boolean isInTime =
+                  took.compareTo(State.WRITE_DEADLINE) <= 0 || node.awakeAt() != awakeAt;
+              verify(() -> check(isInTime, "a write on %s took %s: %s", node.id(), took, outcome));
+            });
   }
 
   /** Whether a write was acknowledged, and everywhere, by the time {@code calm}. */
