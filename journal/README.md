@@ -40,6 +40,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
 - [Ordering an entity's writes across its moves](ordering-an-entitys-writes.md): stamps, fences, and when a fence may go.
 - [One deadline for a write](one-deadline-for-a-write.md): three timeouts in a row made 28 s.
+- [Handing over after a removal](handing-over-after-removal.md): a zone that was cut off for long took its writes with it.
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
 - [Resetting counters](resetting-counters.md): how a reset undoes exactly what it has observed, with a bounded number of rows.
 

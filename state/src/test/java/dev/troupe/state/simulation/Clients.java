@@ -108,14 +108,14 @@ final class Clients {
   /** The deadline runs by the node's own clock, and not while the node is paused. */
   private void checkDeadline(SimulatedNode node, Write write) {
     long began = node.nanoTime();
-    long awakeAt = node.awakeAt();
+    long madeAt = simulation.now();
     write
         .outcome()
         .thenAccept(
             outcome -> {
               Duration took = Duration.ofNanos(node.nanoTime() - began);
               boolean isInTime =
-                  took.compareTo(State.WRITE_DEADLINE) <= 0 || node.awakeAt() != awakeAt;
+                  took.compareTo(State.WRITE_DEADLINE) <= 0 || node.awakeSince() > madeAt;
               verify(() -> check(isInTime, "a write on %s took %s: %s", node.id(), took, outcome));
             });
   }

@@ -151,17 +151,17 @@ public final class EntityWritesScenario implements Scenario {
       var made = new Made(value, "on %s at %d ms".formatted(node, simulation.now() / 1_000_000));
       writes.get(id).computeIfAbsent(element, _ -> new ArrayList<>()).add(made);
       long began = node.simulated().nanoTime();
-      long awakeAt = node.simulated().awakeAt();
-      var _ = write.outcome().thenAccept(outcome -> onEnded(made, outcome, began, awakeAt));
+      long madeAt = simulation.now();
+      var _ = write.outcome().thenAccept(outcome -> onEnded(made, outcome, began, madeAt));
     }
 
-    private void onEnded(Made made, WriteOutcome outcome, long began, long awakeAt) {
+    private void onEnded(Made made, WriteOutcome outcome, long began, long madeAt) {
       made.outcome = outcome;
       String how =
           outcome instanceof Refused no ? "" + no.why() : outcome.getClass().getSimpleName();
       simulation.count("writes " + how);
       Duration took = Duration.ofNanos(node.simulated().nanoTime() - began);
-      boolean wasPaused = node.simulated().awakeAt() != awakeAt;
+      boolean wasPaused = node.simulated().awakeSince() > madeAt;
       if (!wasPaused && took.compareTo(State.WRITE_DEADLINE) > 0) {
         simulation.fail(new AssertionError("a write took %s: %s".formatted(took, made)));
       }
