@@ -44,6 +44,24 @@ for a group's next step either; otherwise the group could walk away from the old
 The mark is for the whole node, not for each group. One stuck group therefore keeps the node from granting names in all its groups. That is as if it
 were still dead, and lasts only while three seats of some group are away. It saves a second mechanism.
 
+## How it is checked
+
+The simulator now cuts machines off and replaces them while they run on, and so does `bin/verify faults`. The Spin model has a variant with a second start
+of one seat (2.2 million states), which finds two holders if the new start counts at once, or if it helps to fence off the old one.
+
+| Planted bug | Found by | Failing seeds |
+| --- | --- | --- |
+| A replacement counts at once | `names`, and real nodes | 4 of 200 |
+| It helps to fence off the old start | `names` | 4 of 200 |
+| Replacements of most voters restart the cluster | `membership` | 11 of 1,900 |
+| A token ignores the holder's view | `tokens` | 10 of 2,286 |
+| Views go on from the backup's | `restore` | 5 of 20 |
+
+Three first attempts caught nothing. On real nodes the cut fell on one zone, and no group has three seats in a zone; and then, on busy cores, the
+replacement was admitted only 3 s before the heal. The fault now cuts off seats of a contested name, and waits for the admission. The `tokens` scenario missed
+its bug in 500 seeds while most claims failed for want of a lease and few links were cut. One seed in 4,000 also replaced *every* machine with an
+empty one, after which there is rightly no cluster; the fault now leaves one member.
+
 ## Fencing tokens
 
 A token begins with a view's number. It fell in two ways.

@@ -44,6 +44,15 @@ final class Contests {
     pulse.every(1_000, "kept", this::keepOneMore);
   }
 
+  /** The replica group of the name that a random number picks. */
+  static String seatsOfOne(Node node, int random) {
+    return String.join(",", nameOf(node, random % NAMES).replicaGroup());
+  }
+
+  private static Name<Message> nameOf(Node node, int number) {
+    return node.name("name/" + number, Message.class);
+  }
+
   private Behavior<Message> keptHolder(String id) {
     return new Holder(recorder, "kept/" + id, kept.join().get(id), Long.MAX_VALUE, _ -> {});
   }
@@ -61,7 +70,7 @@ final class Contests {
 
     /** Half of the names change hands all the time; the others are held when a fault strikes. */
     Contender(int number) {
-      name = node.name("name/" + number, Message.class);
+      name = nameOf(node, number);
       longest = number % 2 == 0 ? LONGEST_TENURE : RunClock.SECOND / 5;
     }
 

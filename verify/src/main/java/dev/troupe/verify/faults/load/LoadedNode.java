@@ -89,6 +89,8 @@ public final class LoadedNode {
   public String obey(List<String> words) {
     return switch (words.getFirst()) {
       case "status" -> status();
+      case "admitted" -> Boolean.toString(node.cluster().view().isPresent());
+      case "contested" -> Contests.seatsOfOne(node, Integer.parseInt(words.get(1)));
       case "leader" -> offices.leader();
       case "voters" -> offices.voters();
       case "leave" -> done(() -> node.leave().join());

@@ -149,12 +149,8 @@ public final class Fleet implements AutoCloseable {
     }
   }
 
-  static String zoneOf(LocalNode node) {
-    return "z" + node.index() % ZONES;
-  }
-
   private static Plan plan(LocalNode node) {
     var address = new Address(node.host(), node.port());
-    return new Plan(node.name(), address, zoneOf(node), node.dataFolder());
+    return new Plan(node.name(), address, "z" + node.index() % ZONES, node.dataFolder());
   }
 }

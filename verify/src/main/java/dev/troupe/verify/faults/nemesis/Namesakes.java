@@ -5,9 +5,12 @@ import dev.troupe.testkit.cluster.LocalNode;
 import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.verify.faults.history.Fact;
 import dev.troupe.verify.faults.history.Recorder;
+import dev.troupe.verify.faults.history.RunClock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 
@@ -22,6 +25,9 @@ final class Namesakes {
 
   /** The other side keeps most voters, or nobody would admit the new nodes. */
   private static final int MOST_VOTERS_CUT_OFF = 2;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(45);
+  private static final Duration GLANCE = Duration.ofSeconds(1);
 
   private final Fleet fleet;
   private final Recorder recorder;
@@ -59,7 +65,8 @@ final class Namesakes {
       recorder.record(new Fact.DiskLost(originals.get(index).name()));
       namesakes.get(index).startIfDown();
     }
-    Waiting.sleep(Duration.ofSeconds(random.nextInt(24, 32)));
+    namesakes.forEach(this::awaitAdmission);
+    Waiting.sleep(Duration.ofSeconds(random.nextInt(12, 18)));
     long ended = recorder.now();
     cut.heal();
 
@@ -79,23 +86,29 @@ final class Namesakes {
     originals.forEach(Machine::release);
   }
 
+  /** Seats of a name that the nodes are fighting over. */
   private List<Machine> chooseSide(List<Machine> members) {
     List<String> voters = List.of(fleet.askAny("voters").split(","));
+    List<String> seats = List.of(fleet.askAny("contested " + random.nextInt(1_000)).split(","));
+    List<Machine> candidates = new ArrayList<>(members);
+    candidates.sort(Comparator.comparing(machine -> !seats.contains(machine.name())));
     var side = new ArrayList<Machine>();
     int votes = 0;
-    for (Machine machine : members) {
+    for (Machine machine : candidates) {
       boolean isVoter = voters.contains(machine.name());
-      // No group has three seats in one zone.
-      boolean crowded =
-          side.stream()
-                  .filter(it -> Fleet.zoneOf(it.node()).equals(Fleet.zoneOf(machine.node())))
-                  .count()
-              >= 2;
-      if (side.size() < MOST_CUT_OFF && !crowded && (!isVoter || votes++ < MOST_VOTERS_CUT_OFF)) {
+      if (side.size() < MOST_CUT_OFF && (!isVoter || votes++ < MOST_VOTERS_CUT_OFF)) {
         side.add(machine);
       }
     }
     return side;
+  }
+
+  /** How long a start takes depends on the load, and the danger begins only then. */
+  private void awaitAdmission(Machine namesake) {
+    long end = recorder.now() + PATIENCE.toSeconds() * RunClock.SECOND;
+    while (recorder.now() < end && !namesake.ask("admitted", GLANCE).equals(Optional.of("true"))) {
+      Waiting.sleep(GLANCE);
+    }
   }
 
   private static String names(List<Machine> machines) {
