@@ -19,6 +19,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.
 - [One connection for a pair](one-connection-for-a-pair.md): how pings, messages and repair share it.
 - [Flushing a stream](flushing-a-stream.md): latency against CPU.
+- [Decoding off the network's thread](decoding-off-the-network-thread.md): why no message can delay a ping.
 - [Watches across nodes](watches-across-nodes.md): links, monitors, a mass death, and back-pressure.
 
 **Membership**
@@ -40,6 +41,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.
+- [Ordering an entity's writes across its moves](ordering-an-entitys-writes.md): stamps, fences, and when a fence may go.
+- [One deadline for a write](one-deadline-for-a-write.md): three timeouts in a row made 28 s.
+- [Handing over after a removal](handing-over-after-removal.md): a zone that was cut off for long took its writes with it.
 - [Keeping fields that an old version does not know](keeping-unknown-fields.md): copy them where their place is certain, and refuse otherwise.
 - [Resetting counters](resetting-counters.md): how a reset undoes exactly what it has observed, with a bounded number of rows.
 

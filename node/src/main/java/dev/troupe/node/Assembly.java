@@ -87,7 +87,9 @@ final class Assembly {
                 names,
                 settings.retention(),
                 new SecureRandom()::nextLong));
-    admission = new Admission(settings, hosts, folder, this::settledView, whenServing(), lifetime);
+    var removal = new Removal(state.handover(), lifetime);
+    admission =
+        new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
@@ -97,6 +99,7 @@ final class Assembly {
     // Owned again, to close sooner: protocols before their storage, and before them processes,
     // whose signals must still be able to leave the node.
     lifetime.own(hosts);
+    lifetime.own(removal);
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
     lifetime.own(departure::stopKeptProcesses);

@@ -10,6 +10,7 @@ public sealed interface Sighting {
   default Optional<NodeId> host() {
     return switch (this) {
       case Found found -> Optional.of(found.node());
+      case Leaving leaving -> Optional.of(leaving.holder().node());
       case Busy busy -> Optional.of(busy.node());
       case Dormant dormant -> Optional.of(dormant.node());
       case GivenUp givenUp -> Optional.of(givenUp.node());
@@ -19,6 +20,9 @@ public sealed interface Sighting {
 
   /** The holder, as its node has confirmed. */
   record Found(NodeId node, long process) implements Sighting {}
+
+  /** The holder is finishing its work, and takes only the messages that this may depend on. */
+  record Leaving(Found holder) implements Sighting {}
 
   /** That node has the name, but no process to offer just now. */
   record Busy(NodeId node) implements Sighting {}

@@ -8,12 +8,14 @@ import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.process.NodeId;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stops a process that is not running but may be about to: takes its name, and forgets it. */
 final class Eraser extends Resident {
   private final Keeper keeper;
   private final Asker asker;
+  private @Nullable NameRelease release;
 
   Eraser(Keeper keeper, String name, Asker asker) {
     super(name);
@@ -26,7 +28,8 @@ final class Eraser extends Resident {
     asker.isStillWaiting(
         waiting -> {
           if (waiting && isResident()) {
-            keeper.bookkeeper.erase(this, this::onErased);
+            release = new NameRelease(keeper, this, this::forget);
+            release.afterStopIsWritten(done -> asker.reply(done ? Plain.NO : Plain.UNSURE));
           } else if (isResident()) {
             leave(Plain.UNSURE);
           }
@@ -53,17 +56,16 @@ final class Eraser extends Resident {
     return Plain.BUSY;
   }
 
-  private void onErased(boolean erased) {
-    if (!isResident()) {
-      return;
+  void onWantedBy(Asker sender) {
+    if (release != null) {
+      release.onWantedBy(sender);
     }
-    if (erased) {
-      // Not a FORGET, since this may have come between the two holders of a move.
-      keeper.holder.disaffirm(hold(), done -> asker.reply(done ? Plain.NO : Plain.UNSURE));
-      keeper.directory.remove(this, Parting.WITHDRAW);
-    } else {
-      leave(Plain.UNSURE);
-    }
+  }
+
+  /** It withdraws and leaves no trace, since it may have come between the two holders of a move. */
+  private void forget(Consumer<Boolean> then) {
+    keeper.holder.disaffirm(hold(), then);
+    keeper.directory.remove(this, Parting.WITHDRAW);
   }
 
   private boolean isResident() {

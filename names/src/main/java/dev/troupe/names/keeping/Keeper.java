@@ -135,6 +135,13 @@ public final class Keeper {
     }
   }
 
+  /** A process has asked to stop after its passivation had ended, and may have work by now. */
+  public void onLateStop(String name, Worker worker, Reason reason) {
+    if (directory.get(name) instanceof Ward ward && ward.worker() == worker && ward.isRunning()) {
+      ward.retire(reason);
+    }
+  }
+
   public void onView(View view) {
     mover.onView(view);
     if (!draining && view.leaving().contains(site.self().name())) {
@@ -205,6 +212,9 @@ public final class Keeper {
       directory.admit(resident);
     }
     if (!(resident instanceof Ward ward)) {
+      if (resident instanceof Eraser eraser && summons.purpose() == Purpose.USE) {
+        eraser.onWantedBy(summons.asker()); // First, since the reply ends the asker's wait.
+      }
       summons.asker().reply(Plain.UNSURE);
     } else if (summons.purpose() == Purpose.LOCATE && ward.hasResource()) {
       summons.asker().reply(directory.holds(ward) ? Plain.YES : Plain.UNSURE);

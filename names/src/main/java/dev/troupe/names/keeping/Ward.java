@@ -128,6 +128,8 @@ final class Ward extends Enrolment {
       inquire(summons);
     } else if (phase instanceof Passivation passivation && passivation.callOff()) {
       phase = Simple.RUNNING;
+    } else if (phase instanceof Departure departure && summons.purpose() == Purpose.USE) {
+      departure.onWantedBy(summons.asker());
     }
     serve();
   }
@@ -255,7 +257,11 @@ final class Ward extends Enrolment {
 
   /** Stops for good, with nobody waiting to hear of it. */
   void retire() {
-    depart(Ending.RETIREMENT, Reason.SHUTDOWN, _ -> {});
+    retire(Reason.SHUTDOWN);
+  }
+
+  void retire(Reason reason) {
+    depart(Ending.RETIREMENT, reason, _ -> {});
   }
 
   /** Stops because the node is closing. It is started again on another. */
@@ -278,7 +284,7 @@ final class Ward extends Enrolment {
       return;
     }
     if (stopsLater != null) {
-      depart(Ending.RETIREMENT, stopsLater, _ -> {});
+      retire(stopsLater);
     } else {
       phase = Simple.RUNNING;
       serve();
@@ -286,12 +292,20 @@ final class Ward extends Enrolment {
   }
 
   boolean hasWaitingSenders() {
-    return waiting != null && waiting.stream().anyMatch(it -> it.purpose() == Purpose.USE);
+    return !waitingSenders().isEmpty();
   }
 
-  /** Offers a process that is leaving to those who have messages for it. */
-  void admitWaitingSenders() {
-    answerIfAlive(summons -> summons.purpose() == Purpose.USE);
+  List<Asker> waitingSenders() {
+    return waiting == null
+        ? List.of()
+        : waiting.stream().filter(it -> it.purpose() == Purpose.USE).map(Summons::asker).toList();
+  }
+
+  /** Offers a process that is leaving to the waiting senders: {@code all}, or those it may need. */
+  void admitWaitingSenders(boolean all) {
+    if (whereabouts() instanceof Answer.Here here) {
+      answer(it -> it.purpose() == Purpose.USE, all ? here : new Answer.Leaving(here.process()));
+    }
   }
 
   /** Stays down until it is started by hand, or is used after its rest. */
@@ -558,13 +572,13 @@ final class Ward extends Enrolment {
   private void serve() {
     if (phase instanceof Failed(Reason reason, _)) {
       answerAll(new Answer.GivenUp(reason));
-    } else if (takesMessages()) {
-      answerIfAlive(_ -> true);
+    } else if (waiting != null && takesMessages() && whereabouts() instanceof Answer.Here here) {
+      answer(_ -> true, here);
     }
   }
 
-  private void answerIfAlive(Predicate<Summons> which) {
-    if (waiting != null && whereabouts() instanceof Answer.Here here) {
+  private void answer(Predicate<Summons> which, Answer here) {
+    if (waiting != null) {
       waiting.removeIf(summons -> which.test(summons) && serve(summons, here));
       waiting = waiting.isEmpty() ? null : waiting;
     }
@@ -582,7 +596,7 @@ final class Ward extends Enrolment {
 
   private void answerLocators() {
     if (waiting != null) {
-      Predicate<Summons> locates = summons -> summons.purpose() == Purpose.LOCATE;
+      Predicate<Summons> locates = it -> it.purpose() == Purpose.LOCATE;
       waiting.stream().filter(locates).forEach(summons -> summons.asker().reply(Plain.YES));
       waiting.removeIf(locates);
       waiting = waiting.isEmpty() ? null : waiting;

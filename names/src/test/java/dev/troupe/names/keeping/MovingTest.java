@@ -15,27 +15,29 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A kept process finishes its work before it leaves. Each begins on n1, and n0 sends to it. */
 class MovingTest {
-  private static final int BY_PID = -1;
-
   record Job(int number, long millis) {}
 
   sealed interface Payment {}
 
-  record Transfer(String to) implements Payment {}
+  record Transfer(String to, int saveMillis) implements Payment {}
 
   record Credit(Pid<Boolean> reply) implements Payment {}
 
+  private final Set<Job> seen = new HashSet<>();
   private final List<Integer> done = new ArrayList<>();
   private final List<Outcome<Boolean>> transfers = new ArrayList<>();
   private final SimulatedCluster cluster =
@@ -95,8 +97,8 @@ class MovingTest {
         cluster.spawn(
             0,
             self -> {
-              while (!down.isDone()) {
-                pid.send(new Job(BY_PID, 10));
+              for (int number = -1; !down.isDone(); number--) {
+                pid.send(new Job(number, 10));
                 self.processes().sleep(ofMillis(5));
               }
             });
@@ -105,7 +107,8 @@ class MovingTest {
     assertThat(cluster.await(serial("a").moveTo("n2"))).isTrue();
 
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
-    assertThat(done).filteredOn(number -> number != BY_PID).isEqualTo(upTo(100));
+    assertThat(done).filteredOn(number -> number >= 0).isEqualTo(upTo(100));
+    assertThat(done).as("all that it had seen").hasSameSizeAs(seen);
   }
 
   @Test
@@ -152,8 +155,9 @@ class MovingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 100})
-  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(int wallets) {
+  @CsvSource({"2, 10", "2, 0", "10, 0", "100, 10"})
+  void processesThatKeepAskingEachOtherAreDrainedWithNoAskCutOrTimedOut(
+      int wallets, int saveMillis) {
     var random = new Random(1);
     List<CompletableFuture<Reason>> downs = new ArrayList<>();
     for (int i = 0; i < wallets; i++) {
@@ -168,7 +172,7 @@ class MovingTest {
                 cluster
                     .node(0)
                     .<Payment>kept("wallet", "" + random.nextInt(wallets))
-                    .send(new Transfer("" + random.nextInt(wallets)));
+                    .send(new Transfer("" + random.nextInt(wallets), saveMillis));
                 self.processes().sleep(ofMillis(1));
               }
               self.processes().sleep(ofSeconds(5));
@@ -229,14 +233,15 @@ class MovingTest {
     return (self, payment) -> {
       switch (payment) {
         case Credit(var reply) -> reply.send(true);
-        case Transfer(String to) ->
-            self.onComplete(
-                Delay.of(self, 10),
-                _ ->
-                    self.<Payment, Boolean>ask(
-                        wallets.apply(to), Credit::new, ofSeconds(5), transfers::add));
+        case Transfer(String to, int millis) when millis == 0 -> credit(self, wallets.apply(to));
+        case Transfer(String to, int millis) ->
+            self.onComplete(Delay.of(self, millis), _ -> credit(self, wallets.apply(to)));
       }
     };
+  }
+
+  private void credit(Context<Payment> self, Kept<Payment> wallet) {
+    self.<Payment, Boolean>ask(wallet, Credit::new, ofSeconds(5), transfers::add);
   }
 
   /** Does one job at a time, and postpones the others. */
@@ -245,6 +250,7 @@ class MovingTest {
 
     @Override
     public void onMessage(Context<Job> self, Job job) {
+      seen.add(job);
       if (busy) {
         self.postpone();
         return;

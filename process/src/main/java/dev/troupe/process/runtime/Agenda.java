@@ -20,6 +20,14 @@ final class Agenda {
   /** The request to stop that the process has reached and is working towards. */
   private @Nullable PendingStop pendingStop;
 
+  private @Nullable RemainingWork remainingWork;
+
+  /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
+  boolean inIdleWork;
+
+  /** How many such callbacks have yet to run. */
+  int idleCallbacks;
+
   private boolean idleArmed;
   private long idleDeadline;
   private @Nullable ProcessTimer idleTimer;
@@ -29,16 +37,8 @@ final class Agenda {
     this.process = process;
   }
 
-  /** Keeps {@code copy}, which has the same message as the letter that is being handled. */
-  void postpone(Letter original, Letter copy) {
-    postponed = keep(postponed, copy);
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onPostponed(original, copy);
-    }
-  }
-
-  List<Letter> postponed() {
-    return postponed != null ? postponed : List.of();
+  void postpone(Letter letter) {
+    postponed = keep(postponed, letter);
   }
 
   /** From any thread. The list only ever grows, so reading it without a lock can only miss some. */
@@ -60,9 +60,23 @@ final class Agenda {
 
   void continueWith(Letter letter) {
     continuations = keep(continuations, letter);
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onContinuation(letter);
+  }
+
+  /** From the first call on, it is kept up to date. Call it only between handlers. */
+  RemainingWork remainingWork() {
+    if (remainingWork == null) {
+      remainingWork = new RemainingWork(process, postponed != null ? postponed : List.of());
     }
+    return remainingWork;
+  }
+
+  boolean isFinishing() {
+    return remainingWork != null;
+  }
+
+  /** See {@link RemainingWork#holdsBack}. */
+  boolean holdsBack(Letter letter) {
+    return remainingWork != null && remainingWork.holdsBack(letter);
   }
 
   /** Whether a stop now would drop something that the process has already taken on. */
@@ -82,13 +96,17 @@ final class Agenda {
 
   /** A handler has dealt with this letter, or has taken it with a blocking receive. */
   void onHandled(Letter letter) {
-    if (pendingStop instanceof GracefulStop stop) {
-      stop.onHandled(letter);
+    if (remainingWork != null) {
+      remainingWork.onHandled(letter);
     }
   }
 
   void afterHandler(Letter letter) {
     PendingStop request = pendingStop;
+    if (inIdleWork) {
+      inIdleWork = false;
+      deferIdleStop();
+    }
     if (request != null) {
       onHandled(letter);
       request.review();
@@ -118,7 +136,12 @@ final class Agenda {
 
   /** Takes back an orderly stop that would drop work, and returns its reason. */
   Optional<Reason> putOffStop() {
-    return hasWork() ? takeBackOrderlyStop() : Optional.empty();
+    Reason reason = stopReason;
+    if (reason == null || !reason.isOrderly() || !hasWork()) {
+      return Optional.empty();
+    }
+    stopReason = null;
+    return Optional.of(reason);
   }
 
   @Nullable Reason stopReason() {
@@ -157,16 +180,18 @@ final class Agenda {
 
   void runIdle() throws Exception {
     idleArmed = false;
+    inIdleWork = true;
     process.idle();
   }
 
-  private Optional<Reason> takeBackOrderlyStop() {
-    Reason reason = stopReason;
-    if (reason == null || !reason.isOrderly()) {
-      return Optional.empty();
+  /** A stop for idleness must lose nothing, also if it comes during a move or after a slow save. */
+  private void deferIdleStop() {
+    if (stopReason instanceof Reason reason
+        && reason.isOrderly()
+        && !(pendingStop instanceof IdleStop)
+        && (pendingStop instanceof GracefulStop || process.deferStop(reason))) {
+      stopReason = null;
     }
-    stopReason = null;
-    return Optional.of(reason);
   }
 
   private void setIdleTimer(long nanos) {
@@ -182,12 +207,7 @@ final class Agenda {
     long left = idleDeadline - process.engine.clock.now();
     if (idleArmed && left > 0) {
       setIdleTimer(left);
-    } else if (idleArmed && pendingStop != null) {
-      runIdle();
-      if (pendingStop instanceof GracefulStop) {
-        var _ = takeBackOrderlyStop(); // It will stop anyway, once that loses nothing.
-      }
-    } else if (idleArmed && !process.deferIdle()) {
+    } else if (idleArmed && (pendingStop != null || !process.deferIdle())) {
       runIdle();
     }
   }
@@ -196,6 +216,9 @@ final class Agenda {
     List<Letter> kept = letters != null ? letters : new ArrayList<>();
     if (process.charge(letter)) {
       kept.add(letter);
+    }
+    if (remainingWork != null) {
+      remainingWork.add(letter);
     }
     return kept;
   }

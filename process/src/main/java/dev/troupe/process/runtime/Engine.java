@@ -120,8 +120,8 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /**
-   * Whether a local process died of a signal that began on another node, directly or through a
-   * chain of links, or crashed because a call found another node out of reach.
+   * Whether a local process died of a death on another node, through a link or a chain of links, or
+   * crashed because a call found another node out of reach.
    */
   public static boolean isVictimOfAnotherNode(Pid<?> pid) {
     return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();
@@ -379,6 +379,12 @@ public final class Engine implements Processes, Executor, AutoCloseable {
       Pid<?> local, @Nullable Reason ifUnused, Consumer<Optional<Reason>> ifAlive) {
     Process<?> process = process(local);
     return process != null ? new IdleStop(process, ifUnused, ifAlive) : StopRequest.OF_THE_DEAD;
+  }
+
+  /** Whether a local process has come to a {@link #stopWhenFinished} request. It may be stale. */
+  public boolean isFinishing(Pid<?> local) {
+    Process<?> process = process(local);
+    return process != null && process.isFinishing();
   }
 
   /** Visits the live processes without disturbing them. */

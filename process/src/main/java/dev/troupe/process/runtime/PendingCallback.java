@@ -5,18 +5,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The callback of an {@code ask} or {@code onComplete}, which counts as work until it has run. */
 final class PendingCallback implements Errand {
+  /** Whether it is that of an {@code ask}, and so has a place among the replier's messages. */
+  final boolean isReply;
+
   private final Process<?> process;
   private @Nullable Errand body;
   private boolean counted;
+  private boolean isIdleWork;
 
-  PendingCallback(Process<?> process) {
+  PendingCallback(Process<?> process, boolean isReply) {
     this.process = process;
+    this.isReply = isReply;
   }
 
   /** On the process's thread, once it is certain that {@link #post} will be called. */
   void count() {
     counted = true;
     process.pendingCallbacks++;
+    isIdleWork = process.isInIdleWork();
+    if (isIdleWork) {
+      process.agenda().idleCallbacks++;
+    }
   }
 
   /** From any thread. */
@@ -29,6 +38,10 @@ final class PendingCallback implements Errand {
   public void run() throws Exception {
     if (counted) {
       process.pendingCallbacks--;
+    }
+    if (isIdleWork) {
+      process.agenda().idleCallbacks--;
+      process.agenda().inIdleWork = true;
     }
     Objects.requireNonNull(body).run();
   }

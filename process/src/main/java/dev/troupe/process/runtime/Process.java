@@ -135,6 +135,15 @@ final class Process<M> extends Mortal<M> {
     return handled;
   }
 
+  /** From any thread, which may get an old value. */
+  boolean isFinishing() {
+    return agenda instanceof Agenda held && held.isFinishing();
+  }
+
+  boolean isInIdleWork() {
+    return agenda instanceof Agenda held && held.inIdleWork;
+  }
+
   /** A blocking receive has taken this letter. */
   void onReceived(Letter letter) {
     onActivity();
@@ -225,6 +234,9 @@ final class Process<M> extends Mortal<M> {
         Letter letter = handedOver != null ? handedOver : take();
         if (letter == null || !mayAct()) {
           return null;
+        }
+        if (agenda != null && agenda.holdsBack(letter)) {
+          continue;
         }
         mine.handling = letter;
         handle(letter, self);

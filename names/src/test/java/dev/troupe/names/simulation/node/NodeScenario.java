@@ -49,9 +49,6 @@ public final class NodeScenario implements Scenario, World {
   /** The time that a side has to recover from a change, as the promise of progress gives it. */
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
-  /** A stop is tried for 10 s, and its last try may take as long again. */
-  private static final long STOP_LASTS = Duration.ofSeconds(20).toNanos();
-
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final History history;
@@ -60,7 +57,6 @@ public final class NodeScenario implements Scenario, World {
   private final Duration idleTimeout;
   private final @Nullable LastingFaults lastingFaults;
   private final Map<String, Long> killedAt = new HashMap<>();
-  private final Map<String, Long> stopAskedAt = new HashMap<>();
   private @Nullable SimulatedNode draining;
   private boolean healed;
   private boolean recovered;
@@ -191,19 +187,24 @@ public final class NodeScenario implements Scenario, World {
   public boolean mustHaveWorked(SimulatedNode sender, String name, long sentAt) {
     long from = sentAt - TO_RECOVER;
     List<SimulatedNode> side = sides.sideSince(sender, from);
-    if (side.isEmpty() || !hasMajority(side, named(sender, name).replicaGroup(), sentAt)) {
+    var counting = side.stream().filter(node -> sides.mustCountSince(node, from)).toList();
+    String key = KEPT.contains(name) ? name : Keys.kept("", name);
+    if (!hasMajority(counting, sides.seatsAt(sender, key, sentAt), sentAt)) {
       return false;
     }
     if (KEPT.contains(name)) {
       boolean hasHost = side.size() > 1 || sender != draining;
-      // A stop keeps the name until it is on three disks, so that it outranks any earlier start.
-      boolean stopWaitsForDisks =
-          stopAskedAt.getOrDefault(name, Long.MIN_VALUE) > sentAt - STOP_LASTS
-              && !sides.hasTakenWritesSince(side, sentAt - STOP_LASTS);
-      return hasHost && !stopWaitsForDisks && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
+      return hasHost && killedAt.getOrDefault(name, Long.MIN_VALUE) < from;
     }
     Participant holder = history.holder(name);
     return holder != null && holder.hasHeldItsNameSince(sentAt) && side.contains(holder.node());
+  }
+
+  @Override
+  public boolean mustHaveFailed(SimulatedNode sender, String name, long sentAt) {
+    List<SimulatedNode> side = sides.sideSince(sender, sentAt - TO_RECOVER);
+    List<String> seats = named(sender, name).replicaGroup();
+    return !side.isEmpty() && !hasMajority(side, seats, Long.MAX_VALUE);
   }
 
   /** A node that has lost its disk may not vote until it is ready, which can take an operator. */
@@ -240,7 +241,6 @@ public final class NodeScenario implements Scenario, World {
   }
 
   private void stop(WholeNode from, String name) {
-    stopAskedAt.put(name, simulation.now());
     var _ = from.kept(Keys.kind(name), Keys.id(name)).stop();
   }
 
