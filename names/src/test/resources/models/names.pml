@@ -15,6 +15,11 @@
  * With -DNAMESAKE, 3 is instead a new start of 2, which runs on. View 1 gives 3 the seat, as an
  * unconfirmed member, and view 2 confirms it.
  *
+ * With -DPREVIOUS, holders sign their grants, and a winner works out who held the name last, as in
+ * Signatures. A second invariant: it is never wrong. A release that is lost is the same as an expiry,
+ * and a late signature is the same as a prompt or a lost one.
+ * The groups here are never too many changes apart; SignatureStoriesTest plays that case.
+ *
  * With -DSLOW_ANSWERS the group never changes; without, answers arrive at once. Both together
  * would take too long for every build. Each -DWITHOUT_... removes one rule, and must break the
  * invariant.
@@ -68,7 +73,19 @@ byte outdated[2];        /* leases last renewed before their replica got its pre
 #define IS_CONFIRMED(r) true
 #endif
 
-hidden byte i, j;
+#ifdef PREVIOUS
+#define UNSIGNED 0
+#define SIGNATURE(h, v) (1 + (h) * VIEWS + (v))
+#define SIGNER(s) (((s) - 1) / VIEWS)
+#define SIGNED_IN(s) (((s) - 1) % VIEWS)
+
+byte signature[REPLICAS];
+byte inherited;          /* replicas whose signature is older than the claim that has their grant */
+byte won;                /* holders whose present claim has won */
+byte last = NOBODY;      /* the truth */
+#endif
+
+hidden byte i, j, seats;
 
 inline add(set, r) { set = set | BIT(r) }
 inline remove(set, r) { set = set & ~BIT(r) }
@@ -103,6 +120,44 @@ inline settle(h, r) {
 
 inline learn(r, v) { known[r] = v; add(outdated[0], r); add(outdated[1], r) }
 
+#ifdef PREVIOUS
+/* Grant.signatureLeft, for a grant that may have been used. */
+inline endGrant(r) {
+#ifndef WITHOUT_VOIDING
+  signature[r] = (HAS(inherited, r) -> UNSIGNED : signature[r]);
+#endif
+  remove(inherited, r)
+}
+
+#ifdef WITHOUT_SIGNERS_MAJORITY
+#define IS_PROOF(set, s, v) IS_MAJORITY(set, v)
+#elif defined WITHOUT_WINNERS_MAJORITY
+#define IS_PROOF(set, s, v) IS_MAJORITY(set, SIGNED_IN(s))
+#else
+#define IS_PROOF(set, s, v) (IS_MAJORITY(set, v) && IS_MAJORITY(set, SIGNED_IN(s)))
+#endif
+
+/* Signatures.previous. A seat that still has its grant still has what it answered. */
+inline win(h) {
+  for (i : SIGNATURE(0, 0) .. SIGNATURE(1, VIEWS - 1)) {
+    seats = 0;
+    for (j : 0 .. REPLICAS - 1) { seats = seats | (signature[j] == i -> BIT(j) : 0) }
+    seats = seats & granted[h] & RUNNING(h, view[h]) & GROUP(view[h]);
+    assert(!IS_PROOF(seats, i, view[h]) || SIGNER(i) == last)
+  }
+  add(won, h); last = h
+}
+
+#ifdef WITHOUT_WINNING_FIRST
+#define MAY_SIGN(h) true
+#elif defined WITHOUT_VALID_SIGNER
+#define MAY_SIGN(h) HAS(won, h)
+#else
+/* A hold that was invalid for long enough that another could win is lost: Shard.takeLost. */
+#define MAY_SIGN(h) (HAS(won, h) && last == h && IS_VALID(h))
+#endif
+#endif
+
 /* What was counted under the old view stays good until it runs out. */
 inline adopt(h, v) { RUNNING(h, v) = RUNNING(h, view[h]); view[h] = v }
 
@@ -113,6 +168,9 @@ end:
   :: d_step {
        owner[r] == NOBODY && !HAS(waking, r) && IS_CONFIRMED(r) && HAS(GROUP(view[h]), r) ->
        owner[r] = h;
+#ifdef PREVIOUS
+       inherited = inherited | (signature[r] == UNSIGNED -> 0 : BIT(r));
+#endif
 #ifdef SLOW_ANSWERS
        add(travelling[h], r)
 #else
@@ -126,19 +184,48 @@ end:
   /* Tenant.isLive turns false; or the holder has vacated a former seat. */
   :: d_step {
        owner[r] == h -> owner[r] = NOBODY;
+#ifdef PREVIOUS
+       endGrant(r);
+#endif
 #ifndef WITHOUT_FINAL_EXPIRY
        expire(h, r)
 #endif
      }
+
+#ifdef PREVIOUS
+  /* Shard.sign. The holders are alike, so it is enough that one of them signs. */
+  :: d_step {
+       h == 0 && MAY_SIGN(h) && owner[r] == h && HAS(granted[h] & GROUP(view[h]), r) ->
+       signature[r] = SIGNATURE(h, view[h]); remove(inherited, r)
+     }
+#endif
   od
 }
 
 proctype Holder(byte h) {
 end:
   do
+#ifdef PREVIOUS
+  /* Holder.review. */
+  :: d_step { !HAS(won, h) && IS_VALID(h) -> win(h) }
+#define IS_DUE_FOR_RELEASE(h) (granted[h] | travelling[h] | HAS(won, h))
+#else
+#define IS_DUE_FOR_RELEASE(h) (granted[h] | travelling[h])
+#endif
+
   /* Holder.release: the claim has lost, or the process has ended. */
   :: d_step {
-       granted[h] | travelling[h] ->
+       IS_DUE_FOR_RELEASE(h) ->
+#ifdef PREVIOUS
+       for (j : 0 .. REPLICAS - 1) {
+         if
+         :: owner[j] == h && HAS(won, h) -> endGrant(j)
+         :: owner[j] == h && !HAS(won, h) -> remove(inherited, j)
+         :: else
+         fi
+       }
+       remove(won, h);
+#endif
        for (j : 0 .. REPLICAS - 1) { owner[j] = (owner[j] == h -> NOBODY : owner[j]) }
        granted[h] = 0;
 #ifndef WITHOUT_NUMBERED_CLAIMS
@@ -168,6 +255,9 @@ end:
   :: d_step {
        !restarted && r != 2 ->
        restarted = true; owner[r] = NOBODY; learn(r, newest);
+#ifdef PREVIOUS
+       signature[r] = UNSIGNED; remove(inherited, r);
+#endif
        remove(travelling[0], r); remove(travelling[1], r);
 #ifndef WITHOUT_WAITING_OUT
        add(waking, r);
@@ -191,14 +281,31 @@ init {
   atomic {
     d_step { renew() }
     run Holder(0); run Holder(1);
-    for (r : 0 .. REPLICAS - 1) { run Replica(r); run Pair(0, r); run Pair(1, r) }
+    for (r : 0 .. REPLICAS - 1) { run Pair(0, r); run Pair(1, r) }
+#if !defined PREVIOUS || defined SLOW_ANSWERS
+    for (r : 0 .. REPLICAS - 1) { run Replica(r) }
+#endif
   }
 end:
   do
-#ifndef SLOW_ANSWERS
+#ifdef SLOW_ANSWERS
+#elif defined PREVIOUS
+  /* To keep the search small, the replicas learn each view together, and settle together. */
+  :: d_step {
+       newest < 2 ->
+       for (r : 0 .. REPLICAS - 1) {
+         if
+         :: newest == 1 -> settle(0, r); settle(1, r)
+         :: else
+         fi;
+         learn(r, newest + 1)
+       }
+       newest++; renew()
+     }
+#else
   :: d_step { newest == 0 -> newest = 1 }
-#endif
   :: d_step { newest == 1 && MAY_CHANGE_AGAIN -> newest = 2; settled = 0 }
+#endif
   :: IS_VALID(0) && IS_VALID(1) -> assert(false)
   od
 }

@@ -47,6 +47,26 @@ class NamesModelTest {
     assertThat(search(variant)).contains("pan:1: assertion violated");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "-DSLOW_ANSWERS"})
+  void noWinnerIsToldOfAWrongPreviousHolder(String variant) throws Exception {
+    noStateHasTwoHolders("-DPREVIOUS " + variant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WINNING_FIRST",
+        "VALID_SIGNER",
+        "VOIDING",
+        "SIGNERS_MAJORITY",
+        "WINNERS_MAJORITY"
+      })
+  void withoutAnyOneRuleOfSignaturesAWinnerIsMisled(String rule) throws Exception {
+    assertThat(search("-DPREVIOUS -DWITHOUT_" + rule))
+        .contains("pan:1: assertion violated", "seats");
+  }
+
   private String search(String variant) throws IOException, InterruptedException {
     try (InputStream model = NamesModelTest.class.getResourceAsStream("/models/names.pml")) {
       Files.copy(model, folder.resolve("names.pml"));

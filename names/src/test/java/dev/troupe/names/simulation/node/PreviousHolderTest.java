@@ -11,6 +11,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
+import dev.troupe.names.runtime.NamesService;
 import dev.troupe.names.simulation.HoldHistory;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
@@ -101,20 +102,41 @@ class PreviousHolderTest {
   @Test
   void afterALostLease() {
     begin(5);
-    NodeId cutOff = cluster.machine(1).node().id();
+    assertKnownAfter(
+        () -> {
+          simulation.network().isolate(cluster.machine(1));
+          simulation.runFor(ofSeconds(4));
+        });
+  }
+
+  @Test
+  void afterANodeIsClosed() {
+    begin(5);
+    var names = (NamesService) cluster.node(1).resources();
+    assertKnownAfter(
+        () -> {
+          names.beginClosing();
+          cluster.await(names.stopKept(ofSeconds(5)));
+          simulation.runFor(ofMillis(100));
+          assertThat(history.latest())
+              .noneMatch(it -> it.isHeld() && it.node.machine().index() == 1);
+        });
+  }
+
+  private void assertKnownAfter(Runnable endOfNodeOne) {
+    NodeId one = cluster.machine(1).node().id();
     List<String> lost =
         history.latest().stream()
-            .filter(it -> it.node.id().equals(cutOff))
+            .filter(it -> it.node.id().equals(one))
             .map(it -> it.ownership.id())
             .toList();
-    simulation.network().isolate(cluster.machine(1));
-    simulation.runFor(ofSeconds(4));
+    endOfNodeOne.run();
     forAll(lost, id -> cluster.node(0).resources().locate(KIND, id, null));
 
     assertThat(history.latest())
         .filteredOn(it -> lost.contains(it.ownership.id()))
         .isNotEmpty()
-        .allMatch(it -> cutOff.equals(it.previous));
+        .allMatch(it -> one.equals(it.previous));
   }
 
   private void begin(int nodes) {

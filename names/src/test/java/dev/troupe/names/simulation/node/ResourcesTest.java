@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -254,6 +255,32 @@ class ResourcesTest {
     }
     var stale = cluster.node(0).resources().locate(KIND, "room1", idOf(2));
     assertThat(cluster.await(stale)).contains(idOf(1));
+  }
+
+  @Test
+  void thoseWhoLocateThroughAPartitionAreServedSoonAfterTheHeal() {
+    begin();
+    var cut = cluster.simulation().network().isolate(cluster.machine(0));
+    cluster.simulation().runFor(ofSeconds(2));
+    var all =
+        IntStream.range(0, 10_000)
+            .mapToObj(id -> cluster.node(0).resources().locate(KIND, "room" + id, null))
+            .toList();
+    idle();
+    assertThat(all).noneMatch(CompletableFuture::isDone);
+
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(all).allMatch(found -> found.getNow(Optional.empty()).isPresent());
+  }
+
+  @Test
+  void aNameThatStaysOutOfReachIsNotFound() {
+    begin();
+    cluster.simulation().network().isolate(cluster.machine(0));
+
+    assertThat(cluster.await(cluster.node(0).resources().locate(KIND, ID, null))).isEmpty();
   }
 
   private void begin() {
