@@ -30,6 +30,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Names**
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
+- [Who held a name last](who-held-a-name-last.md): signed grants, and a name that is held without a process.
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
 - [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.

@@ -4,6 +4,9 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.Replica;
 import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Purpose;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -103,13 +106,21 @@ final class Auditor {
   private void onListed(int shard, Optional<List<String>> names) {
     running--;
     if (names.isPresent()) {
-      names.get().forEach(replica.grants(shard)::remember);
+      names.get().forEach(name -> remember(shard, name));
       onAudited.accept(shard);
     } else {
       pending.set(shard);
       due[shard] = site.now() + PAUSE;
     }
     tick();
+  }
+
+  /** A name that is held only for its resource is no orphan, so its holder is told instead. */
+  private void remember(int shard, String name) {
+    NodeId holder = replica.grants(shard).remember(name);
+    if (holder != null) {
+      site.tellIfRoom(holder, new Question.Summon(name, Purpose.REVIVE));
+    }
   }
 
   private boolean isFirstWithinReach(int shard) {

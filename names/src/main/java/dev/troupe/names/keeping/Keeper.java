@@ -218,7 +218,9 @@ public final class Keeper {
       summons.asker().reply(Plain.UNSURE);
     } else if (summons.purpose() == Purpose.LOCATE && ward.hasResource()) {
       summons.asker().reply(directory.holds(ward) ? Plain.YES : Plain.UNSURE);
-    } else if (summons.purpose() != Purpose.REVIVE) {
+    } else if (summons.purpose() == Purpose.REVIVE) {
+      ward.doubtIfDormant();
+    } else {
       ward.summon(summons);
       if (summons.purpose() == Purpose.USE) {
         directory.hurry(ward);

@@ -157,6 +157,13 @@ final class Ward extends Enrolment {
     }
   }
 
+  /** Somebody has found reason to think that the process should run. */
+  void doubtIfDormant() {
+    if (phase == Dormant.CERTAIN) {
+      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
+    }
+  }
+
   /** Gives up a name that was held only for a resource which needs it no longer. */
   void leaveIfUnused() {
     if (phase instanceof Dormant && !isNeededByResource()) {

@@ -78,16 +78,24 @@ public final class Grants {
     return orphans;
   }
 
-  /** Notes that a kept process is in the ledger. */
-  public void remember(String text) {
+  /**
+   * Notes that a kept process is in the ledger.
+   *
+   * @return the node that has the grant without having said that the process runs, if any
+   */
+  public @Nullable NodeId remember(String text) {
     Spelling name = Spelling.of(text);
     Grant grant = table.get(name);
     if (grant == null) {
       leaveAs(Standing.DOUBTFUL, null, name);
-    } else if (grant.before() == Standing.NONE) {
+      return null;
+    }
+    if (grant.before() == Standing.NONE) {
       // The claim that has it now may yet be withdrawn.
       put(name, grant.with(Standing.DOUBTFUL, grant.standing()));
     }
+    boolean doubtful = grant.standing() == Standing.DOUBTFUL && grant.tenant().isLive(site.now());
+    return doubtful ? grant.tenant().node : null;
   }
 
   /** Drops the orphans, which are for the shard's seats to look after. */

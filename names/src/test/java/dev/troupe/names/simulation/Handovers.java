@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Names with resources are located and moved, while their processes are started and stopped as in
@@ -24,6 +25,7 @@ import java.util.function.BiConsumer;
 public final class Handovers implements Scenario {
   private static final String KIND = "topic";
   private static final int NAMES = 24;
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
   private static final Duration LONGEST_NEED = Duration.ofSeconds(20);
 
   private final Simulation simulation;
@@ -76,6 +78,7 @@ public final class Handovers implements Scenario {
   public void onHealed() {
     healed = true;
     cycles.onHealed();
+    IntStream.range(0, NAMES).forEach(id -> locateUntilFound(Integer.toString(id)));
   }
 
   @Override
@@ -98,7 +101,7 @@ public final class Handovers implements Scenario {
     simulation.every(
         meanGap,
         () -> {
-          if (!simulation.nodes().isEmpty()) {
+          if (!healed && !simulation.nodes().isEmpty()) {
             SimulatedNode node = simulation.pick(simulation.nodes());
             String id = Integer.toString(simulation.random().nextInt(NAMES));
             node.execute(() -> action.accept(node, id));
@@ -107,27 +110,29 @@ public final class Handovers implements Scenario {
   }
 
   private void locate(SimulatedNode node, String id) {
-    if (locatedSinceHealing.contains(id)) {
-      return;
-    }
-    boolean counts = healed;
     NodeId likely =
         simulation.random().nextInt(4) == 0 ? simulation.pick(simulation.nodes()).id() : null;
     simulation.then(
         node.part(NamesService.class).locate(KIND, id, likely),
-        found -> {
-          simulation.count(found.isPresent() ? "names located" : "names not located in time");
-          if (counts && found.isPresent()) {
-            locatedSinceHealing.add(id);
-          }
-        });
+        found ->
+            simulation.count(found.isPresent() ? "names located" : "names not located in time"));
+  }
+
+  /** It asks again, since the node that it has chosen may be leaving the cluster. */
+  private void locateUntilFound(String id) {
+    if (locatedSinceHealing.contains(id)) {
+      return;
+    }
+    simulation.after(BETWEEN_TRIES, () -> locateUntilFound(id));
+    if (!simulation.nodes().isEmpty()) {
+      simulation.then(
+          simulation.pick(simulation.nodes()).part(NamesService.class).locate(KIND, id, null),
+          found -> found.ifPresent(_ -> locatedSinceHealing.add(id)));
+    }
   }
 
   private void move(SimulatedNode node, String id) {
-    if (!healed) {
-      NamesProtocol protocol = NamesLoad.protocolOf(node);
-      protocol.site.soon(
-          () -> protocol.seeker.move(Keys.kept(KIND, id), node.id().name(), _ -> {}));
-    }
+    NamesProtocol protocol = NamesLoad.protocolOf(node);
+    protocol.site.soon(() -> protocol.seeker.move(Keys.kept(KIND, id), node.id().name(), _ -> {}));
   }
 }
