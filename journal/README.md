@@ -73,4 +73,5 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
 - [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.
+- [Auditing clients, not sessions](auditing-clients.md): where a killed node's clients keep their positions, and what may excuse trouble.
 - [Trying it as a stranger](trying-it-as-a-stranger.md): keeping the documents true, and a cluster that could not run as modules.

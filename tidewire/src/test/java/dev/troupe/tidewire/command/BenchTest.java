@@ -34,6 +34,9 @@ class BenchTest {
         .contains("setup_s", "heap_bytes_per_process", "writes_acknowledged", "write_p99_ms");
     assertThat(run.number("/messages_per_node_s")).isCloseTo(1000, withinPercentage(35));
     assertThat(run.number("/signalled")).isZero();
+    assertThat(run.number("/missed")).isZero();
+    assertThat(run.number("/failed")).isZero();
+    assertThat(run.number("/sign_in_p99_ms")).isPositive();
     assertThat(run.number("/latency_ms/p50")).isPositive();
     assertThat(folder.resolve("report.html")).content().contains("<svg").doesNotContain("http");
   }
@@ -45,6 +48,10 @@ class BenchTest {
     assertThat(run.number("/last_signal_s")).isBetween(2.0, 5.0);
     assertThat(run.number("/recovery_s")).isBetween(2.0, 5.0);
     assertThat(run.number("/sessions_back_s")).isGreaterThan(3);
+    assertThat(run.number("/replayed")).isPositive();
+    assertThat(run.number("/missed")).isLessThan(run.number("/replayed") / 10);
+    assertThat(run.number("/unaudited")).isZero();
+    assertThat(run.number("/failed")).isZero();
   }
 
   @Test
@@ -58,7 +65,8 @@ class BenchTest {
   @NeedsPrivateNetwork
   void aPartitionIsSignalledAndMended() {
     Invocation run = bench("partition");
-    assertThat(run.number("/signalled")).isPositive();
+    assertThat(run.number("/suspensions")).isPositive();
+    assertThat(run.number("/replayed")).isGreaterThan(run.number("/missed"));
     assertThat(run.number("/names_won")).isPositive();
     assertThat(run.number("/converged_s")).isPositive().isLessThanOrEqualTo(3);
     assertThat(folder.resolve("report.html")).content().contains(">partition<", ">name_race<");
@@ -73,6 +81,16 @@ class BenchTest {
   }
 
   @Test
+  @NeedsPrivateNetwork
+  void aLargeRoomComesBackAfterACutAndItsJoinsAreTriedAgain() {
+    Invocation run = bench("stadium");
+
+    assertThat(run.number("/overflows")).isZero();
+    assertThat(run.number("/hot_rooms/0/p99_ms")).isPositive();
+    assertThat(run.number("/hot_rooms/1/joined_s")).isGreaterThan(5);
+  }
+
+  @Test
   void aMistakeIsNamedBeforeAnythingStarts() throws IOException {
     Path file =
         Files.writeString(folder.resolve("bad.json"), "{\"seed\": 1, \"nodes\": 3, \"rate\": 9}");
@@ -81,6 +99,7 @@ class BenchTest {
     assertRefused(Invocation.of("bench", small("steady"), "--rate=-1"), "above 0");
     assertRefused(Invocation.of("bench", small("steady"), "--cpus=3-"), "not a list of cores");
     assertRefused(Invocation.of("bench", small("steady"), "--out", folder), "is not empty");
+    assertRefused(Invocation.of("bench", small("steady"), "--baseline", file), "report.json");
     assertRefused(Invocation.of("merge", folder), "no .results file");
   }
 

@@ -27,12 +27,10 @@ class RollingRestartTest {
       """;
   private static final String NEW_POST =
       """
-      record Said(String room, String language, long number, String author, String text, long tag)
-          implements Notice, UserMessage {
+      public record Post(String author, String language, String text, long tag) {
         static { System.err.println("Posts have a language"); }
-
-        public Said(String room, long number, String author, String text, long tag) {
-          this(room, "en", number, author, text, tag);
+        public Post(String author, String text, long tag) {
+          this(author, "en", text, tag);
         }
       }
       """;
@@ -51,7 +49,11 @@ class RollingRestartTest {
     System.out.println(run.err() + run.out());
 
     assertThat(run.status()).as("%s", run).isZero();
-    assertThat(run.number("/lost")).isZero();
+    assertThat(run.number("/missed")).isZero();
+    assertThat(run.number("/gaps")).isZero();
+    assertThat(run.number("/failed")).isZero();
+    assertThat(run.number("/replayed")).isPositive();
+    assertThat(run.number("/bystander_p99_ms")).isPositive();
     assertThat(run.number("/deliveries")).isGreaterThan(50_000);
     assertThat(run.number("/writes_acknowledged")).isGreaterThan(1000);
     for (int node = 0; node < NODES; node++) {
@@ -65,9 +67,9 @@ class RollingRestartTest {
   }
 
   private static Path compileNewVersion(Path folder) throws IOException {
-    String old = Files.readString(Path.of("src/main/java/dev/troupe/tidewire/chat/Notice.java"));
-    String changed = old.replaceFirst("record Said\\([^{]*\\{}", NEW_POST);
-    String source = Files.writeString(folder.resolve("Notice.java"), changed).toString();
+    String old = Files.readString(Path.of("src/main/java/dev/troupe/tidewire/chat/Post.java"));
+    String changed = old.replaceFirst("public record Post\\([^{]*\\{}", NEW_POST);
+    String source = Files.writeString(folder.resolve("Post.java"), changed).toString();
     Path classes = folder.resolve("classes");
     String[] arguments = {"-cp", System.getProperty("java.class.path"), "-d", "" + classes, source};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
