@@ -9,6 +9,7 @@ import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.LedgerReader;
 import dev.troupe.tidewire.ledger.LedgerWriter;
+import dev.troupe.tidewire.load.RunClock;
 import dev.troupe.tidewire.report.Result;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,14 +27,24 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SeparateMachinesTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final String KILL_AND_DRAIN =
+      """
+      {"seed": 2, "nodes": 5, "users_per_node": 600, "rooms_per_node": 150,
+       "messages_per_node_s": 1000, "warmup_s": 1, "duration_s": 11,
+       "events": [
+         {"at_s": 1, "kind": "kill", "nodes": [4]},
+         {"at_s": 7, "kind": "drain", "nodes": [3]}]}
+      """;
+
   @Test
   void nodesRunByThemselvesAndTheirFilesAreMergedAndAudited(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
     assertThat(Invocation.of("certificates", folder.resolve("tls")).status()).isZero();
     try (LocalCluster cluster = LocalCluster.open(folder)) {
       List<LocalNode> nodes = List.of(cluster.add(), cluster.add(), cluster.add());
-      nodes.forEach(node -> node.start(command(folder, nodes, node)));
-      nodes.forEach(node -> assertThat(node.jvm().awaitExit(Duration.ofMinutes(3))).isZero());
+      nodes.forEach(node -> node.start(command(BenchTest.small("steady"), folder, nodes, node)));
+      nodes.forEach(node -> assertThat(node.jvm().awaitExit(PATIENCE)).isZero());
     }
     Path collected = folder.resolve("out0");
     Invocation merge = Invocation.of("merge", collected);
@@ -45,11 +57,51 @@ class SeparateMachinesTest {
     assertThat(tampered.number("/lost")).isOne();
   }
 
-  private static JavaCommand command(Path folder, List<LocalNode> nodes, LocalNode node) {
+  @Test
+  void clientsTakeTheirPositionsFromAKilledAndADrainedNode(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    Path workload = Files.writeString(folder.resolve("workload.json"), KILL_AND_DRAIN);
+    assertThat(Invocation.of("certificates", folder.resolve("tls")).status()).isZero();
+    try (LocalCluster cluster = LocalCluster.open(folder)) {
+      List<LocalNode> nodes = Stream.generate(cluster::add).limit(5).toList();
+      nodes.forEach(node -> node.start(command(workload, folder, nodes, node)));
+      awaitStartOfRun(nodes.get(4)).sleepUntil(1);
+      nodes.get(4).kill();
+      nodes.subList(0, 3).forEach(node -> assertThat(node.jvm().awaitExit(PATIENCE)).isZero());
+    }
+
+    Invocation all = merge(folder, "out0", "out3", "out4");
+    assertThat(all.number("/unaudited")).isZero();
+    assertThat(all.number("/missed")).isLessThan(all.number("/replayed") / 10);
+
+    Invocation withoutTheDead = merge(folder, "out0", "out3");
+    assertThat(withoutTheDead.number("/missed")).isLessThanOrEqualTo(all.number("/missed"));
+  }
+
+  private static RunClock awaitStartOfRun(LocalNode node) {
+    while (true) {
+      if (Result.parse(node.jvm().receive(PATIENCE)) instanceof Result.Ready ready) {
+        RunClock clock = new RunClock();
+        clock.set(ready.start(), 1);
+        return clock;
+      }
+    }
+  }
+
+  private static Invocation merge(Path folder, String... results) {
+    Invocation merge =
+        Invocation.of(
+            Stream.concat(Stream.of("merge"), Stream.of(results).map(folder::resolve)).toArray());
+    assertThat(merge.status()).as(merge.err()).isZero();
+    return merge;
+  }
+
+  private static JavaCommand command(
+      Path workload, Path folder, List<LocalNode> nodes, LocalNode node) {
     return JavaCommand.of(
             Tidewire.class,
             "node",
-            BenchTest.small("steady").toString(),
+            workload.toString(),
             "--index=" + node.index(),
             "--addresses="
                 + nodes.stream().map(LocalNode::address).collect(Collectors.joining(",")),
