@@ -16,11 +16,9 @@ import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
-import dev.troupe.state.Kind;
 import dev.troupe.state.Presence;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
-import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
@@ -31,8 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -66,11 +62,9 @@ public final class Chat {
   private static final Position LONG_AGO = new Position(0, 0);
 
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
-  private static final Duration TO_CHECK_MEMBERSHIP = Duration.ofSeconds(1);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
-  private static final Kind<SharedSet<Position>, Set<Position>> JOINS = Kind.set(Position.class);
 
   /** A client that cannot keep up loses its session, instead of filling the node's memory. */
   private static final SpawnOptions SESSION =
@@ -80,7 +74,7 @@ public final class Chat {
   private final Hooks hooks;
   private final Admission admission = new Admission();
   private final Strays strays;
-  private final State state;
+  private final StoredRooms stored;
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
@@ -100,7 +94,7 @@ public final class Chat {
     this.node = node;
     this.hooks = hooks;
     strays = new Strays(beforeAMove, node.nanoTime());
-    state = node.state();
+    stored = new StoredRooms(node.state(), node.cluster());
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -171,7 +165,7 @@ public final class Chat {
    * follows whatever is written here.
    */
   public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return roomsOf(state, user);
+    return stored.of(user);
   }
 
   /** Imports a membership, in one write and without asking the room or the hooks. */
@@ -181,7 +175,7 @@ public final class Chat {
 
   /** The sessions that a user has. */
   public Presence<Boolean> presenceOf(String user) {
-    return state.presence("online/" + user, Boolean.class);
+    return node.state().presence("online/" + user, Boolean.class);
   }
 
   /** How many users and rooms run on this node. */
@@ -199,31 +193,6 @@ public final class Chat {
     return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
   }
 
-  /**
-   * Whether every replica of a user's rooms says that {@code room} is not among them. One would not
-   * do, since it may lack a join that has just been acknowledged, or was made beyond a cut.
-   */
-  CompletableFuture<Boolean> isSurelyOutside(String user, String room) {
-    List<String> homes = state.homes(roomsKey(user));
-    var outside = new CompletableFuture<Boolean>();
-    var awaited = new AtomicInteger(homes.size());
-    for (String home : homes) {
-      var _ =
-          roomsOf(state.replica(home), user)
-              .at(room)
-              .read()
-              .whenComplete(
-                  (joins, failure) -> {
-                    if (failure != null || !joins.isEmpty()) {
-                      outside.complete(false);
-                    } else if (awaited.decrementAndGet() == 0) {
-                      outside.complete(true);
-                    }
-                  });
-    }
-    return outside.completeOnTimeout(false, TO_CHECK_MEMBERSHIP.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
   /** The members whose users have a feed of the room. */
   CompletableFuture<Notice.Members> members(long tag, String room) {
     return topicOf(room)
@@ -235,13 +204,8 @@ public final class Chat {
             });
   }
 
-  private static SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(
-      State replica, String user) {
-    return replica.map(roomsKey(user), String.class, JOINS);
-  }
-
-  private static String roomsKey(String user) {
-    return "rooms/" + user;
+  StoredRooms stored() {
+    return stored;
   }
 
   Admission admission() {

@@ -17,9 +17,9 @@ public interface Client {
   String user();
 
   /**
-   * For each room, the position of the last event that the client has had. Every session asks once,
-   * when it first signs in. A room that is not listed is read from the user's join. A client that
-   * is new returns nothing, and reads all its rooms from now.
+   * For each room, the position of the last event that the client has had. A session asks when it
+   * begins to read a room. One that is not listed is read from the user's join. A client that is
+   * new returns nothing, and reads the rooms that it finds from now.
    */
   default Optional<Map<String, Position>> positions() {
     return Optional.empty();

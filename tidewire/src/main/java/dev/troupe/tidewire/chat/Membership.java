@@ -3,6 +3,8 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.topics.Position;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -11,8 +13,11 @@ import java.util.Set;
  */
 record Membership(String room, Position joinedAt) {
   /** Joins that did not know of each other have each stored a position. The first counts. */
-  static Membership of(String room, Set<Position> joins) {
-    return new Membership(room, Collections.min(joins, Comparator.comparingLong(Position::offset)));
+  static List<Membership> listOf(Map<String, Set<Position>> joinsByRoom) {
+    Comparator<Position> inTime = Comparator.comparingLong(Position::offset);
+    return joinsByRoom.entrySet().stream()
+        .map(room -> new Membership(room.getKey(), Collections.min(room.getValue(), inTime)))
+        .toList();
   }
 
   /** Whether the user has left the room and joined it again since {@code earlier}. */

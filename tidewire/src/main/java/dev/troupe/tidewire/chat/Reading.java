@@ -11,14 +11,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The rooms that one session reads for its client, and which of them are live. */
 final class Reading implements Context.Callback<Event<Post>> {
   private final Client client;
   private final Reader<Post> reader;
-  private List<Membership> memberships = List.of();
+  private @Nullable List<Membership> memberships;
 
   /** It is nearly always empty, and then takes no memory. */
   private Set<String> notLive = Set.of();
@@ -36,15 +39,25 @@ final class Reading implements Context.Callback<Event<Post>> {
     return !notLive.contains(room) && isMember(room);
   }
 
-  /**
-   * Reads exactly these rooms from now on.
-   *
-   * @param positions where to begin those that are new, as in {@link Client#positions}
-   */
-  void follow(List<Membership> latest, Optional<Map<String, Position>> positions) throws Exception {
+  /** Whether these are the rooms that it reads, or that a returning client has read before. */
+  boolean expects(List<Membership> latest) {
+    if (memberships != null) {
+      return Set.copyOf(memberships).equals(Set.copyOf(latest));
+    }
+    Set<String> rooms = latest.stream().map(Membership::room).collect(Collectors.toSet());
+    return client.positions().map(had -> had.keySet().equals(rooms)).orElse(true);
+  }
+
+  /** Whether it has been given any list of rooms so far. */
+  boolean hasBegun() {
+    return memberships != null;
+  }
+
+  /** Reads exactly these rooms from now on. */
+  void follow(List<Membership> latest) throws Exception {
     var added = new HashMap<String, Membership>();
     latest.forEach(each -> added.put(each.room(), each));
-    for (Membership known : memberships) {
+    for (Membership known : Objects.requireNonNullElse(memberships, List.<Membership>of())) {
       Membership now = added.get(known.room());
       if (now == null || now.beganAfter(known)) {
         reader.remove(known.room());
@@ -54,10 +67,12 @@ final class Reading implements Context.Callback<Event<Post>> {
         added.remove(known.room());
       }
     }
+    Optional<Map<String, Position>> positions =
+        added.isEmpty() ? Optional.empty() : client.positions();
     for (var joined : added.values()) {
-      var from =
-          positions.map(all -> From.after(all.getOrDefault(joined.room(), joined.joinedAt())));
-      reader.add(joined.room(), from.orElse(From.now()).notBefore(joined.joinedAt()));
+      Position start = positions.orElse(Map.of()).getOrDefault(joined.room(), joined.joinedAt());
+      From from = positions.isEmpty() && !hasBegun() ? From.now() : From.after(start);
+      reader.add(joined.room(), from.notBefore(joined.joinedAt()));
       setLive(joined.room(), false);
     }
     memberships = latest;

@@ -5,37 +5,30 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.Timer;
+import dev.troupe.tidewire.chat.FromUser.Memberships;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Key;
-import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
 @SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
 final class Session implements Behavior<SessionMessage> {
-  /** The client hears nothing of a user that has moved or crashed, and is back in this time. */
-  private static final Duration GRACE = Duration.ofSeconds(4);
-
   private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
-  private static final int LONGEST_RETRY_MILLIS = 300;
-
-  /** A member who joins while the session runs reads the room from its join. */
-  private static final Optional<Map<String, Position>> FROM_JOINS = Optional.of(Map.of());
 
   /** Messages that never leave the node. */
   sealed interface Local extends SessionMessage {
     record FindUser() implements Local {}
+
+    record Reopen() implements Local {}
 
     record GraceOver(Reason reason) implements Local {}
 
@@ -48,15 +41,13 @@ final class Session implements Behavior<SessionMessage> {
   private final Client client;
   private Reading reading;
   private @Nullable Pid<UserMessage> user;
-  private @Nullable Timer grace;
+  private @Nullable Recovery recovery;
   private @Nullable Watches watches;
 
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
 
   private boolean signedIn;
-  private boolean everSignedIn;
-  private short retryMillis;
 
   Session(Chat chat, Client client) {
     this.chat = chat;
@@ -74,14 +65,16 @@ final class Session implements Behavior<SessionMessage> {
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
       case FromUser.Forwarded(var update) -> {
-        reading.onUpdate(update);
+        if (signedIn || update instanceof Update.Page) { // No room may turn live before that.
+          reading.onUpdate(update);
+        }
         if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
           change.review();
         }
       }
       case Request.Say say -> say(self, say);
       case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
-      case FromUser.Memberships(var all) -> onMemberships(self, all);
+      case Memberships news -> onMemberships(self, news);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
@@ -90,6 +83,7 @@ final class Session implements Behavior<SessionMessage> {
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
       case Local.FindUser _ -> findUser(self);
+      case Local.Reopen _ -> open(self);
       case Local.GraceOver(var reason) -> interrupt(reason);
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
@@ -99,16 +93,15 @@ final class Session implements Behavior<SessionMessage> {
     }
   }
 
-  /** The user has ended, or is out of reach. In that case 3 of the promised 5 s have passed. */
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     setUser(null);
-    if (down.reason() == Reason.NO_CONNECTION) {
-      interrupt(down.reason());
-    } else if (signedIn && grace == null) {
-      grace = self.sendAfter(GRACE, new Local.GraceOver(down.reason()));
+    if (down.reason() == Reason.NO_CONNECTION || down.reason() == Reason.NAME_LOST) {
+      interrupt(down.reason()); // Noticing a cut has taken 3 of the promised 5 s.
+    } else {
+      recovery(self).beginGrace(down.reason());
     }
-    findUserSoon(self);
+    recovery(self).retry(new Local.FindUser());
   }
 
   /** The monitor comes first, so the session learns of it if the user stops sending. */
@@ -117,24 +110,19 @@ final class Session implements Behavior<SessionMessage> {
         chat.users().get(client.user()).reach(),
         found -> {
           self.monitor(found);
-          found.send(new UserMessage.Open(self.pid()));
           setUser(found);
+          open(self);
           if (!found.node().equals(self.pid().node())) {
             chat.strays().add(client.user(), self.processes().nanoTime());
           }
         },
-        _ -> findUserSoon(self));
+        _ -> recovery(self).retry(new Local.FindUser()));
   }
 
-  /** At once the first time. The waits are spread, so that those who failed together part. */
-  private void findUserSoon(Context<SessionMessage> self) {
-    if (retryMillis == 0) {
-      findUser(self);
-    } else {
-      int millis = ThreadLocalRandom.current().nextInt(retryMillis / 2, retryMillis);
-      self.sendAfter(Duration.ofMillis(millis), new Local.FindUser());
+  private void open(Context<SessionMessage> self) {
+    if (user != null) {
+      user.send(new UserMessage.Open(self.pid()));
     }
-    retryMillis = (short) Math.clamp(2L * retryMillis, 10, LONGEST_RETRY_MILLIS);
   }
 
   private void setUser(@Nullable Pid<UserMessage> present) {
@@ -142,14 +130,26 @@ final class Session implements Behavior<SessionMessage> {
     changes.values().forEach(change -> change.onUser(present));
   }
 
-  private void onMemberships(Context<SessionMessage> self, List<Membership> all) throws Exception {
-    retryMillis = 0;
-    endGrace();
-    reading.follow(all, everSignedIn ? FROM_JOINS : client.positions());
-    if (!everSignedIn) {
-      everSignedIn = true; // The entry goes by itself when this process does.
+  /**
+   * A replica that is behind could take back a join or a leave. So a difference that the user has
+   * not made itself is believed only once the replicas agree with it.
+   */
+  private void onMemberships(Context<SessionMessage> self, Memberships news) throws Exception {
+    List<Membership> all = news.all();
+    boolean vouchedFor = recovery == null ? news.byOwnWrites() : recovery.hasConfirmed(all);
+    if (!vouchedFor && !reading.expects(all)) {
+      recovery(self).beginGrace(Reason.TIMEOUT);
+      recovery(self).check(chat.stored(), client.user(), all);
+      return;
+    }
+    if (recovery != null) {
+      recovery.end();
+      recovery = null;
+    }
+    if (!reading.hasBegun()) { // The entry goes by itself when this process does.
       var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
     }
+    reading.follow(all);
     if (!signedIn) {
       signedIn = true;
       client.onNotice(new Notice.SignedIn(all.stream().map(Membership::room).toList()));
@@ -160,7 +160,6 @@ final class Session implements Behavior<SessionMessage> {
   }
 
   private void interrupt(Reason reason) throws Exception {
-    endGrace();
     if (signedIn) {
       signedIn = false;
       reading.suspendAll(reason);
@@ -168,11 +167,11 @@ final class Session implements Behavior<SessionMessage> {
     }
   }
 
-  private void endGrace() {
-    if (grace != null) {
-      grace.cancel();
-      grace = null;
+  private Recovery recovery(Context<SessionMessage> self) {
+    if (recovery == null) {
+      recovery = new Recovery(self);
     }
+    return recovery;
   }
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
@@ -182,7 +181,7 @@ final class Session implements Behavior<SessionMessage> {
     }
     if (!reading.isMember(say.room())) {
       self.onComplete(
-          chat.isSurelyOutside(client.user(), say.room()),
+          chat.stored().isSurelyOutside(client.user(), say.room()),
           outside -> refuse(tag, outside ? Refusal.NOT_IN_ROOM : Refusal.UNAVAILABLE));
     } else if (!reading.isLive(say.room())) {
       refuse(tag, Refusal.UNAVAILABLE);

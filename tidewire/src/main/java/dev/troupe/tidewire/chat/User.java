@@ -8,7 +8,6 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.state.SharedMap;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
@@ -23,10 +22,9 @@ import dev.troupe.tidewire.chat.UserMessage.Stored;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -47,7 +45,13 @@ final class User implements Behavior<UserMessage> {
   private final String name;
   private List<Pid<SessionMessage>> sessions = List.of();
   private List<Membership> memberships = List.of();
-  private Map<String, Feed> feeds = Map.of();
+
+  /** In the order of the memberships. */
+  private List<Feed> feeds = List.of();
+
+  /** The rooms that it has joined or left, where shared state has yet to show that. */
+  private Set<String> written = Set.of();
+
   private boolean knowsRooms;
 
   User(Chat chat, String name) {
@@ -57,7 +61,10 @@ final class User implements Behavior<UserMessage> {
 
   @Override
   public void onStart(Context<UserMessage> self) {
-    chat.roomsOf(name).subscribe(self.pid(), User::stored);
+    chat.roomsOf(name)
+        .subscribe(
+            self.pid(),
+            change -> new Stored(Membership.listOf(change.updated()), change.removed()));
   }
 
   @Override
@@ -85,36 +92,33 @@ final class User implements Behavior<UserMessage> {
       sessions = Stream.concat(sessions.stream(), Stream.of(session)).collect(toUnmodifiableList());
       self.monitor(session);
     }
-    session.send(new Memberships(memberships));
-    feeds.values().forEach(Feed::repeatHead);
-  }
-
-  private static Stored stored(SharedMap.Change<String, Set<Position>> change) {
-    var updated = change.updated().entrySet().stream();
-    return new Stored(
-        updated.map(each -> Membership.of(each.getKey(), each.getValue())).toList(),
-        change.removed());
+    session.send(new Memberships(memberships, false));
+    feeds.forEach(Feed::repeatHead);
   }
 
   private void follow(Context<UserMessage> self, Stored stored) {
-    var rooms = new LinkedHashMap<String, Membership>();
-    memberships.forEach(each -> rooms.put(each.room(), each));
-    var kept = new HashMap<>(feeds);
-    for (String room : stored.left()) {
-      rooms.remove(room);
-      Optional.ofNullable(kept.remove(room)).ifPresent(Feed::cancel);
-    }
-    for (Membership joined : stored.updated()) {
-      rooms.put(joined.room(), joined);
-      if (kept.get(joined.room()) instanceof Feed feed) {
-        feed.repeatHead(); // If it has left and joined again, the sessions begin the room afresh.
+    var updated = new LinkedHashMap<String, Membership>();
+    stored.updated().forEach(each -> updated.put(each.room(), each));
+    var changed = new HashSet<>(stored.left());
+    changed.addAll(updated.keySet());
+    var rooms = new LinkedHashMap<Membership, Feed>();
+    for (int i = 0; i < memberships.size(); i++) {
+      Membership known = memberships.get(i);
+      if (!changed.contains(known.room())) {
+        rooms.put(known, feeds.get(i));
+      } else if (updated.remove(known.room()) instanceof Membership again) {
+        rooms.put(again, feeds.get(i));
+        feeds.get(i).repeatHead(); // If it has left and joined again, the sessions begin afresh.
       } else {
-        kept.put(joined.room(), chat.topicOf(joined.room()).feed(self.pid(), FORWARD));
+        feeds.get(i).cancel();
       }
     }
-    memberships = List.copyOf(rooms.values());
-    feeds = Map.copyOf(kept);
-    self.sendAll(sessions, new Memberships(memberships));
+    updated.forEach(
+        (room, joined) -> rooms.put(joined, chat.topicOf(room).feed(self.pid(), FORWARD)));
+    memberships = List.copyOf(rooms.keySet());
+    feeds = List.copyOf(rooms.values());
+    self.sendAll(sessions, new Memberships(memberships, written.containsAll(changed)));
+    forgetWrites(changed);
     if (!knowsRooms) {
       knowsRooms = true;
       self.become(this); // Takes up what was postponed.
@@ -127,14 +131,31 @@ final class User implements Behavior<UserMessage> {
   private void save(Context<UserMessage> self, Save save) {
     String room = save.room();
     Position head = save.head();
-    if (head != null && !feeds.containsKey(room) && feeds.size() >= Chat.MAX_ROOMS_OF_USER) {
+    Optional<Position> joinedAt = joinedAt(room);
+    if (head != null && joinedAt.isEmpty() && memberships.size() >= Chat.MAX_ROOMS_OF_USER) {
       save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
       return;
     }
+    if (joinedAt.isPresent() == (head == null)) {
+      written = written.isEmpty() ? new HashSet<>() : written;
+      written.add(room);
+    }
     var rooms = chat.roomsOf(name);
-    Write write =
-        head == null ? rooms.remove(room) : rooms.at(room).add(joinedAt(room).orElse(head));
-    self.onComplete(write.outcome(), outcome -> save.reply().send(answer(save.tag(), outcome)));
+    Write write = head == null ? rooms.remove(room) : rooms.at(room).add(joinedAt.orElse(head));
+    self.onComplete(
+        write.outcome(),
+        outcome -> {
+          if (!(outcome instanceof WriteOutcome.Acknowledged)) {
+            forgetWrites(Set.of(room));
+          }
+          save.reply().send(answer(save.tag(), outcome));
+        });
+  }
+
+  private void forgetWrites(Set<String> rooms) {
+    if (!written.isEmpty() && written.removeAll(rooms) && written.isEmpty()) {
+      written = Set.of();
+    }
   }
 
   private Optional<Position> joinedAt(String room) {

@@ -10,6 +10,7 @@ import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,9 @@ final class SocketClient implements Client {
     return user;
   }
 
-  /** Gives them away, since only one session is ever served. */
   @Override
   public Optional<Map<String, Position>> positions() {
-    var brought = positions;
-    positions = Optional.empty();
-    return brought;
+    return positions;
   }
 
   @Override
@@ -68,6 +66,11 @@ final class SocketClient implements Client {
 
   @Override
   public void onNotice(Notice notice) {
+    if (notice instanceof Notice.SignedIn(var rooms)) {
+      forget(rooms);
+    } else if (notice instanceof Notice.Left(var room)) {
+      forget(List.of(room));
+    }
     outbox.send(Outbound.notice(notice, user, processes.id().name()));
   }
 
@@ -84,6 +87,12 @@ final class SocketClient implements Client {
   @Override
   public void onFailure(Reason reason, boolean restarting) {
     outbox.close(Farewell.SESSION_LOST);
+  }
+
+  /** The session has its own position in these rooms, or needs none. */
+  private void forget(List<String> rooms) {
+    positions.ifPresent(brought -> rooms.forEach(brought::remove));
+    positions = positions.filter(rest -> !rest.isEmpty());
   }
 
   /** Returns false if the session has yet to start. */

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -90,10 +91,44 @@ class ChatTest {
   @Test
   void aMemberWhoseSessionDoesNotKnowItYetIsNotToldThatItIsNotInTheRoom() {
     Person lu = person("lu", "study");
-    // As from a user whose replica of shared state is behind.
-    lu.session().send(new FromUser.Memberships(List.of()));
+    lu.session().send(new FromUser.Memberships(List.of(), true));
 
     assertThat(lu.say("study", "hello")).isEqualTo(new Refused(7, Refusal.UNAVAILABLE));
+  }
+
+  @Test
+  void aReplicaThatIsBehindTakesBackNeitherAJoinNorALeave() {
+    Person host = person("rex", "stay", "gone");
+    Person rae = person("rae", "stay", "gone");
+    List<Membership> both = Membership.listOf(chat.roomsOf("rae").read().join());
+    rae.send(new Request.Leave(1, "gone"));
+    rae.next(Done.class);
+    host.say("gone", "not for outsiders");
+    host.say("stay", "first");
+    assertThat(rae.hearUpTo("first")).containsExactly("first");
+
+    // What the user is told if it changes to such a replica, and when that has caught up.
+    Pid<UserMessage> user = chat.users().get("rae").reach().join();
+    List<Membership> stay = both.stream().filter(each -> each.room().equals("stay")).toList();
+    List<Membership> gone = both.stream().filter(each -> each.room().equals("gone")).toList();
+    user.send(new UserMessage.Stored(gone, Set.of("stay")));
+    host.say("stay", "second");
+    await().during(Duration.ofMillis(300)).until(rae.notices::isEmpty);
+    user.send(new UserMessage.Stored(stay, Set.of("gone")));
+    host.say("stay", "third");
+
+    assertThat(rae.hearUpTo("third")).containsExactly("second", "third");
+    assertThat(rae.notices).isEmpty();
+  }
+
+  @Test
+  void aChangeThatTheUserHasNotMadeItselfTakesEffectToo() {
+    Person sam = person("sam", "old");
+    chat.roomsOf("sam").remove("old").join();
+    assertThat(sam.next(Notice.class)).isEqualTo(new Left("old"));
+    sam.events.clear();
+    chat.enroll("sam", "new").join();
+    await().until(() -> sam.events.stream().anyMatch(Event.Live.class::isInstance));
   }
 
   @Test

@@ -78,6 +78,9 @@ final class Person implements Client {
 
   @Override
   public void onNotice(Notice notice) {
+    if (notice instanceof Notice.Left(var room)) {
+      positions.remove(room);
+    }
     notices.add(notice);
   }
 

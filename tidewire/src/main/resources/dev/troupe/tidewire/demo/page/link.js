@@ -87,8 +87,8 @@ export class Link {
     } while (unsent.length);
   }
 
-  #keepPosition({type, room, rooms, position}) {
-    if (type === "signed_in") this.#positions = new Map([...(this.#positions ?? [])].filter(([name]) => rooms.includes(name)));
+  #keepPosition({type, room, position}) {
+    if (type === "signed_in") this.#positions ??= new Map();
     else if (type === "left") this.#positions?.delete(room);
     else if (room && position) this.#positions.set(room, position);
   }

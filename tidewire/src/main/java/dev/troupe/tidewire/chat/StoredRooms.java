@@ -1,0 +1,73 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.cluster.Cluster;
+import dev.troupe.state.Kind;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
+import dev.troupe.topics.Position;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Each user's rooms in shared state. One replica may lack a change that has just been acknowledged,
+ * or was made beyond a cut. So where a wrong answer would do harm, all of them are asked.
+ */
+record StoredRooms(State state, Cluster cluster) {
+  private static final Kind<SharedSet<Position>, Set<Position>> JOINS = Kind.set(Position.class);
+  private static final int TO_BE_SURE_MILLIS = 1000;
+
+  SharedMap<String, SharedSet<Position>, Set<Position>> of(String user) {
+    return of(user, state);
+  }
+
+  /** Whether every replica says that the user is not in the room. */
+  CompletableFuture<Boolean> isSurelyOutside(String user, String room) {
+    Stream<String> homes = state.homes(key(user)).stream();
+    return all(homes.map(
+            home ->
+                of(user, state.replica(home))
+                    .at(room)
+                    .read()
+                    .handle((joins, _) -> joins != null && joins.isEmpty())))
+        .completeOnTimeout(false, TO_BE_SURE_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether no replica contradicts this list. One that cannot be read has no say. */
+  CompletableFuture<Boolean> agreeWith(String user, List<Membership> claimed) {
+    Set<Membership> expected = Set.copyOf(claimed);
+    Stream<String> homes = state.homes(key(user)).stream().filter(this::isInReach);
+    return all(
+        homes.map(
+            home ->
+                of(user, state.replica(home))
+                    .read()
+                    .handle(
+                        (rooms, _) ->
+                            rooms == null
+                                || expected.equals(Set.copyOf(Membership.listOf(rooms))))));
+  }
+
+  private boolean isInReach(String node) {
+    return Stream.concat(Stream.of(cluster.self()), cluster.reachable().stream())
+        .anyMatch(member -> member.name().equals(node));
+  }
+
+  private static CompletableFuture<Boolean> all(Stream<CompletableFuture<Boolean>> answers) {
+    return answers
+        .reduce((one, other) -> one.thenCombine(other, Boolean::logicalAnd))
+        .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  private static SharedMap<String, SharedSet<Position>, Set<Position>> of(
+      String user, State replica) {
+    return replica.map(key(user), String.class, JOINS);
+  }
+
+  private static String key(String user) {
+    return "rooms/" + user;
+  }
+}
