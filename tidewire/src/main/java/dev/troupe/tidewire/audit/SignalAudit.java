@@ -31,6 +31,8 @@ final class SignalAudit {
   /** For each kill of the room's first node, when the first displaced client was live again. */
   private final Map<Fault, Double> firstBack = new HashMap<>();
 
+  private final Map<Integer, Boolean> takesAllMembers = new HashMap<>();
+
   SignalAudit(
       World world, Hosting hosting, long skew, Explanations explanations, Findings findings) {
     this.world = world;
@@ -109,7 +111,9 @@ final class SignalAudit {
       if (hosting.displaces(displaced.user(), move)) {
         Fault fault = hosting.moves().get(move).fault();
         findings.atLeast(fault, Timing.SESSIONS_BACK, back - fault.at());
-        if (fault instanceof Event.Kill && hasLostAllMembers(displaced.room(), move)) {
+        if (fault instanceof Event.Kill
+            && takesAllMembers.computeIfAbsent(
+                move, it -> hasLostAllMembers(displaced.room(), it))) {
           firstBack.merge(fault, back - fault.at(), Math::min);
         }
         return;
