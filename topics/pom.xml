@@ -47,6 +47,11 @@
           <execution>
             <id>simulation</id>
             <phase>package</phase>
+            <configuration>
+              <includes combine.children="append">
+                <include>models/**</include>
+              </includes>
+            </configuration>
           </execution>
         </executions>
       </plugin>

@@ -41,6 +41,12 @@
       <type>test-jar</type>
     </dependency>
     <dependency>
+      <groupId>dev.troupe</groupId>
+      <artifactId>topics</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

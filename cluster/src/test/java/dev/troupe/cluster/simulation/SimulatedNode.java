@@ -6,6 +6,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.protocol.Protocol;
 import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
@@ -30,6 +31,7 @@ public final class SimulatedNode implements Hosts {
   private final Disk disk;
   private final SimulatedThread application;
   private final Map<Class<?>, Object> parts = new HashMap<>();
+  long bytesSent;
   private @Nullable View view;
   private boolean running = true;
   private long stillSince;
@@ -96,6 +98,16 @@ public final class SimulatedNode implements Hosts {
   /** Its name and incarnation. */
   public NodeId id() {
     return member.id();
+  }
+
+  /** Its streams to other nodes. */
+  public Streams streams() {
+    return tcp.switchboard;
+  }
+
+  /** How much it has written to its connections. */
+  public long bytesSent() {
+    return bytesSent;
   }
 
   /** Its machine's small files. */

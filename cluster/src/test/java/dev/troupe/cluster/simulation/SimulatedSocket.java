@@ -76,6 +76,7 @@ final class SimulatedSocket implements Connection {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
+    node.bytesSent += length;
     unflushed.write(bytes, offset, length);
   }
 

@@ -17,6 +17,7 @@ import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
 import dev.troupe.state.simulation.ZonesScenario;
+import dev.troupe.topics.simulation.TopicsScenario;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,7 @@ final class Scenarios {
         simulation -> new StackScenario(simulation, List.of(new Handovers(simulation))));
     all.put("node", NodeScenario::new);
     all.put("entity-writes", EntityWritesScenario::new);
+    all.put("topics", TopicsScenario::new);
     return all;
   }
 }

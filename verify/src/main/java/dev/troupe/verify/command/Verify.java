@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       Faults.class,
       Simulate.class,
+      SearchModel.class,
       DrillNames.class,
       CheckState.class,
       Flood.class,

@@ -9,21 +9,23 @@ import java.util.List;
  * One fault at a time, each for most of a minute. Random faults come so fast that they nearly
  * always excuse a loss; under these, the rest of the cluster has time to recover and must work.
  */
-final class LastingFaults {
+public final class LastingFaults {
   private final Simulation simulation;
   private Runnable repair = () -> {};
   private boolean ended;
 
-  LastingFaults(Simulation simulation) {
+  /** For one simulation. */
+  public LastingFaults(Simulation simulation) {
     this.simulation = simulation;
   }
 
-  void start() {
+  /** Draws the first fault in a few seconds. */
+  public void start() {
     simulation.after(seconds(2, 10), this::strike);
   }
 
   /** Repairs the present fault, and draws no more. */
-  void end() {
+  public void end() {
     ended = true;
     repair();
   }

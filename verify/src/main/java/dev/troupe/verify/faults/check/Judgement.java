@@ -34,6 +34,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             disasters.judgeFloods(),
             disasters.judgeLongCuts(weather),
             new ChatCheck(history).judge(),
+            new TopicCheck(history, circumstances, weather).judge(),
             new KeptCheck(history, circumstances).judge(),
             new JobCheck(history, circumstances).judge(),
             new VigilCheck(history, circumstances).judge(),

@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
     description = "Loads real nodes, inflicts faults, and checks what clients saw.",
     subcommands = {RunNode.class, RunClients.class, Judge.class})
 public final class Faults implements Callable<Integer> {
-  static final String BASIC = "Leaves out registers, flags, maps and users that keep moving.";
+  static final String BASIC =
+      "Leaves out registers, flags, maps, topics and users that keep moving.";
 
   @Option(names = "--seed", description = "Draws the faults. Default: any.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000);

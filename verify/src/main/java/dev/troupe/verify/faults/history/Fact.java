@@ -209,6 +209,40 @@ public sealed interface Fact {
    */
   record Supervised(long trial, int starts, boolean escalated, int orphans) implements Fact {}
 
+  /** A request to publish is about to be made. The key is 0 if it has none. */
+  record Submitting(long post, String topic, long key) implements Fact {}
+
+  /** It is {@code Accepted} or a {@code Repeat}, with a position; or it has another receipt. */
+  record Receipted(long post, String receipt, String position) implements Fact {}
+
+  /** A topic's entity has published a post. */
+  record Publishing(long post, String position) implements Fact {}
+
+  /** A topic's entity has stopped on this node. */
+  record StoppedPublishing(String topic) implements Fact {}
+
+  /** What one subscriber of one topic did and heard. An absent position is empty. */
+  sealed interface Subscription extends Fact {
+    /** Unique in the run. */
+    long subscriber();
+  }
+
+  /**
+   * It is about to subscribe, in a way that is {@code direct}, {@code slow} or {@code forwarded}.
+   */
+  record Subscribing(
+      long subscriber, String topic, String way, String after, boolean forged, String limit)
+      implements Subscription {}
+
+  /**
+   * It got an event: {@code Published}, with a post; {@code Live}, {@code Suspended} or a gap's
+   * cause.
+   */
+  record Told(long subscriber, String event, String position, long post) implements Subscription {}
+
+  /** Its process has ended. */
+  record Unsubscribed(long subscriber, String reason) implements Subscription {}
+
   /** A user of the chat was handed from this node to another. */
   record UserMoved() implements Fact {}
 

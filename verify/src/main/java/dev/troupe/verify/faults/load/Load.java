@@ -4,7 +4,8 @@ package dev.troupe.verify.faults.load;
  * How much the clients of a run do.
  *
  * @param slowdown divides their rates
- * @param basic leaves out registers, flags, maps, and the users and entities that keep moving
+ * @param basic leaves out registers, flags, maps, topics, and the users and entities that keep
+ *     moving
  */
 public record Load(int slowdown, boolean basic) {
   /** What this machine's cores can bear. Undivided it takes a core a node, or 0.8 if basic. */

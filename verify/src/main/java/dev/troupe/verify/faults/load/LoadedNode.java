@@ -80,6 +80,7 @@ public final class LoadedNode {
       new Values(node, recorder).start(working, watching);
       new Jobs(node, recorder).start(working);
       new EntityWrites(node, recorder).start(working, watching);
+      new Broadcasts(node, recorder).start(working);
       Moves.watch(node, server.chat(), recorder, watching);
     }
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));

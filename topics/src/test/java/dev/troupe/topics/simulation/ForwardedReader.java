@@ -1,0 +1,78 @@
+package dev.troupe.topics.simulation;
+
+import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Update;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A process that reads what a {@link Forwarder} passes on, as a chat's session does. When it loses
+ * that, it follows any other of its topic. Updates from the old one may go on arriving.
+ */
+public final class ForwardedReader extends Subscriber {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
+
+  /** What it is sent. */
+  sealed interface Message {}
+
+  /** From a forwarder, or from its own fetch. */
+  record Updated(Update<Post> update) implements Message {}
+
+  /** From its timer. */
+  record FindForwarder() implements Message {}
+
+  ForwardedReader(TopicCluster cluster, TopicName topic, SimulatedNode node, From from) {
+    super(cluster, topic, node, from, true);
+    spawn(new Following(), null);
+  }
+
+  private final class Following implements Behavior<Message> {
+    private @Nullable Reader<Post> reader;
+
+    @Override
+    public void onStart(Context<Message> self) {
+      TopicName topic = reading.topic.name;
+      reader = TopicsNode.of(reading.node).kind(topic.kind()).reader(self.pid(), Updated::new);
+      reader.add(topic.id(), reading.from);
+      self.continueWith(new FindForwarder());
+    }
+
+    @Override
+    public void onMessage(Context<Message> self, Message message) throws Exception {
+      switch (message) {
+        case Updated(var update) ->
+            Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
+        case FindForwarder _ -> findForwarder(self);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Message> self, Down down) throws Exception {
+      cluster.simulation().count("forwarders lost by a reader");
+      Objects.requireNonNull(reader).suspendAll(down.reason(), ForwardedReader.this::onEvent);
+      reading.onNewForwarder(null);
+      self.sendAfter(BETWEEN_TRIES, new FindForwarder());
+    }
+
+    private void findForwarder(Context<Message> self) {
+      List<Forwarder> forwarders = cluster.forwarders(reading.topic.name);
+      if (forwarders.isEmpty()) {
+        reading.onNewForwarder(null);
+        self.sendAfter(BETWEEN_TRIES, new FindForwarder());
+        return;
+      }
+      Forwarder forwarder = cluster.simulation().pick(forwarders);
+      reading.onNewForwarder(forwarder.node);
+      var pid = TopicsNode.of(reading.node).pidOf(forwarder.pid);
+      self.monitor(pid);
+      pid.send(new Forwarder.Follow(self.pid()));
+    }
+  }
+}

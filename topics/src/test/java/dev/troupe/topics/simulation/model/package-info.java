@@ -1,0 +1,2 @@
+/** Exhaustive searches of the model of topics, {@code models/topics.pml}, with Spin. */
+package dev.troupe.topics.simulation.model;
