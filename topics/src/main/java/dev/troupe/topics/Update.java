@@ -28,7 +28,8 @@ public sealed interface Update<E>
    *
    * @param asked the position that the reader had
    * @param after the position before the first message
-   * @param head the offset of the owner's newest message
+   * @param head the offset of the owner's newest message, or {@link Long#MAX_VALUE} if that is not
+   *     known
    * @param messages each is {@link Event.Published} or {@link Unreadable}
    */
   record Page<E>(String topic, Position asked, Position after, long head, List<Update<E>> messages)

@@ -31,7 +31,8 @@ final class Attachments {
 
   private static final Attachment[] NONE = {};
 
-  private Attachment[] all = NONE;
+  /** Never changed in place, since {@link #areMostlyPaused} reads it without the lock. */
+  private volatile Attachment[] all = NONE;
 
   /** The caller must not change the array. Later changes here do not change it either. */
   Attachment[] all() {
@@ -57,9 +58,11 @@ final class Attachments {
       return known;
     }
     removeIf(earlier -> earlier.link == link);
-    all = Arrays.copyOf(all, all.length + 1);
-    all[all.length - 1] = new Attachment(link, number);
-    return all[all.length - 1];
+    var added = new Attachment(link, number);
+    Attachment[] longer = Arrays.copyOf(all, all.length + 1);
+    longer[longer.length - 1] = added;
+    all = longer;
+    return added;
   }
 
   /** Returns whether any was removed. */

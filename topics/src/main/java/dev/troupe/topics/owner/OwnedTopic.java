@@ -152,7 +152,11 @@ public final class OwnedTopic implements Resource {
         () ->
             isSealed || surroundings.clock().now() - heldSince < SETTLES_WITHIN
                 ? null
-                : Arrays.stream(attachments.all()).map(each -> each.link.node()).toList());
+                : Arrays.stream(attachments.all())
+                    .map(each -> each.link)
+                    .filter(Link::isOpen)
+                    .map(Link::node)
+                    .toList());
   }
 
   /** Forgets the nodes that are out of reach and the messages that have gone. */

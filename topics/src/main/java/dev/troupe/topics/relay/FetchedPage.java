@@ -17,7 +17,7 @@ final class FetchedPage {
   private final NodeId owner;
   private final Position after;
   private final long head;
-  private final List<Entry> entries = new ArrayList<>();
+  private final List<Entry> entries;
   private final int weight;
   private volatile @Nullable List<Update<Object>> opened;
 
@@ -27,12 +27,28 @@ final class FetchedPage {
     this.owner = owner;
     after = page.after();
     head = page.head();
+    entries = new ArrayList<>();
     for (Bytes message : page.messages()) {
       entries.add(
           new Entry(
               new Position(after.epoch(), after.offset() + 1 + entries.size()), message.toArray()));
     }
     weight = Delivery.NOTICE_BYTES + entries.stream().mapToInt(Entry::weight).sum();
+  }
+
+  private FetchedPage(FetchedPage page, long head) {
+    kind = page.kind;
+    topic = page.topic;
+    owner = page.owner;
+    after = page.after;
+    this.head = head;
+    entries = page.entries;
+    weight = page.weight;
+  }
+
+  /** The same messages, with a head that no reader reaches. */
+  FetchedPage withoutHead() {
+    return new FetchedPage(this, Long.MAX_VALUE);
   }
 
   NodeId owner() {

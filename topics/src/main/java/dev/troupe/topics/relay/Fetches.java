@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Who waits for a page at one relay, by position. One fetch is open at a time, so the owner's work
  * follows the nodes and not the readers. A reader has one place here at most.
  *
- * <p>A page goes to those for whom its fetch left, and to all whose next message it holds. It goes
- * to nobody else: what it says about the epoch and the head may be older than a later reader's
- * position.
+ * <p>A page goes to those for whom its fetch left. What it says about the epoch and the head may be
+ * older than what a later reader has heard from its feed. So a later reader gets it only if it
+ * holds that reader's next message, and then without the head, so that the reader fetches again.
  */
 final class Fetches {
   /** One waiter that a page is for. */
-  record Served(Position asked, PageWaiter waiter) {}
+  record Served(Position asked, PageWaiter waiter, FetchedPage page) {}
 
   /** The longest wait first. */
   private final SequencedMap<Position, List<PageWaiter>> waiting = new LinkedHashMap<>();
@@ -54,13 +54,14 @@ final class Fetches {
   List<Served> takeServedBy(FetchedPage page) {
     var served = new ArrayList<Served>();
     if (open != null) {
-      addAll(open.getKey(), open.getValue(), served);
+      addAll(open.getKey(), open.getValue(), page, served);
       open = null;
     }
+    FetchedPage shared = page.withoutHead();
     for (int index = 0; index < page.entries().size() && !waiting.isEmpty(); index++) {
       var before = new Position(page.after().epoch(), page.after().offset() + index);
       if (waiting.remove(before) instanceof List<PageWaiter> waiters) {
-        addAll(before, waiters, served);
+        addAll(before, waiters, shared, served);
       }
     }
     return served;
@@ -76,7 +77,8 @@ final class Fetches {
     waiting.values().removeIf(List::isEmpty);
   }
 
-  private static void addAll(Position asked, List<PageWaiter> waiters, List<Served> served) {
-    waiters.forEach(waiter -> served.add(new Served(asked, waiter)));
+  private static void addAll(
+      Position asked, List<PageWaiter> waiters, FetchedPage page, List<Served> served) {
+    waiters.forEach(waiter -> served.add(new Served(asked, waiter, page)));
   }
 }

@@ -193,7 +193,8 @@ final class Relay extends Upstream {
     if (fetches != null) {
       var page = new FetchedPage(kind, id, Objects.requireNonNull(link()).node(), answer);
       List<Fetches.Served> served = fetches.takeServedBy(page);
-      inSlices(served, (each, delivery) -> each.waiter().onPage(each.asked(), page, delivery));
+      inSlices(
+          served, (each, delivery) -> each.waiter().onPage(each.asked(), each.page(), delivery));
       sendFetch();
     }
   }

@@ -58,6 +58,11 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     if (answer instanceof Answer.Listed(Subscribers subscribers)) {
       return subscribers;
     }
+    Link link = links.to(node);
+    if (link == null || !link.isOpen()) {
+      // Most likely it has died, which must not make every topic's list unavailable.
+      return new Subscribers(0, List.of());
+    }
     throw new TopicUnavailableException(
         "Node %s has not said who subscribes to topic %s; try again".formatted(node.name(), topic));
   }
