@@ -12,11 +12,17 @@ import java.util.Set;
  * offsets begin at the time of day, so they compare across epochs too.
  */
 record Membership(String room, Position joinedAt) {
-  /** Joins that did not know of each other have each stored a position. The first counts. */
+  static final Comparator<Position> IN_TIME = Comparator.comparingLong(Position::offset);
+
+  /** All members on a node share one copy of the name. */
+  Membership {
+    room = room.intern();
+  }
+
+  /** Each join since the last leave has stored a position. The first counts. */
   static List<Membership> listOf(Map<String, Set<Position>> joinsByRoom) {
-    Comparator<Position> inTime = Comparator.comparingLong(Position::offset);
     return joinsByRoom.entrySet().stream()
-        .map(room -> new Membership(room.getKey(), Collections.min(room.getValue(), inTime)))
+        .map(room -> new Membership(room.getKey(), Collections.min(room.getValue(), IN_TIME)))
         .toList();
   }
 

@@ -25,7 +25,6 @@ import dev.troupe.topics.Update;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -131,38 +130,45 @@ final class User implements Behavior<UserMessage> {
   private void save(Context<UserMessage> self, Save save) {
     String room = save.room();
     Position head = save.head();
-    Optional<Position> joinedAt = joinedAt(room);
-    if (head != null && joinedAt.isEmpty() && memberships.size() >= Chat.MAX_ROOMS_OF_USER) {
+    boolean isMember = memberships.stream().anyMatch(each -> each.room().equals(room));
+    if (head != null && !isMember && memberships.size() >= Chat.MAX_ROOMS_OF_USER) {
       save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
       return;
     }
-    if (joinedAt.isPresent() == (head == null)) {
+    if (isMember == (head == null)) {
       written = written.isEmpty() ? new HashSet<>() : written;
       written.add(room);
     }
     var rooms = chat.roomsOf(name);
-    Write write = head == null ? rooms.remove(room) : rooms.at(room).add(joinedAt.orElse(head));
+    Write write = head == null ? rooms.remove(room) : rooms.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             forgetWrites(Set.of(room));
+          } else if (isMember && head != null) {
+            self.onComplete(rooms.at(room).read(), joins -> prune(room, joins, head), _ -> {});
           }
           save.reply().send(answer(save.tag(), outcome));
         });
+  }
+
+  /**
+   * A repeated join has stored its own position, since a leave that is in doubt may yet remove the
+   * first. Those in between are of no more use.
+   */
+  private void prune(String room, Set<Position> joins, Position latest) {
+    joins.stream()
+        .filter(join -> join.offset() < latest.offset())
+        .sorted(Membership.IN_TIME)
+        .skip(1)
+        .forEach(chat.roomsOf(name).at(room)::remove);
   }
 
   private void forgetWrites(Set<String> rooms) {
     if (!written.isEmpty() && written.removeAll(rooms) && written.isEmpty()) {
       written = Set.of();
     }
-  }
-
-  private Optional<Position> joinedAt(String room) {
-    return memberships.stream()
-        .filter(each -> each.room().equals(room))
-        .findAny()
-        .map(Membership::joinedAt);
   }
 
   private static Answer answer(long tag, WriteOutcome outcome) {

@@ -221,6 +221,36 @@ class ChatTest {
   }
 
   @Test
+  void aJoinThatFollowsAnUnconfirmedLeaveDoesNotGoBackToTheFirstJoin() {
+    Person tom = person("tom", "yard");
+    Position head = ((Accepted) tom.say("yard", "once")).position();
+    Pid<UserMessage> user = chat.users().get("tom").reach().join();
+
+    // The user gets the join before shared state has shown it the leave.
+    var _ = user.<Answer>ask(reply -> new UserMessage.Save(1, "yard", null, reply), PATIENCE);
+    user.<Answer>ask(reply -> new UserMessage.Save(2, "yard", head, reply), PATIENCE).join();
+
+    assertThat(chat.roomsOf("tom").at("yard").read().join()).containsExactly(head);
+  }
+
+  @Test
+  void joiningAgainAndAgainStoresNoMoreAndMore() {
+    Person uma = person("uma", "wing");
+    Position first = chat.roomsOf("uma").at("wing").read().join().iterator().next();
+    for (int i = 0; i < 10; i++) {
+      uma.say("wing", "post " + i);
+      uma.send(new Request.Join(i, "wing"));
+      assertThat(uma.next(Notice.class)).isEqualTo(new Done(i));
+    }
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(chat.roomsOf("uma").at("wing").read().join())
+                    .hasSize(2)
+                    .contains(first));
+  }
+
+  @Test
   void aLeaveDoesNotOvertakeASlowJoin() {
     Person oz = person("oz");
     var permission = new CompletableFuture<Boolean>();
