@@ -34,7 +34,11 @@ A client's state in a room grew from 24 to 32 bytes, for the epoch and for the t
 
 - **The operator says so.** But a search for capacity does not know beforehand.
 - **A slow second nearby**, as before. That is the trouble excusing itself.
-- **Most seconds before the first event are slow, or the cores are nearly full.** This is a property of the rate, and no stall or storm can produce it. We chose it.
+- **In most seconds before the first event the cores are nearly full, or a node uses a whole core and is slow.** This is a property of the rate, and no stall
+  or later storm can produce it. We chose it.
+
+Our first version asked only for slow seconds. But posts wait while their client signs in, so slow sign-ins would have made those seconds, and excused
+themselves. Now only an event excuses a slow sign-in.
 
 Its weakness is that a machine which is busy with other work also counts as above capacity. The report says when the audit took that view.
 

@@ -135,13 +135,16 @@ public final class Audit {
     members.check();
   }
 
-  /** Nothing is promised before a room is live, so a system must not put that off. */
+  /**
+   * Nothing is promised before a room is live, so a system must not put that off. Overload is no
+   * excuse: posts wait for slow sign-ins, which would make the run look overloaded.
+   */
   private void check(SlowSignIn signIn) {
     if (signIn.to() - signIn.from() > LONGEST_SIGN_IN_MICROS
-        && !explanations.explainsBacklog(signIn.seat(), signIn.from() / 1e6)
-        && !explanations.explainsBacklog(
+        && !explanations.anEventExplainsBacklog(signIn.seat(), signIn.from() / 1e6)
+        && !explanations.anEventExplainsBacklog(
             signIn.seat(), (signIn.from() + LONGEST_SIGN_IN_MICROS) / 1e6)) {
-      findings.violation("No event or overload explains a sign-in of over 5 s", signIn);
+      findings.violation("No event explains a sign-in of over 5 s", signIn);
     }
   }
 

@@ -74,20 +74,29 @@ public final class Explanations {
     };
   }
 
-  /** Whether there is a reason for work to pile up: an overflow, a refusal or a slow sign-in. */
+  /**
+   * Whether there is a reason for work to pile up, as an overflow or a refusal shows that it has.
+   */
   boolean explainsBacklog(Seat seat, double time) {
+    return circumstances.aboveCapacity() || anEventExplainsBacklog(seat, time);
+  }
+
+  boolean anEventExplainsBacklog(Seat seat, double time) {
     return seat.slow()
-        || isOverloaded(time)
+        || isLoadAdded(time)
         || isCrashing(time, seat)
         || world.workload().events(Fault.class).stream().anyMatch(fault -> isFelt(fault, time));
   }
 
   /** Whether the rate is above capacity, or an event adds to it. Slowness itself does not count. */
   boolean isOverloaded(double time) {
-    return circumstances.aboveCapacity()
-        || world.workload().events().stream()
-            .filter(event -> event instanceof Event.Surge || event instanceof Event.HotRoom)
-            .anyMatch(event -> time + skew >= event.at() && time < Impact.feltUntil(event));
+    return circumstances.aboveCapacity() || isLoadAdded(time);
+  }
+
+  private boolean isLoadAdded(double time) {
+    return world.workload().events().stream()
+        .filter(event -> event instanceof Event.Surge || event instanceof Event.HotRoom)
+        .anyMatch(event -> time + skew >= event.at() && time < Impact.feltUntil(event));
   }
 
   /** Whether no event is felt, and the rate is within capacity. */

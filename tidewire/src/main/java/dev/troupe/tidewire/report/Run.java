@@ -116,14 +116,16 @@ final class Run {
   private boolean isAboveCapacityInCalm() {
     int until = (int) workload.calmUntil();
     Collection<Totals> calm = bySecond.subMap(Math.min(0, until - 3), until).values();
-    long strained =
-        calm.stream()
-            .filter(
-                second ->
-                    second.mostBusy() >= SATURATED
-                        || Totals.millis(second.timed(), 99) > CAPACITY_P99_MILLIS)
-            .count();
+    long strained = calm.stream().filter(Run::isStrained).count();
     return strained * 2 > calm.size();
+  }
+
+  /**
+   * One thread can be the limit while other cores idle, but not on a node that uses less than one.
+   */
+  private static boolean isStrained(Totals second) {
+    return second.mostBusy() >= SATURATED
+        || (second.mostCores() >= 1 && Totals.millis(second.timed(), 99) > CAPACITY_P99_MILLIS);
   }
 
   private static Set<Integer> nodes(Stream<NodeResults> starts) {

@@ -38,6 +38,7 @@ public final class Totals {
   private long setbacks;
   private long overflows;
   private double mostBusy;
+  private double mostCores;
   private double cpuSeconds;
   private double residentMb;
   private double heapMb;
@@ -54,6 +55,7 @@ public final class Totals {
     replayed += sample.replayed();
     setbacks += sample.setbacks();
     overflows += sample.overflows();
+    mostCores = Math.max(mostCores, sample.usage().cpuSeconds());
     mostBusy = Math.max(mostBusy, sample.usage().busyShare());
     cpuSeconds += sample.usage().cpuSeconds();
     residentMb += sample.usage().residentMb();
@@ -137,6 +139,10 @@ public final class Totals {
   /** The share of their time for which the busiest node's cores were busy. */
   double mostBusy() {
     return mostBusy;
+  }
+
+  double mostCores() {
+    return mostCores;
   }
 
   double cores() {

@@ -48,6 +48,32 @@ class FiguresTest {
   }
 
   @Test
+  void overloadDoesNotExcuseASlowSignIn() throws IOException {
+    Story story = strained(0.95);
+    story.reconnect();
+    story.at(50);
+    story.live();
+
+    JsonNode violations = story.report(folder).json().path("violations");
+
+    assertThat(violations).singleElement().asString().contains("a sign-in of over 5 s");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, false", "0.3, true"})
+  void slowDeliveriesOnIdleNodesAreNotOverload(double busyShare, boolean above) throws IOException {
+    Story story = new Story("");
+    for (int second = 0; second < 10; second++) {
+      deliverLate(story, second, 0.5);
+      story.sample(second, busyShare, 0);
+    }
+
+    JsonNode report = story.report(folder).json();
+
+    assertThat(report.path("above_capacity_in_calm").booleanValue()).isEqualTo(above);
+  }
+
+  @Test
   void aSeriesWithoutDeliveriesIsNullAndMeetsNoTarget() throws IOException {
     JsonNode report = served("").report(folder).json();
 

@@ -203,7 +203,7 @@ final class Story {
             0,
             0,
             overflows,
-            new Result.Usage(1, busyShare, 100, 50),
+            new Result.Usage(4 * busyShare, busyShare, 100, 50),
             witness.breaks().totals(),
             new Result.StateTotals(0, 0, 0)));
   }
