@@ -31,6 +31,11 @@ final class LastSends {
     return over;
   }
 
+  /** Whether this name has been found to have no running holder, so the end does not wait for it. */
+  boolean isNotAwaited(String name) {
+    return awaited != null && !awaited.contains(name);
+  }
+
   /** Call this after every change, whenever all that waits is in lobbies. */
   void advance() {
     if (awaited == null) {

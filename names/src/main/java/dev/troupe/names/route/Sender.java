@@ -169,7 +169,7 @@ final class Sender implements Attachment, Sequencer {
         () -> {
           leaveLobby(send);
           SendQueue queue = order.queueOf(send);
-          if (dead) {
+          if (dead && !(ending instanceof LastSends last && last.isNotAwaited(send.name))) {
             discard(send);
           }
           while (isFirstOutOfLobby(queue) && goes(queue, binding.holder)) {}
