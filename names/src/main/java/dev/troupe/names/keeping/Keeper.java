@@ -107,6 +107,11 @@ public final class Keeper {
     switch (question) {
       case Question.Summon(String name, Purpose purpose) ->
           summon(name, new Ward.Summons(asker, purpose));
+      case Question.Hurry(String name) -> {
+        if (directory.get(name) instanceof Ward ward) {
+          ward.onNeededBy(asker.node());
+        }
+      }
       case Question.Dismiss(String name) -> dismiss(name, asker);
       case Question.Move(String name, String heir) -> move(name, heir, asker);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);

@@ -65,6 +65,14 @@ public final class Seeker {
         then);
   }
 
+  /** See {@link Question.Hurry}. It is tried once, since it only saves time. */
+  public void hurry(String name) {
+    directory.lookUp(
+        name,
+        false,
+        found -> found.host().ifPresent(node -> site.tell(node, new Question.Hurry(name))));
+  }
+
   /** Starts a kept process unless it runs, and reports it once its id is on disk. */
   public void start(String name, Placement placement, Consumer<Sighting> then) {
     Quest.start(

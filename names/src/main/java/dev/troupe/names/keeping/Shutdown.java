@@ -3,10 +3,13 @@ package dev.troupe.names.keeping;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.names.Kept;
 import dev.troupe.names.site.Site;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
  * each other are moved at once. So if the process gets no further, waiting messages are let in, and
- * a new round begins. But those may bring new work, so two rounds in three let in only the senders
- * that are finishing too, or have a reply stuck behind their messages. All are also let in before
- * they would have waited too long.
+ * a new round begins. But those may bring new work, so two times in three it lets in only the
+ * senders that are finishing too, or have a reply stuck behind their messages. All are also let in
+ * before they would have waited too long. Such a sender need not wait for the process to get stuck:
+ * its node asks for a hurry, and it is let in at once.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
  * out of reach. Those are then dropped, and it ends with {@link Kept#UNFINISHED}.
@@ -32,7 +36,8 @@ final class Shutdown {
   private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
 
   private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
-  private static final int ROUNDS_PER_FULL_ADMISSION = 3;
+  private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);
+  private static final int STALLS_PER_FULL_ADMISSION = 3;
 
   /** From the end of its time until it is killed. */
   static final Duration FOR_STOP_HOOK = Duration.ofSeconds(5);
@@ -50,12 +55,22 @@ final class Shutdown {
   /** No sender that is waiting now was waiting then. */
   private long noneWaitedAt;
 
-  private int rounds;
-  private int leastWorkLeft;
+  /** Whether senders that were not let in may be on their way to ask again. */
+  private boolean turnedAway;
+
+  /** The nodes that have asked it to hurry since the last admission. */
+  private final Set<NodeId> needing = new HashSet<>(0);
+
+  /** Null while the senders are being recalled. */
+  private @Nullable StopRequest request;
+
+  private int stalls;
+  private int leastWorkLeft = StopRequest.IN_MAILBOX;
   private boolean recalled;
   private boolean cancelled;
   private boolean wasEnding;
   private Host.@Nullable Scheduled timer;
+  private Host.@Nullable Scheduled neededTimer;
 
   /** Null until its time has run out. */
   private Host.@Nullable Scheduled killer;
@@ -89,10 +104,17 @@ final class Shutdown {
     cancelTimers();
   }
 
+  /** See {@link dev.troupe.names.wire.Question.Hurry}. */
+  void onNeededBy(NodeId node) {
+    needing.add(node);
+    if (neededTimer == null) {
+      checkNeed();
+    }
+  }
+
   private void beginRound() {
     recalled = false;
-    rounds++;
-    leastWorkLeft = StopRequest.IN_MAILBOX;
+    request = null;
     ward.keeper.directory.recall(ward, this::onRecalled);
   }
 
@@ -104,26 +126,32 @@ final class Shutdown {
     }
     if (worker == null) {
       then.run();
-    } else {
-      StopRequest request = worker.stopWhenFinished(reason);
-      request.submit();
-      checkLater(worker, request);
+      return;
+    }
+    request = worker.stopWhenFinished(reason);
+    request.submit();
+    if (timer == null) {
+      checkLater(worker);
     }
   }
 
   /** At random times, so that of two processes that wait for each other, one gives way first. */
-  private void checkLater(Worker worker, StopRequest request) {
-    long delay = site.random().nextLong(betweenChecks / 2, betweenChecks);
+  private void checkLater(Worker worker) {
+    long longest = request == null ? FIRST_CHECK : betweenChecks;
+    long delay = site.random().nextLong(longest / 2, longest);
     long left = Math.max(FIRST_CHECK, allowance - (site.now() - began));
-    timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker, request));
+    timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker));
   }
 
-  private void check(Worker worker, StopRequest request) {
-    long now = site.now();
-    if (!ward.hasWaitingSenders()) {
-      noneWaitedAt = now;
+  private void check(Worker worker) {
+    if (!ward.hasWaitingSenders() && !turnedAway) {
+      noneWaitedAt = site.now();
     }
-    if (now - began >= allowance && killer == null) {
+    if (request == null) {
+      checkLater(worker);
+      return;
+    }
+    if (site.now() - began >= allowance) {
       worker.stopAfterBacklog(Kept.UNFINISHED);
       killer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
     }
@@ -143,18 +171,41 @@ final class Shutdown {
     }
     boolean overdue = isOverdueAfter(betweenChecks);
     if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
-      boolean all = overdue || rounds % ROUNDS_PER_FULL_ADMISSION == 0;
-      noneWaitedAt = all ? now : noneWaitedAt;
-      ward.admitWaitingSenders(all);
-      beginRound();
+      leastWorkLeft = StopRequest.IN_MAILBOX;
+      timer = null;
+      admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
     } else {
-      checkLater(worker, request);
+      checkLater(worker);
     }
+  }
+
+  /** A process that has no work left lets nobody in, since its successor is about to. */
+  private void checkNeed() {
+    neededTimer = null;
+    if (needing.isEmpty() || killer != null || cancelled || ward.worker() == null) {
+      return;
+    }
+    if (request != null
+        && request.workLeft() != StopRequest.IN_MAILBOX
+        && ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
+        && request.withdraw()) {
+      admit(false);
+    } else {
+      neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
+    }
+  }
+
+  private void admit(boolean all) {
+    needing.clear();
+    turnedAway = !all;
+    noneWaitedAt = all ? site.now() : noneWaitedAt;
+    ward.admitWaitingSenders(all);
+    beginRound();
   }
 
   /** A process that takes no messages and is not dead yet is waiting for its last sends. */
   private void checkEnding(Worker worker) {
-    if (!ward.hasWaitingSenders()) {
+    if (!ward.hasWaitingSenders() && wasEnding) {
       noneWaitedAt = site.now();
     } else if (wasEnding && isOverdueAfter(0)) {
       worker.evict(Kept.UNFINISHED);

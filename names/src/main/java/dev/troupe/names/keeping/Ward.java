@@ -231,6 +231,12 @@ final class Ward extends Enrolment {
     }
   }
 
+  void onNeededBy(NodeId node) {
+    if (phase instanceof Departure departure) {
+      departure.shutdown().onNeededBy(node);
+    }
+  }
+
   boolean hasWaitingSenders() {
     return !waitingSenders().isEmpty();
   }

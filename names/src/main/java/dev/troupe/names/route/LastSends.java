@@ -31,7 +31,9 @@ final class LastSends {
     return over;
   }
 
-  /** Whether this name has been found to have no running holder, so the end does not wait for it. */
+  /**
+   * Whether this name has been found to have no running holder, so the end does not wait for it.
+   */
   boolean isNotAwaited(String name) {
     return awaited != null && !awaited.contains(name);
   }

@@ -48,6 +48,7 @@ final class Lobby implements Slot {
   private final ArrayDeque<Parcel> later = new ArrayDeque<>(1);
   private final List<Wait> heldBack = new ArrayList<>(0);
   private boolean searching;
+  private boolean hurried;
   private boolean hasHadMessage;
   private boolean closed;
   private @Nullable Alarm expiry;
@@ -81,6 +82,7 @@ final class Lobby implements Slot {
     later.add(parcel);
     expireAt(parcel.deadline());
     beginSearching();
+    hurryFor(parcel);
     return true;
   }
 
@@ -155,6 +157,22 @@ final class Lobby implements Slot {
         holder -> onFound(holder, this::flush),
         holder -> onFound(holder, this::flushForLeavingHolder),
         reason -> router.engine.execute(() -> onNotFound(reason)));
+    hurried = false;
+    earlier.forEach(this::hurryFor);
+  }
+
+  /** A holder that is leaving may be waiting for a parcel, or for a reply that is behind one. */
+  synchronized void hurry() {
+    if (!hurried) {
+      hurried = true;
+      router.resolver.hurry(routes.name(id));
+    }
+  }
+
+  private void hurryFor(Parcel parcel) {
+    if (!hurried && parcel.sender() instanceof Sender sender && sender.isFinishing()) {
+      hurry();
+    }
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.

@@ -23,6 +23,9 @@ public interface Resolver {
       Consumer<Pid<?>> leaving,
       Consumer<Reason> failed);
 
+  /** Has a holder that is finishing its work answer the present search soon, as leaving. */
+  void hurry(String name);
+
   /** How long it may take to find the holder of this name. */
   Duration patience(String name);
 

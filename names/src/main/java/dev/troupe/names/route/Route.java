@@ -161,6 +161,13 @@ public abstract class Route<M> extends Destination<M> {
     routes.dispatch(id, parcel);
   }
 
+  /** See {@link Lobby#hurry}. */
+  final void hurry() {
+    if (routes.slot(id) instanceof Lobby lobby) {
+      lobby.hurry();
+    }
+  }
+
   final @Nullable Binding binding() {
     Binding binding = cached;
     if (binding == null || !binding.isOpen()) {

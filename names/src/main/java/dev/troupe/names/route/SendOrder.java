@@ -147,6 +147,15 @@ final class SendOrder {
     return ahead == null;
   }
 
+  /** A reply to this process is waiting, perhaps behind a message by its name. */
+  void hurryNamesOf(Pid<?> caller) {
+    for (String name : namesThatMayBeHeldBy(caller, null)) {
+      if (byKeptName.get(name) instanceof SendQueue queue) {
+        ((SendByName) queue.first()).route.hurry();
+      }
+    }
+  }
+
   /** A kept process is born with its name, and has no other of that sort. */
   private List<String> namesThatMayBeHeldBy(Pid<?> receiver, @Nullable String held) {
     boolean keptToo = (held == null || !Keys.isKept(held)) && !byKeptName.isEmpty();

@@ -83,6 +83,10 @@ final class Sender implements Attachment, Sequencer {
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
     step(() -> add(new Send.ToPid(sends, receiver.process(), repeated ? 0 : bytes, delivery)));
+    boolean isReply = !receiver.equals(receiver.process());
+    if (isReply) {
+      order.hurryNamesOf(receiver.process());
+    }
     return true;
   }
 
@@ -154,8 +158,12 @@ final class Sender implements Attachment, Sequencer {
    * other sends, such as a reply, are queued behind them, or the sender is finishing too.
    */
   synchronized boolean holdsUpOthers() {
-    return queued() > 0
-        || (author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid));
+    return queued() > 0 || isFinishing();
+  }
+
+  /** Whether it is a process that is finishing its work, so as to stop. It takes no lock. */
+  boolean isFinishing() {
+    return author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid);
   }
 
   /** The number of its newest send. Hold the lock. */

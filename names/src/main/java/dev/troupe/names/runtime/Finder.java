@@ -70,6 +70,13 @@ record Finder(
   }
 
   @Override
+  public void hurry(String name) {
+    if (Keys.isKept(name)) {
+      desk.post(() -> desk.protocol.seeker.hurry(name));
+    }
+  }
+
+  @Override
   public Duration patience(String name) {
     return Keys.isKept(name) ? Seeker.PATIENCE : Directory.PATIENCE;
   }

@@ -42,6 +42,12 @@ public sealed interface Question {
   /** Run this process, unless another node does. */
   record Summon(String name, Purpose purpose) implements ToKeeper {}
 
+  /**
+   * A message for this process of yours is holding up a process that is finishing its work, or a
+   * reply. If yours is leaving, offer it to me at once.
+   */
+  record Hurry(String name) implements ToKeeper {}
+
   /** Stop this process of yours, and forget it. */
   record Dismiss(String name) implements ToKeeper {}
 

@@ -52,6 +52,7 @@ class MovingTest {
                     "nomad",
                     id ->
                         (self, to) -> self.onComplete(node.kept("nomad", id).moveTo(to), _ -> {}));
+            node.names().keepAlive("teller", _ -> new Teller(id -> node.kept("teller", id)));
             node.names().keepAlive("wallet", _ -> wallet(id -> node.kept("wallet", id)));
           });
 
@@ -189,6 +190,43 @@ class MovingTest {
     assertThat(transfers).hasSize(3000).containsOnly(new Outcome.Replied<>(true));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 25})
+  void processesWithABacklogOfAsksToEachOtherAreDrainedUnderAStream(int jobsPerAsk) {
+    int tellers = 6;
+    int rounds = 1500;
+    var random = new Random(1);
+    List<CompletableFuture<Reason>> downs = new ArrayList<>();
+    for (int i = 0; i < tellers; i++) {
+      Kept<Payment> teller = cluster.node(0).kept("teller", "" + i);
+      downs.add(
+          cluster.node(0).processes().whenDown(cluster.await(teller.start(Placement.on("n1")))));
+      teller.send(new Transfer("", 2000));
+    }
+    CompletableFuture<?> sent =
+        cluster.spawn(
+            0,
+            self -> {
+              for (int job = 0; job < rounds * tellers; job++) {
+                int other = (job + 1 + random.nextInt(tellers - 1)) % tellers;
+                cluster
+                    .node(0)
+                    .<Payment>kept("teller", "" + job % tellers)
+                    .send(new Transfer(random.nextInt(jobsPerAsk) == 0 ? "" + other : "", 0));
+                self.processes().sleep(ofMillis(10).dividedBy(tellers));
+              }
+              self.processes().sleep(ofSeconds(1));
+            });
+    cluster.simulation().runFor(ofMillis(1500));
+
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(downs).allMatch(it -> it.isDone() && it.join().equals(Kept.MOVED));
+    cluster.await(sent);
+    assertThat(transfers).hasSize((rounds + 1) * tellers).containsOnly(new Outcome.Replied<>(true));
+  }
+
   @Test
   void aProcessDoesNotWaitForItsCallbackOnItsOwnMove() {
     Kept<String> nomad = cluster.node(0).kept("nomad", "a");
@@ -242,6 +280,40 @@ class MovingTest {
 
   private void credit(Context<Payment> self, Kept<Payment> wallet) {
     self.<Payment, Boolean>ask(wallet, Credit::new, ofSeconds(5), transfers::add);
+  }
+
+  /** Takes credits at once, and does one transfer at a time: it saves, asks another, or neither. */
+  private final class Teller implements Behavior<Payment> {
+    private final Function<String, Kept<Payment>> tellers;
+    private boolean busy;
+
+    Teller(Function<String, Kept<Payment>> tellers) {
+      this.tellers = tellers;
+    }
+
+    @Override
+    public void onMessage(Context<Payment> self, Payment payment) {
+      switch (payment) {
+        case Credit(var reply) -> reply.send(true);
+        case Transfer _ when busy -> self.postpone();
+        case Transfer(_, int millis) when millis > 0 -> {
+          busy = true;
+          self.onComplete(Delay.of(self, millis), _ -> end(self, new Outcome.Replied<>(true)));
+        }
+        case Transfer(String to, _) when !to.isEmpty() -> {
+          busy = true;
+          self.<Payment, Boolean>ask(
+              tellers.apply(to), Credit::new, ofSeconds(5), it -> end(self, it));
+        }
+        case Transfer _ -> transfers.add(new Outcome.Replied<>(true));
+      }
+    }
+
+    private void end(Context<Payment> self, Outcome<Boolean> outcome) {
+      transfers.add(outcome);
+      busy = false;
+      self.become(this);
+    }
   }
 
   /** Does one job at a time, and postpones the others. */

@@ -98,7 +98,7 @@ public class Correspondent implements Behavior<Message> {
     self.trapExits(true);
     Participant me = participant;
     var engine = node.part(SimulatedProcesses.class).engine();
-    engine.attach(self.pid(), (_, reason) -> me.wasKilled = !reason.equals(me.stoppedWith));
+    engine.attach(self.pid(), (_, reason) -> me.buriedWith = reason);
     handle(
         () -> {
           onStarted(self);

@@ -152,7 +152,7 @@ final class DeliveryCheck {
   }
 
   private void checkProgress(Send send) {
-    if (!send.sender.wasKilled && isInexcusable(send)) {
+    if (!send.sender.wasKilled() && isInexcusable(send)) {
       simulation.count(
           (send.target instanceof Target.ByName ? "due by name" : "due by pid")
               + (history.isAnyFaultOn() ? ", during a fault" : ""));

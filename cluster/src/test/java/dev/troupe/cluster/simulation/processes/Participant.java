@@ -32,8 +32,7 @@ public final class Participant {
   /** Why it stopped, if it ran its stop hook. */
   @Nullable Reason stoppedWith;
 
-  /** Whether a kill or the loss of its name ended it, even one that came after its stop hook. */
-  boolean wasKilled;
+  @Nullable Reason buriedWith;
 
   /** While a handler blocks, the process cannot look at its mailbox. */
   long blockedUntil;
@@ -53,6 +52,11 @@ public final class Participant {
   /** Whether it lives, on a node that is running or paused. */
   public boolean isAlive() {
     return node.isRunning() && node.part(SimulatedProcesses.class).engine().isAlive(pid);
+  }
+
+  /** Whether a kill or the loss of its name ended it, even one that came after its stop hook. */
+  boolean wasKilled() {
+    return buriedWith != null && !buriedWith.equals(stoppedWith);
   }
 
   /** Whether it lives, and has not run its stop hook. */
@@ -80,6 +84,11 @@ public final class Participant {
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other;
+  }
+
+  /** Whether it has run its stop hook, or has ended in a way that runs none. */
+  public boolean hasHadItsStopHook() {
+    return stoppedWith != null || (!isAlive() && (buriedWith == null || !buriedWith.isOrderly()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.troupe.names.simulation.node;
 
+import static dev.troupe.cluster.simulation.Violation.check;
+
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
@@ -156,11 +158,15 @@ public final class NodeScenario implements Scenario, World {
     return cluster.mayLoseDisk(machine);
   }
 
-  /** One node at a time hands over its kept processes, and then restarts or leaves. */
+  /** One node at a time hands over its kept processes or is closed, and then restarts or leaves. */
   @Override
   public void drain(SimulatedNode node) {
     if (draining == null || !draining.isRunning()) {
       draining = node;
+      if (simulation.random().nextInt(3) == 0) {
+        node.execute(() -> close(node));
+        return;
+      }
       Duration lingering = Duration.ofMillis(simulation.random().nextInt(20_000));
       node.execute(
           () ->
@@ -211,6 +217,27 @@ public final class NodeScenario implements Scenario, World {
   private static boolean hasMajority(List<SimulatedNode> side, List<String> seats, long time) {
     var voting = side.stream().filter(node -> WholeNode.of(node).wasReadyAt(time));
     return 2 * voting.filter(node -> seats.contains(node.id().name())).count() > seats.size();
+  }
+
+  private void close(SimulatedNode node) {
+    long began = simulation.now();
+    List<Participant> kept =
+        KEPT.stream()
+            .map(history::holder)
+            .filter(holder -> holder != null && holder.node() == node)
+            .filter(holder -> holder.hasHeldItsNameSince(began))
+            .toList();
+    simulation.then(
+        WholeNode.of(node).stopKeptProcesses(),
+        _ -> {
+          kept.forEach(this::checkStopHook);
+          simulation.after(Duration.ofMillis(1), () -> go(node));
+        });
+  }
+
+  private void checkStopHook(Participant holder) {
+    simulation.count("kept processes closed with their node");
+    check(holder.hasHadItsStopHook(), "P1: %s was closed without its stop hook", holder);
   }
 
   private void go(SimulatedNode drained) {

@@ -12,6 +12,7 @@ import dev.troupe.process.Processes;
 import dev.troupe.state.State;
 import dev.troupe.state.service.StateService;
 import dev.troupe.state.simulation.SimulatedStorage;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** One start of a simulated node, as an application sees it. Its parts are those of a real one. */
@@ -87,6 +88,12 @@ public final class WholeNode {
   /** Hands its kept processes to other nodes, and hosts none from now on. */
   public CompletableFuture<?> drain() {
     return names.drain();
+  }
+
+  /** What a node does first when it is closed without a drain. */
+  CompletableFuture<?> stopKeptProcesses() {
+    names.beginClosing();
+    return names.stopKept(Duration.ofSeconds(5));
   }
 
   long settledView() {
