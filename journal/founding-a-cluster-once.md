@@ -40,6 +40,9 @@ second cluster. No rule can mend that while the nodes see the same at both start
 We took the order, `bin/troupe found`, and removed the setting. It lives in the memory of one start, so nothing of it is left when the disks are lost.
 Whoever repeats it is still stopped by any seed that has kept its disk. The builder keeps `founders` for tests, and refuses it beyond loopback.
 
+The scenario `blank-seeds` replaces all three seeds at once with empty machines behind a cut, and catches the old setting in about half of its seeds. Its first version also gave the order
+to every machine that joined later. One seed in 400 then founded a second cluster, as it must: an order to found, with every seed blank, is just what a first start is.
+
 ## Stopping
 A node may be told to stop by one of its own processes or protocols, which stopping must wait for. So a thread of its own does
 all the stopping, and everyone else only asks. A failed node ends the JVM by default. That is rude for a library, but a JVM

@@ -44,6 +44,14 @@ for a group's next step either; otherwise the group could walk away from the old
 The mark is for the whole node, not for each group. One stuck group therefore keeps the node from granting names in all its groups. That is as if it
 were still dead, and lasts only while three seats of some group are away. It saves a second mechanism.
 
+## The old node must learn of it
+
+The documents said that a replaced node stops when it learns of its successor, but it never did learn. The members turned it away as a twin, so it got no view, and it stayed ready and
+answered stale reads for good. Both fault checks ended the old node themselves a few seconds after the heal, and so never saw that.
+
+A refusal now carries the number of the refuser's view, if that view holds the namesake. A node that was admitted under an earlier view then stops. The other choice was to let
+it have a stream after all, over which it could also hand over. But every protocol keeps its peers by name, so each would have had to learn of two peers with one name.
+
 ## How it is checked
 
 The simulator now cuts machines off and replaces them while they run on, and so does `bin/verify faults`. The Spin model has a variant with a second start

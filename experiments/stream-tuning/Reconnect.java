@@ -58,7 +58,7 @@ Member member(String name, String host) {
 Transport start(Member self, Security tls, List<Member> kept) throws IOException {
   var transport = new Transport(StreamSettings.of("test", self), self.address(), tls);
   transport.start();
-  transport.streams().keepOpen(kept);
+  transport.streams().keepOpen(1, kept);
   return transport;
 }
 

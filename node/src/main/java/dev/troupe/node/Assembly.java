@@ -93,6 +93,7 @@ final class Assembly {
     lifetime.own(departure::stopKeptProcesses);
 
     if (transport != null) {
+      var _ = transport.whenReplaced().thenAccept(removal::onOut);
       transport.start();
       stalls.watch(transport.loop());
     }

@@ -20,5 +20,5 @@ record NoStreams(Member self) implements Streams {
   public void dial(Address address) {}
 
   @Override
-  public void keepOpen(Collection<Member> members) {}
+  public void keepOpen(long view, Collection<Member> members) {}
 }

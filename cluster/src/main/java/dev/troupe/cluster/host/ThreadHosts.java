@@ -91,7 +91,7 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
   public synchronized void publish(View view) {
     if (view.number() > newestView) {
       newestView = view.number();
-      streams.keepOpen(view.members().values());
+      streams.keepOpen(view.number(), view.members().values());
       hosts.values().forEach(host -> host.publish(view));
     }
   }

@@ -16,7 +16,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
 
     void onAttach(Carrier carrier, Member peer, Control.Attach attach);
 
-    void onRefused(Carrier carrier, String reason);
+    void onRefused(Carrier carrier, Control.Refuse refusal);
 
     void turnAway(Carrier carrier, String reason);
   }
@@ -76,10 +76,10 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     switch (control) {
       case Control.Status status when stream != null -> stream.onStatus(status);
       case Control.End(String reason) when stream != null -> stream.onEndedByPeer(reason);
-      case Control.Refuse(String reason) -> {
-        reception.onRefused(this, reason);
+      case Control.Refuse refusal -> {
+        reception.onRefused(this, refusal);
         if (stream != null) {
-          stream.onEndedByPeer(reason);
+          stream.onEndedByPeer(refusal.reason());
         }
         close();
       }

@@ -38,6 +38,10 @@ sealed interface Control {
   /** The stream on this connection has ended. */
   record End(String reason) implements Control {}
 
-  /** The sender will not talk to the receiver. */
-  record Refuse(String reason) implements Control {}
+  /**
+   * The sender will not talk to the receiver.
+   *
+   * @param namesakeView the number of a view in which another node has the receiver's name, or 0
+   */
+  record Refuse(String reason, long namesakeView) implements Control {}
 }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +19,17 @@ import org.slf4j.LoggerFactory;
  * so never by a hello that a dead node left in a queue.
  */
 final class Handshakes implements Carrier.Reception {
+  /** What handshakes need to know of the newest view that this node has. */
+  interface Roster {
+    /** Its number, or 0 before this node has been admitted. */
+    long viewNumber();
+
+    boolean holds(NodeId peer);
+
+    /** A later view gives this node's name to another. */
+    void onReplaced(String why);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
   private static final int MAX_PENDING = 4_096;
   private static final int REMEMBERED_LEADERS = 16_384;
@@ -27,7 +37,7 @@ final class Handshakes implements Carrier.Reception {
   private final StreamSettings settings;
   private final Network network;
   private final OpenStreams openStreams;
-  private final Predicate<NodeId> inView;
+  private final Roster roster;
   private final Control.Hello hello;
   private final Complaints complaints = new Complaints(LOG);
   private final List<Carrier> pending = new ArrayList<>();
@@ -36,12 +46,11 @@ final class Handshakes implements Carrier.Reception {
   private volatile long resumptions;
   private volatile long turnedAway;
 
-  Handshakes(
-      StreamSettings settings, Network network, OpenStreams openStreams, Predicate<NodeId> inView) {
+  Handshakes(StreamSettings settings, Network network, OpenStreams openStreams, Roster roster) {
     this.settings = settings;
     this.network = network;
     this.openStreams = openStreams;
-    this.inView = inView;
+    this.roster = roster;
     hello =
         new Control.Hello(
             WireFormat.VERSION, WireFormat.VERSION, settings.cluster(), settings.self());
@@ -158,7 +167,7 @@ final class Handshakes implements Carrier.Reception {
    */
   private boolean admit(Carrier carrier, Member peer) {
     OpenStream current = openStreams.get(peer.name());
-    if (current == null || current.peer().id().equals(peer.id()) || inView.test(peer.id())) {
+    if (current == null || current.peer().id().equals(peer.id()) || roster.holds(peer.id())) {
       return true;
     }
     if (current.isHealthy(network.nanoTime())) {
@@ -189,23 +198,37 @@ final class Handshakes implements Carrier.Reception {
   }
 
   private void turnAwayNamesake(Carrier carrier, Member holder) {
-    turnAway(
-        carrier,
+    String reason =
         "a node named '%s' is already running at %s; give each node a name of its own"
-            .formatted(holder.name(), holder.address()));
+            .formatted(holder.name(), holder.address());
+    refuse(
+        carrier, new Control.Refuse(reason, roster.holds(holder.id()) ? roster.viewNumber() : 0));
   }
 
   @Override
   public void turnAway(Carrier carrier, String reason) {
-    turnedAway = turnedAway + 1;
-    complaints.add(network.nanoTime(), "Turned away " + carrier.describe(), reason);
-    carrier.closeWith(new Control.Refuse(reason));
+    refuse(carrier, new Control.Refuse(reason, 0));
   }
 
+  private void refuse(Carrier carrier, Control.Refuse refusal) {
+    turnedAway = turnedAway + 1;
+    complaints.add(network.nanoTime(), "Turned away " + carrier.describe(), refusal.reason());
+    carrier.closeWith(refusal);
+  }
+
+  /**
+   * A member that was replaced while it was cut off gets no stream, and so no view that could tell
+   * it. But views form one history, so the number of a later one with its namesake is proof enough.
+   */
   @Override
-  public void onRefused(Carrier carrier, String reason) {
+  public void onRefused(Carrier carrier, Control.Refuse refusal) {
     complaints.add(
-        network.nanoTime(), "This node was turned away by " + carrier.describe(), reason);
+        network.nanoTime(), "This node was turned away by " + carrier.describe(), refusal.reason());
+    if (roster.viewNumber() > 0 && refusal.namesakeView() > roster.viewNumber()) {
+      roster.onReplaced(
+          "%s was replaced by a node of the same name while it was out of reach, says %s"
+              .formatted(settings.self().id(), carrier.describe()));
+    }
   }
 
   void expire(long now) {

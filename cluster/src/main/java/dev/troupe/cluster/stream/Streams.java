@@ -22,6 +22,8 @@ public interface Streams {
    */
   void dial(Address address);
 
-  /** From now on dials these members, and no others, whenever there is no stream to them. */
-  void keepOpen(Collection<Member> members);
+  /**
+   * From now on dials the members of that view, and no others, whenever there is no stream to them.
+   */
+  void keepOpen(long view, Collection<Member> members);
 }

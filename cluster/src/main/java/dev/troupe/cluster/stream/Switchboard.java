@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -26,7 +27,9 @@ public final class Switchboard implements Streams {
   private final OpenStreams openStreams;
   private final Handshakes handshakes;
   private final Dialer dialer;
+  private final CompletableFuture<String> replaced = new CompletableFuture<>();
   private Map<String, Kept> kept = new TreeMap<>();
+  private long viewNumber;
   private volatile boolean started;
   private boolean stopped;
   private long tickedAt;
@@ -37,7 +40,7 @@ public final class Switchboard implements Streams {
     this.settings = settings;
     this.network = network;
     openStreams = new OpenStreams(settings, network);
-    handshakes = new Handshakes(settings, network, openStreams, this::isKept);
+    handshakes = new Handshakes(settings, network, openStreams, new KeptMembers());
     dialer = new Dialer(network, connection -> begin(connection, true));
   }
 
@@ -92,12 +95,13 @@ public final class Switchboard implements Streams {
   }
 
   @Override
-  public void keepOpen(Collection<Member> members) {
+  public void keepOpen(long view, Collection<Member> members) {
     List<Member> copy = List.copyOf(members);
-    network.execute(() -> keep(copy));
+    network.execute(() -> keep(view, copy));
   }
 
-  private void keep(List<Member> members) {
+  private void keep(long view, List<Member> members) {
+    viewNumber = view;
     long now = network.nanoTime();
     var next = new TreeMap<String, Kept>();
     for (Member member : members) {
@@ -113,9 +117,30 @@ public final class Switchboard implements Streams {
     }
   }
 
-  private boolean isKept(NodeId id) {
-    Kept entry = kept.get(id.name());
-    return entry != null && entry.member().id().equals(id);
+  private final class KeptMembers implements Handshakes.Roster {
+    @Override
+    public long viewNumber() {
+      return viewNumber;
+    }
+
+    @Override
+    public boolean holds(NodeId peer) {
+      Kept entry = kept.get(peer.name());
+      return entry != null && entry.member().id().equals(peer);
+    }
+
+    @Override
+    public void onReplaced(String why) {
+      replaced.complete(why);
+    }
+  }
+
+  /**
+   * Completes on the network's thread, with the reason, once a peer has shown that another node has
+   * taken this one's place in the cluster. This one must then stop.
+   */
+  public CompletableFuture<String> whenReplaced() {
+    return replaced;
   }
 
   /** Ends every stream and tells the peers so. Nothing opens afterwards. */

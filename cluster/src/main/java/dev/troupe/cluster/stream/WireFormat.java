@@ -58,8 +58,9 @@ final class WireFormat {
       case Control.Ready _ -> record(READY, 0, 0).array();
       case Control.Attach(long stream, long serial) ->
           record(ATTACH, 2 * Long.BYTES, 0).putLong(stream).putLong(serial).array();
-      case Control.End(String reason) -> encodeReason(END, reason);
-      case Control.Refuse(String reason) -> encodeReason(REFUSE, reason);
+      case Control.End(String reason) -> withReason(END, reason, 0).array();
+      case Control.Refuse(String reason, long view) ->
+          withReason(REFUSE, reason, Long.BYTES).putLong(view).array();
     };
   }
 
@@ -76,7 +77,7 @@ final class WireFormat {
         case READY -> new Control.Ready();
         case ATTACH -> new Control.Attach(in.getLong(), in.getLong());
         case END -> new Control.End(getText(in));
-        case REFUSE -> new Control.Refuse(getText(in));
+        case REFUSE -> new Control.Refuse(getText(in), in.getLong());
         default -> throw new MalformedException("it sent a record of the unknown type " + type);
       };
     } catch (BufferUnderflowException _) {
@@ -108,10 +109,11 @@ final class WireFormat {
     return new Control.Hello(oldest, newest, cluster, new Member(id, address, zone));
   }
 
-  private static byte[] encodeReason(byte type, String reason) {
+  /** A record that begins with a reason, and has room for {@code more} bytes after it. */
+  private static ByteBuffer withReason(byte type, String reason, int more) {
     String line = reason.replaceAll("\\p{Cntrl}", " ");
     byte[] text = texts(line.substring(0, Math.min(line.length(), MAX_REASON_CHARACTERS)));
-    return record(type, text.length, 0).put(text).array();
+    return record(type, text.length + more, 0).put(text);
   }
 
   /** A buffer for a record, without the {@code following} bytes that are written separately. */

@@ -98,6 +98,11 @@ public final class Transport implements AutoCloseable {
     return switchboard;
   }
 
+  /** See {@link Switchboard#whenReplaced}. */
+  public CompletableFuture<String> whenReplaced() {
+    return switchboard.whenReplaced();
+  }
+
   /** Goes on the network. */
   public void start() {
     switchboard.start();

@@ -54,5 +54,5 @@ final class TestNode implements Streams {
   public void dial(Address address) {}
 
   @Override
-  public void keepOpen(Collection<Member> members) {}
+  public void keepOpen(long view, Collection<Member> members) {}
 }

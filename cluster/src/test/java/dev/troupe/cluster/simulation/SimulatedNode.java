@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ public final class SimulatedNode implements Hosts {
     if (view == null || newer.number() > view.number()) {
       view = newer;
       hosts.values().forEach(host -> host.view(newer));
-      tcp.switchboard.keepOpen(newer.members().values());
+      tcp.switchboard.keepOpen(newer.number(), newer.members().values());
     }
   }
 
@@ -123,6 +124,11 @@ public final class SimulatedNode implements Hosts {
   /** False once it has stopped. A paused node is running. */
   public boolean isRunning() {
     return running;
+  }
+
+  /** Completes once a peer has shown that another node has taken its place. */
+  public CompletableFuture<String> whenReplaced() {
+    return tcp.switchboard.whenReplaced();
   }
 
   /** Whether it is standing still. */

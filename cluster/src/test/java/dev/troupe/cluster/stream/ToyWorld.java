@@ -155,7 +155,7 @@ final class ToyWorld {
     }
 
     void keep(Node... others) {
-      board.keepOpen(Arrays.stream(others).map(other -> other.member).toList());
+      board.keepOpen(1, Arrays.stream(others).map(other -> other.member).toList());
     }
 
     /** The newest stream to the other's name. */

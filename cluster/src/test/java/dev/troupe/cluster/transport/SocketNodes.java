@@ -32,7 +32,7 @@ final class SocketNodes implements AutoCloseable {
     }
 
     void keep(Node... others) {
-      transport.streams().keepOpen(List.of(others).stream().map(Node::member).toList());
+      transport.streams().keepOpen(1, List.of(others).stream().map(Node::member).toList());
     }
 
     /** Waits for an open stream to the other node's name. */

@@ -2,6 +2,7 @@ package dev.troupe.verify.command;
 
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.simulation.membership.BlankSeedsScenario;
 import dev.troupe.cluster.simulation.membership.MembershipScenario;
 import dev.troupe.cluster.simulation.processes.ProcessScenario;
 import dev.troupe.cluster.simulation.streams.StreamScenario;
@@ -30,6 +31,7 @@ final class Scenarios {
     all.put("streams", StreamScenario::new);
     all.put("processes", ProcessScenario::new);
     all.put("membership", MembershipScenario::new);
+    all.put("blank-seeds", BlankSeedsScenario::new);
     all.put("state", StateScenario::new);
     all.put("siege", SiegeScenario::new);
     all.put("zones", ZonesScenario::new);

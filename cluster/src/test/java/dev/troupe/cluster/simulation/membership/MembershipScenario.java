@@ -108,6 +108,7 @@ public final class MembershipScenario implements Scenario {
                     () -> Math.min(settled.get(), tenants.settledView(node)),
                     tenants.handover(node),
                     _ -> restart(node)));
+    node.whenReplaced().thenRun(() -> restart(node));
     if ((setup.allFound() || node.machine().index() == 0) && !node.machine().isReplacement()) {
       membership.init(founders);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.simulation.membership.MembershipScenario.Setup;
 import dev.troupe.cluster.view.Group;
@@ -49,6 +50,24 @@ class ReplacementStoriesTest {
 
     simulation.runUntil(ofSeconds(12), () -> view().unconfirmed().size() == 2);
     simulation.runUntil(ofSeconds(5), () -> view().unconfirmed().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplacedNodeStopsSoonAfterTheHealAndItsSuccessorDoesNot(boolean snapshot) {
+    List<Machine> side = votersFirst().subList(5, 7);
+    SimulatedNode original = side.getFirst().node();
+    var cut = simulation.network().isolate(side.toArray(Machine[]::new));
+    SimulatedNode successor = replace(side.getFirst(), snapshot).node();
+    simulation.runUntil(ofSeconds(12), () -> successor.view().isPresent());
+    assertThat(original.isRunning()).isTrue();
+
+    cut.heal();
+    simulation.runUntil(ofSeconds(3), () -> !original.isRunning());
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(successor.isRunning()).isTrue();
+    assertThat(view().holds(successor.id())).isTrue();
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.troupe.verify.faults.history.RunClock;
 import dev.troupe.verify.faults.history.Span;
 import java.util.HashMap;
 
-/** Nodes agree on each view, and stop by themselves only for a reason that the documents give. */
+/** Nodes agree on each view, and stop by themselves if, and only if, the documents say so. */
 final class NodeCheck {
   private final Verdict verdict = new Verdict("Nodes");
   private final History history;
@@ -27,6 +27,9 @@ final class NodeCheck {
     verdict.count("views", views.size());
     history.all(Fact.NodeFailed.class).forEach(this::checkFailure);
     history.all(Fact.Exited.class).forEach(this::checkExit);
+    for (Entry<Fact.ReplacedNodeWatched> watched : history.all(Fact.ReplacedNodeWatched.class)) {
+      verdict.demand(watched.fact().stopped(), "a replaced node ran on after the heal", watched);
+    }
     for (Entry<Fact.Surprise> surprise : history.all(Fact.Surprise.class)) {
       verdict.demand(
           surprise.life().ended() < surprise.time() + 5 * RunClock.SECOND,

@@ -43,6 +43,9 @@ public sealed interface Fact {
   /** A node is about to be started on another machine, while it still runs on the first. */
   record Replaced(String machine) implements Fact {}
 
+  /** Whether a replaced node stopped by itself, once it could reach the members again. */
+  record ReplacedNodeWatched(String machine, boolean stopped) implements Fact {}
+
   /** A machine's last start is its last for good. */
   record Retired(String machine) implements Fact {}
 

@@ -65,8 +65,12 @@ final class Namesakes {
       recorder.record(new Fact.DiskLost(originals.get(index).name()));
       namesakes.get(index).startIfDown();
     }
+    long earliestHeal = recorder.now() + random.nextInt(24, 32) * RunClock.SECOND;
     namesakes.forEach(this::awaitAdmission);
     Waiting.sleep(Duration.ofSeconds(random.nextInt(12, 18)));
+    while (recorder.now() < earliestHeal) {
+      Waiting.sleep(GLANCE);
+    }
     long ended = recorder.now();
     cut.heal();
 
@@ -76,6 +80,11 @@ final class Namesakes {
     recorder.record(new Fact.Hindered(stranded, names(others), true, asked, began, ended));
     recorder.record(new Fact.Hindered(names(others), stranded, true, asked, began, ended));
     Waiting.sleep(Duration.ofSeconds(random.nextInt(2, 10)));
+    for (int index = 0; index < originals.size(); index++) {
+      if (isAdmitted(namesakes.get(index))) {
+        awaitStop(originals.get(index), ended);
+      }
+    }
     namesakes.forEach(namesake -> namesake.node().kill());
     namesakes.forEach(namesake -> namesake.node().deleteDisks());
     for (Machine original : originals) {
@@ -106,9 +115,21 @@ final class Namesakes {
   /** How long a start takes depends on the load, and the danger begins only then. */
   private void awaitAdmission(Machine namesake) {
     long end = recorder.now() + PATIENCE.toSeconds() * RunClock.SECOND;
-    while (recorder.now() < end && !namesake.ask("admitted", GLANCE).equals(Optional.of("true"))) {
+    while (recorder.now() < end && !isAdmitted(namesake)) {
       Waiting.sleep(GLANCE);
     }
+  }
+
+  private static boolean isAdmitted(Machine namesake) {
+    return namesake.ask("admitted", GLANCE).equals(Optional.of("true"));
+  }
+
+  private void awaitStop(Machine original, long healed) {
+    long end = healed + PATIENCE.toSeconds() * RunClock.SECOND;
+    while (recorder.now() < end && original.node().isAlive()) {
+      Waiting.sleep(GLANCE);
+    }
+    recorder.record(new Fact.ReplacedNodeWatched(original.name(), !original.node().isAlive()));
   }
 
   private static String names(List<Machine> machines) {
