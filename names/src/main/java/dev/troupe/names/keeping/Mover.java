@@ -19,7 +19,7 @@ final class Mover {
   /** Time for the moves to end, and for the new member to say what it has. */
   private static final long BETWEEN_ROUNDS = Duration.ofSeconds(5).toNanos();
 
-  /** With no {@code heir}, any node will do. */
+  /** With no {@code heir} it is part of a drain, and any node will do. Otherwise it may fail. */
   private record Move(Ward ward, @Nullable NodeId heir) {}
 
   /**
@@ -144,7 +144,11 @@ final class Mover {
       NodeId heir = move.heir() != null ? move.heir() : keeper.market.byLoad(ward.name());
       if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         var slot = new Slot();
-        ward.moveTo(heir, slot::free, _ -> slot.free());
+        if (move.heir() != null && ward.isRunning()) {
+          ward.moveIfAble(heir, slot::free, _ -> slot.free());
+        } else {
+          ward.moveTo(heir, slot::free, _ -> slot.free());
+        }
       }
     }
   }

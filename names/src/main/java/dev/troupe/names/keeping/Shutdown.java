@@ -47,6 +47,7 @@ final class Shutdown {
   private final Reason reason;
   private final Runnable then;
   private Runnable whenWaiting = () -> {};
+  private @Nullable Runnable onCalledOff;
 
   private long began;
   private long allowance;
@@ -90,6 +91,14 @@ final class Shutdown {
     noneWaitedAt = began;
     allowance = Clock.nanos(timeout);
     beginRound();
+  }
+
+  /**
+   * Makes this a shutdown that nobody needs. Instead of holding senders up for long or cutting work
+   * short, it is called off, and {@code onCalledOff} runs. Call it before {@link #start}.
+   */
+  void makeOptional(Runnable onCalledOff) {
+    this.onCalledOff = onCalledOff;
   }
 
   void onDeath() {
@@ -151,7 +160,16 @@ final class Shutdown {
       checkLater(worker);
       return;
     }
-    if (site.now() - began >= allowance) {
+    boolean isOutOfTime = site.now() - began >= allowance;
+    if (onCalledOff != null
+        && (isOutOfTime || isOverdueAfter(SLOWEST_CHECKS))
+        && !ward.keeper.isClosing()
+        && request.withdraw()) {
+      cancel();
+      onCalledOff.run();
+      return;
+    }
+    if (isOutOfTime) {
       worker.stopAfterBacklog(Kept.UNFINISHED);
       killer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
     }

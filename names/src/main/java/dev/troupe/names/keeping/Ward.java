@@ -190,6 +190,20 @@ final class Ward extends Enrolment {
     depart(departure, kind.options.stopTimeout(), whenWaiting);
   }
 
+  /** Like {@link #moveTo}, for a running process that may as well stay if it cannot finish. */
+  void moveIfAble(NodeId heir, Runnable whenWaiting, Consumer<Boolean> then) {
+    var departure = new Departure(this, heir, Ending.RETIREMENT, Kept.MOVED, then);
+    departure
+        .shutdown()
+        .makeOptional(
+            () -> {
+              phase = Simple.RUNNING;
+              serve();
+              then.accept(false);
+            });
+    depart(departure, kind.options.stopTimeout(), whenWaiting);
+  }
+
   /** Stops for good. {@code then} hears whether that is certain. */
   void dismiss(Consumer<Boolean> then) {
     depart(Ending.STOP, Reason.SHUTDOWN, then);

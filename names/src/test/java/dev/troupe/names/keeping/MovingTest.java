@@ -129,6 +129,20 @@ class MovingTest {
   }
 
   @Test
+  void aProcessThatCannotFinishStaysRatherThanLoseWorkToANodeThatJoins() {
+    List<String> ids = IntStream.range(0, 20).mapToObj(Integer::toString).toList();
+    List<CompletableFuture<Reason>> downs = ids.stream().map(this::startAndWatch).toList();
+    ids.forEach(id -> serial(id).send(new Job(Integer.parseInt(id), 50_000)));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    cluster.simulation().join();
+    cluster.simulation().runFor(ofSeconds(55));
+
+    assertThat(done).containsExactlyInAnyOrderElementsOf(upTo(20));
+    assertThat(downs).allMatch(down -> down.getNow(Kept.MOVED).equals(Kept.MOVED));
+  }
+
+  @Test
   void workThatOutlastsTheLimitIsSignalledAndTheProcessStillMoves() {
     CompletableFuture<Reason> down = startAndWatch("a");
     var _ = send(serial("a"), 2, Duration.ZERO, 25_000);
