@@ -30,6 +30,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
 - [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.
+- [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.
 - [Keeping a process stopped](keeping-a-process-stopped.md): ordering what is late instead of clearing it away.
 
 **Shared state**
@@ -46,6 +47,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Operating**
 - [Operating a cluster](operating-a-cluster.md): looking at a busy node, and what a rolling restart costs.
+- [Bearing floods of strangers](floods-of-strangers.md): a fixed share of sockets, memory and CPU.
 - [Telling stalls apart](telling-stalls-apart.md): the locks that we suspected, and a watch that names the cause.
 
 **Tidewire**
@@ -68,5 +70,6 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
 - [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.
+- [Fuzzing the ports](fuzzing-the-ports.md): four findings, and a report of coverage that was wrong.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.
 - [Trying it as a stranger](trying-it-as-a-stranger.md): keeping the documents true, and a cluster that could not run as modules.

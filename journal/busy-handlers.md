@@ -32,6 +32,9 @@ Not chosen:
 - **Short time slices for the watchdog** (`sched_setattr`): 607 handlers had begun after 4 s, against 541. Not worth a call that older kernels ignore.
 - **Confining all busy carriers**: 698 against 541. But seven handlers that compute on 4 cores would then use only two.
 
+`BusyNodeTest` does the same on one node of three, and goes on until all 1,000 have spun for 17 s. Every call by name, from that node or another, must reach
+the same holder within 1 s. With the confining switched off, its first call times out.
+
 ## Wrong guesses
 - For many runs, only 40 spinners a second were found. We blamed the watchdog's turn on the cores, and then other programs. In fact a new
   thread bears its creator's name for a moment, so many carriers had been filed as "not a carrier" for good.

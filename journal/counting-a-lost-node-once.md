@@ -30,6 +30,9 @@ and only links set it, so that an `exit` sent on purpose still stops a child for
 timeouts would then count as failures. With 512 under way the supervisor goes as fast as starts finish. The price: if each start waits a
 second for something, 250,000 take eight minutes. A child that has failed before goes to the front, or a long queue would hide its loop.
 
+**At full size.** Three real nodes, which shared 4 cores with a fourth, each had 250,000 processes linked to one on that fourth. It was killed silently, so it was
+missed after 3 s. With all defaults, supervised children were all back 7.5 s after the kill, and kept processes after 5.1 s (one run each, sampled once a second).
+
 **The ordinary supervisor was quadratic** in four places: finding a child by pid, by id, finding those to resume, and searching a
 mailbox full of exits at each stop. Rest-for-one still searches past the exits of earlier siblings: 20,000 children took 9 s to come
 back on a crowded machine, against 0.2 s for one-for-all. Nobody should have that many children that depend on each other.

@@ -77,7 +77,13 @@ final class AdminPort implements Port {
             "get?key=pre%73ence",
             "risk?nodes=n2,local")
         .forEach(command -> seeds.add(Port.input(GET, bytes(command))));
-    Stream.of("drain?node=local", "down?nodes=n2&confirm=n2")
+    Stream.of(
+            "drain?node=local",
+            "down?nodes=n2&confirm=n2",
+            "revive?name=kind/id",
+            "revive-here?name=kind",
+            "confirm",
+            "found?nodes=local")
         .forEach(command -> seeds.add(Port.input(POST, bytes(command))));
     return seeds;
   }

@@ -24,8 +24,7 @@ import picocli.CommandLine.Parameters;
     description = "Fuzzes a node's ports with Jazzer, side by side and in a private network.")
 public final class Fuzz implements Callable<Integer> {
   private static final int SECONDS_TO_END = 300;
-  private static final Pattern RUNS = Pattern.compile("Done (\\d+) runs");
-  private static final Pattern COVERED = Pattern.compile("(\\w+)\\.java: (\\d+)/(\\d+) .*");
+  private static final Pattern DONE = Pattern.compile("#(\\d+)\\s+DONE\\s+cov: (\\d+)");
 
   @Parameters(paramLabel = "PORT", description = "Any of: ${COMPLETION-CANDIDATES}. Default: all.")
   private List<Target> targets = List.of(Target.values());
@@ -78,7 +77,6 @@ public final class Fuzz implements Callable<Integer> {
             // That detector would report the harness's own connections to the node.
             "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.ServerSideRequestForgery",
             "--keep_going=10",
-            "--coverage_report=" + file(target, "coverage"),
             "--reproducer_path=" + forTheNode,
             "-artifact_prefix=" + file(target, "failing-"),
             "-max_total_time=" + seconds,
@@ -98,31 +96,17 @@ public final class Fuzz implements Callable<Integer> {
   /** Jazzer goes on after the first failures, so they are counted in its log. */
   private boolean report(Target target, boolean ended) throws IOException {
     String log = Files.readString(file(target, "log"), StandardCharsets.ISO_8859_1);
-    Matcher runs = RUNS.matcher(log);
-    if (!ended || log.contains("== Java Exception") || !runs.find()) {
+    Matcher done = DONE.matcher(log);
+    if (!ended || log.contains("== Java Exception") || !done.find()) {
       IO.println(
           "%s FAILED: see %s. Once it is mended, add the input to verify/src/test/resources/fuzz/%s"
               .formatted(target, file(target, "log"), target));
       return false;
     }
-    IO.println("%s: no harm from %s inputs; %s".formatted(target, runs.group(1), coverage(target)));
+    IO.println(
+        "%s: no harm from %s inputs, which reached %s edges of the code"
+            .formatted(target, done.group(1), done.group(2)));
     return true;
-  }
-
-  /** Sums the rows of the report's section on lines, as far as they are for Troupe's own files. */
-  private String coverage(Target target) throws IOException {
-    List<Matcher> rows =
-        Files.readAllLines(file(target, "coverage")).stream()
-            .dropWhile(row -> !row.startsWith("Line coverage"))
-            .takeWhile(row -> !row.isBlank())
-            .map(COVERED::matcher)
-            .filter(row -> row.matches() && target.hasOwnClass(row.group(1)))
-            .toList();
-    return "%d of %d lines reached in Troupe's part of %s"
-        .formatted(
-            rows.stream().mapToInt(row -> Integer.parseInt(row.group(2))).sum(),
-            rows.stream().mapToInt(row -> Integer.parseInt(row.group(3))).sum(),
-            target.packages);
   }
 
   private Path file(Target target, String name) {

@@ -27,14 +27,6 @@ enum Target {
     this.packages = List.of(packages);
   }
 
-  /** Whether one of its packages in Troupe has a class of this simple name. */
-  boolean hasOwnClass(String name) {
-    return packages.stream()
-        .filter(each -> each.startsWith("dev.troupe."))
-        .map(each -> "/" + each.replace('.', '/') + "/" + name + ".class")
-        .anyMatch(file -> Target.class.getResource(file) != null);
-  }
-
   /** Starts a node, with its files in {@code folder}. */
   Port open(Path folder) throws IOException {
     return switch (this) {
