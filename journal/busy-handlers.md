@@ -55,3 +55,6 @@ has died, or has stood still for 15 s, or if no turn has begun for as long altho
 
 It leaves the network first. Closing in the usual order waits 30 s for the stuck thread, and the others would have waited too. Giving up only the names, and
 staying, was the alternative. It needs the very threads that may be stuck, and a second way to come back; a restart is a path that is tested all the time.
+
+Our first test only looked for the line in the log. A later one waited for the exit, which never came: closing needed the very lock on which the thread was stuck.
+So a node that has broken down closes its parts on another thread, and reports its failure after 5 s whether or not that is done.

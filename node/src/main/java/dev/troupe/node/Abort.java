@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record Abort(Lifetime lifetime, @Nullable Transport transport) implements Breakdown {
   @Override
   public void onBroken(String why) {
-    lifetime.fail(why, null);
+    lifetime.breakDown(why);
     leaveNetwork();
   }
 

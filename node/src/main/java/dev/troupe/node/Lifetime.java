@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Lifetime {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration PATIENCE_AFTER_BREAKDOWN = Duration.ofSeconds(5);
   private static final int RESERVE_BYTES = 1 << 20;
 
   private final String name;
@@ -34,6 +35,8 @@ final class Lifetime {
 
   /** Let go of when the node fails, so that there is room to stop in even if the heap is full. */
   private byte @Nullable [] reserve = new byte[RESERVE_BYTES];
+
+  private volatile boolean brokenDown;
 
   Lifetime(String name) {
     this.name = name;
@@ -74,7 +77,14 @@ final class Lifetime {
     asked.complete(failure(why, cause));
   }
 
+  /** Like {@link #fail}, when a thread is dead or stuck, so that a part may never close. */
+  void breakDown(String why) {
+    brokenDown = true;
+    fail(why, null);
+  }
+
   void failForWantOfMemory() {
+    brokenDown = true;
     reserve = null;
     asked.complete(outOfMemory);
   }
@@ -134,12 +144,25 @@ final class Lifetime {
       }
     } finally {
       try {
-        closeParts();
+        if (brokenDown) {
+          tryToCloseParts();
+        } else {
+          closeParts();
+        }
         removeHook(hook);
       } finally {
         report(failure, onFailure);
       }
     }
+  }
+
+  /** The failure is reported in time even if a part waits for a lock that will never be free. */
+  private void tryToCloseParts() {
+    Thread.Builder closer = Thread.ofPlatform().daemon().name("troupe-closer-" + name);
+    await(
+        CompletableFuture.runAsync(OwnThreads.marked(this::closeParts), closer::start),
+        PATIENCE_AFTER_BREAKDOWN,
+        "Stopping node " + name);
   }
 
   private void report(

@@ -9,6 +9,7 @@ import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Subscription;
+import dev.troupe.testkit.cluster.LocalNode.Disk;
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,7 @@ class BreakdownTest {
       console.on("start", id -> rooms.get(id.getFirst()).start(Placement.on(id.getFirst())));
       console.on("where", id -> rooms.get(id.getFirst()).call(Where::new, Duration.ofSeconds(2)));
       console.on("write", _ -> node.state().flag("written").enable().outcome());
+      console.on("read", _ -> node.state().flag("written").read());
       console.on("block-state", _ -> blockState(node));
       console.on("hold-carriers", _ -> Thread.ofPlatform().start(Fragile::holdCarriers));
       console.on("fill-heap", _ -> fillHeap(node));
@@ -129,6 +131,27 @@ class BreakdownTest {
           .contains("Node n3 failed: its thread troupe-state-n3 is stuck", "Subscriber.enqueue");
       assertThat(Files.readString(frozen.machine().log()))
           .contains("Node n4 failed: no process gets a turn");
+    }
+  }
+
+  @Test
+  void nodesThatRestartBesideAStuckOneCatchUp() throws IOException {
+    try (var cluster = RealCluster.start(folder, 6, Fragile.class)) {
+      RealNode stuck = cluster.node(5);
+      List<RealNode> restarted = cluster.nodes().subList(0, 2);
+      assertThat(stuck.ask("write")).contains("Acknowledged");
+
+      stuck.ask("block-state");
+      for (RealNode node : restarted) {
+        node.machine().kill();
+        node.restart(Disk.KEPT);
+      }
+
+      assertThat(restarted.stream().map(node -> node.submit("ready")).toList())
+          .allSatisfy(ready -> assertThat(ready).succeedsWithin(Duration.ofSeconds(40)));
+      assertThat(restarted).map(node -> node.ask("read")).containsOnly("true");
+      assertThat(stuck.machine().jvm().awaitExit(RealNode.PATIENCE)).isEqualTo(FAILED);
+      assertThat(Files.readString(stuck.machine().log())).contains("troupe-state-n5 is stuck");
     }
   }
 
