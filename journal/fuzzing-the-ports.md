@@ -17,10 +17,18 @@ in, or a failed health check. A node must refuse bad input on purpose.
 | A hello whose task fails after its connection has closed | A stranger could fill the log with stack traces | Nothing is logged for a closed connection |
 | A chat client that closes within a fragmented message | The same | It counts as a broken connection |
 
-`FuzzTest` replays these inputs.
+`FuzzTest` replays these inputs. At first it also passed with the cures taken out: our tests switch logging off, so it heard nothing.
 
 ## Runs on the mended code
-RUNS
+Each port was fuzzed twice for 20 minutes, the second time from the first run's corpus, on 4 cores that were shared with other work. No input did harm.
+
+| Port | Inputs | Edges reached | Lines reached in Troupe's packages behind that port | By the seeds alone |
+| --- | --- | --- | --- | --- |
+| Cluster | 5,514,202 | 2,277 | 2,341 of 3,505 | 2,005 |
+| Admin | 4,672,142 | 2,085 | 537 of 752 | 501 |
+| Chat | 182,792 | 6,518 | 817 of 1,270 | 715 |
+
+Edges include those of the libraries that parse HTTP, tokens and JSON.
 
 **Jazzer's own report of lines was wrong** (0.30.0). It gave 0 of 150 lines for `Session`, through which every health check passes. We nearly published it.
 We do not know the cause. The lines above come from replaying each corpus under JaCoCo, and the command now prints only the fuzzer's count of edges.

@@ -25,6 +25,7 @@ public final class Harness implements AutoCloseable {
   private static @Nullable Harness ofJazzer;
 
   private final Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+  private final Level levelBefore = root.getLevel();
   private final AtomicReference<@Nullable AssertionError> harm = new AtomicReference<>();
   private final Port port;
   private long inputs;
@@ -45,6 +46,7 @@ public final class Harness implements AutoCloseable {
     port = target.open(folder);
     listener.start();
     root.addAppender(listener);
+    root.setLevel(Level.WARN); // Tests switch logging off, and then no harm would be seen.
   }
 
   /** Jazzer calls this first, with a target's name, a folder for its node, and its corpus. */
@@ -92,6 +94,7 @@ public final class Harness implements AutoCloseable {
 
   @Override
   public void close() {
+    root.setLevel(levelBefore);
     root.detachAppender(listener);
     port.close();
   }
