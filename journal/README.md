@@ -28,6 +28,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 **Names**
 - [One holder for a name](one-holder-for-a-name.md): what the model and the stories found, and random faults did not.
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
+- [Finishing before a move](finishing-before-a-move.md): waits that depend on each other, and whom to let in.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
 - [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.
 - [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.names.Kept;
+import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
@@ -12,7 +13,10 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +26,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WaitingSendersTest {
   record Ping(Pid<Boolean> reply) {}
 
+  private static final List<String> AWAY = List.of("n4", "n5", "n6");
+
   private String lastWordsTo = "";
+  private long loadMillis;
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           1,
@@ -49,12 +56,10 @@ class WaitingSendersTest {
 
   @Test
   void lastSendsToANameOutOfReachDoNotHoldUpTheSuccessor() {
-    List<String> away = List.of("n4", "n5", "n6");
-    lastWordsTo = idWithSeatsAmong(away, true);
-    Kept<Ping> echo = echo(idWithSeatsAmong(away, false));
+    lastWordsTo = idWithMostSeatsAway(this::echo, true);
+    Kept<Ping> echo = echo(idWithMostSeatsAway(this::echo, false));
     var down = cluster.node(0).processes().whenDown(cluster.await(echo.start(Placement.on("n1"))));
-    IntStream.of(4, 5, 6).forEach(index -> cluster.machine(index).crash());
-    cluster.simulation().runFor(ofSeconds(5));
+    loseThreeNodes();
 
     var _ = echo.moveTo("n2");
     cluster.simulation().runFor(ofMillis(100));
@@ -63,14 +68,46 @@ class WaitingSendersTest {
     assertThat(cluster.await(down)).isEqualTo(Kept.UNFINISHED);
   }
 
+  /** The older send might be for the same process, and asking that takes a round trip. */
+  @Test
+  void aMessageBehindASendToAnotherNameDoesNotMissItsAdmission() {
+    Function<String, Named<Ping>> names = id -> cluster.node(0).names().name(id, Ping.class);
+    Named<Ping> outOfReach = names.apply(idWithMostSeatsAway(names, true));
+    Kept<Ping> echo = echo(idWithMostSeatsAway(this::echo, false));
+    loadMillis = 30_000;
+    cluster.await(echo.start(Placement.on("n1")));
+    loseThreeNodes();
+    var _ = echo.moveTo("n2");
+
+    List<CompletableFuture<?>> callers = new ArrayList<>();
+    for (int second = 0; second < 20; second++) {
+      cluster.simulation().runFor(ofSeconds(1));
+      callers.add(
+          cluster.<Boolean>spawn(
+              0,
+              self -> {
+                outOfReach.send(new Ping(self.pid()));
+                echo.<Boolean>call(Ping::new, ofSeconds(8));
+              }));
+    }
+    callers.forEach(cluster::await);
+  }
+
+  private void loseThreeNodes() {
+    IntStream.of(4, 5, 6).forEach(index -> cluster.machine(index).crash());
+    cluster.simulation().runFor(ofSeconds(5));
+  }
+
   private Kept<Ping> echo(String id) {
     return cluster.node(0).kept("echo", id);
   }
 
-  private String idWithSeatsAmong(List<String> nodes, boolean most) {
+  private static String idWithMostSeatsAway(Function<String, Named<Ping>> names, boolean most) {
     return IntStream.range(0, 1000)
         .mapToObj(String::valueOf)
-        .filter(id -> echo(id).replicaGroup().stream().filter(nodes::contains).count() > 2 == most)
+        .filter(
+            id ->
+                names.apply(id).replicaGroup().stream().filter(AWAY::contains).count() > 2 == most)
         .findFirst()
         .orElseThrow();
   }
@@ -80,6 +117,13 @@ class WaitingSendersTest {
 
     Echo(WholeNode node) {
       this.node = node;
+    }
+
+    @Override
+    public void onStart(Context<Ping> self) {
+      if (loadMillis > 0) {
+        self.onComplete(Delay.of(self, loadMillis), _ -> {});
+      }
     }
 
     @Override
