@@ -97,6 +97,9 @@ final class Departure implements Phase {
       case RETRACTION -> release.release();
       case CLOSING -> ward.onLost();
     }
+    if (ending == Ending.RETIREMENT || ending == Ending.RETRACTION) {
+      release.whenForgotten(then);
+    }
     ward.waitingSenders().forEach(release::onWantedBy);
   }
 

@@ -38,8 +38,15 @@ final class NameRelease {
         },
         written -> {
           release();
-          var _ = forgotten.thenAccept(done -> then.accept(written && done));
+          whenForgotten(done -> then.accept(written && done));
         });
+  }
+
+  /**
+   * {@code then} hears whether a majority has forgotten the process, unless the name is lost first.
+   */
+  void whenForgotten(Consumer<Boolean> then) {
+    var _ = forgotten.thenAccept(then);
   }
 
   /** Somebody has a message for the process, or had: the request may have been slow. */
