@@ -165,6 +165,7 @@ final class Shutdown {
         && (isOutOfTime || isOverdueAfter(SLOWEST_CHECKS))
         && !ward.keeper.isClosing()
         && request.withdraw()) {
+      request.callOff();
       cancel();
       onCalledOff.run();
       return;

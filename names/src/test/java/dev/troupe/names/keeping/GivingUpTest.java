@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -76,6 +77,14 @@ class GivingUpTest {
     failUntilGivenUp();
 
     runWellAfter(ofSeconds(5), Duration.ZERO);
+  }
+
+  @Test
+  void itDoesNotHoldUpADrain() {
+    cluster.await(wallet(0).start(Placement.on("n1")));
+    failUntilGivenUp();
+
+    cluster.await(cluster.node(1).drain());
   }
 
   @Test

@@ -22,6 +22,9 @@ final class Agenda {
 
   private @Nullable RemainingWork remainingWork;
 
+  /** Why the process has asked to stop for idleness while it was finishing anyway. */
+  private @Nullable Reason deferredStop;
+
   /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
   boolean inIdleWork;
 
@@ -68,6 +71,19 @@ final class Agenda {
       remainingWork = new RemainingWork(process, postponed != null ? postponed : List.of());
     }
     return remainingWork;
+  }
+
+  /** The graceful stop has been called off, so the process goes on as it would have without it. */
+  void stopFinishing() {
+    if (remainingWork != null) {
+      remainingWork.cancelTimer();
+      remainingWork = null;
+      pendingStop = null;
+    }
+    if (deferredStop instanceof Reason reason && !process.deferStop(reason)) {
+      stop(reason, null);
+    }
+    deferredStop = null;
   }
 
   boolean isFinishing() {
@@ -190,6 +206,7 @@ final class Agenda {
         && reason.isOrderly()
         && !(pendingStop instanceof IdleStop)
         && (pendingStop instanceof GracefulStop || process.deferStop(reason))) {
+      deferredStop = reason;
       stopReason = null;
     }
   }

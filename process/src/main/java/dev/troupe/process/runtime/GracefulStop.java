@@ -8,6 +8,7 @@ import dev.troupe.process.Reason;
  */
 final class GracefulStop extends PendingStop {
   private final Reason reason;
+  private volatile boolean calledOff;
 
   GracefulStop(Process<?> process, Reason reason) {
     super(process);
@@ -15,8 +16,18 @@ final class GracefulStop extends PendingStop {
   }
 
   @Override
+  public void callOff() {
+    calledOff = true;
+    submit();
+  }
+
+  @Override
   void onReached() {
-    process.agenda().workTowards(this);
+    if (calledOff) {
+      process.agenda().stopFinishing();
+    } else {
+      process.agenda().workTowards(this);
+    }
     process.agenda().retryIdle();
   }
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process has taken on and must finish before a {@link GracefulStop}: its postponed
@@ -30,7 +31,7 @@ final class RemainingWork {
   /** Empty whenever a handler runs, so that a blocking receive finds them in the mailbox. */
   private final List<Letter> held = new ArrayList<>(0);
 
-  private boolean timerRuns;
+  private @Nullable ProcessTimer timer;
   private boolean holding;
   private boolean hadCallback;
 
@@ -44,9 +45,14 @@ final class RemainingWork {
   }
 
   void startTimer() {
-    if (!timerRuns) {
-      timerRuns = true;
-      var _ = ProcessTimer.every(process, TICK, (Errand) this::onTick);
+    if (timer == null) {
+      timer = ProcessTimer.every(process, TICK, (Errand) this::onTick);
+    }
+  }
+
+  void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
     }
   }
 

@@ -34,6 +34,9 @@ public interface StopRequest {
   /** Takes the request back. Returns false if that is too late. */
   boolean withdraw();
 
+  /** After a withdrawal, tells the process that no other request will follow. */
+  default void callOff() {}
+
   /** How many callbacks and postponed messages the process is waiting for. */
   int workLeft();
 }

@@ -102,6 +102,24 @@ class GracefulStopTest {
     assertThat(engine.isAlive(worker)).isFalse();
   }
 
+  @Test
+  void aStopThatIsCalledOffHoldsBackNoMoreMessages() {
+    worker.send("save");
+    StopRequest request = requestStop();
+    testbed.advance(ofMillis(1500));
+    worker.send("held back");
+    testbed.settle();
+    assertThat(events).isEmpty();
+
+    assertThat(request.withdraw()).isTrue();
+    request.callOff();
+    worker.send("later");
+    testbed.settle();
+
+    assertThat(events).containsExactly("held back", "later");
+    assertThat(engine.isFinishing(worker)).isFalse();
+  }
+
   private StopRequest requestStop() {
     StopRequest request = engine.stopWhenFinished(worker, Reason.SHUTDOWN);
     request.submit();
