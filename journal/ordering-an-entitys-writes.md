@@ -43,6 +43,15 @@ until it returns or an hour has passed. After that its late add wins, which is t
 
 **Counters are left out of this half.** A node's increments share one row. A row for each entity would make a counter that a million entities increment a million rows long.
 
+## What the workload showed next
+With the memberships right, `churn-and-moves.json` still failed on busy cores: some users ended with `Kept.UNFINISHED`. They were being moved to the node that had just joined, and waited
+for rooms on that overloaded node until their 30 s were over. We first meant to teach the audit that reason. But nobody needs such a move, so it is now called off instead, and the audit is unchanged.
+
+Fences are not what makes this workload dear. In a profile without faults, at 1.3 cores a node, enforcing them had 6% of the Java samples, and all of the store 40%. The store's
+largest part is cache misses in `EntryOrder.ceiling`. The load itself had 7%, for counting a linked queue at every step.
+
+We also tried refusing writes after 250 ms once the queue had stood for 4 s, and dropped it. Refusing emptied the queue, which ended the overload by that definition, and the waits grew again.
+
 ## Why the checks missed it
 The audit passed over every membership that had ever had an unconfirmed change, which is exactly where the race is. In `bin/verify faults` and the simulator, only plain threads
 wrote to shared state, and a late write was "concurrent", so any result was allowed. The audit now demands that the last acknowledged change stands, and both random checks have entities

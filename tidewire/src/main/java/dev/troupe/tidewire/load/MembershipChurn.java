@@ -2,7 +2,7 @@ package dev.troupe.tidewire.load;
 
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.random.RandomGenerator;
 
 /**
@@ -17,7 +17,7 @@ final class MembershipChurn {
   private final double pool;
 
   /** Memberships that are out, with no request under way. Each is here at most once. */
-  private final Queue<Integer> away = new ConcurrentLinkedQueue<>();
+  private final Queue<Integer> away = new LinkedBlockingQueue<>();
 
   MembershipChurn(Crowd crowd, Posters posters, RandomGenerator random) {
     this.crowd = crowd;
