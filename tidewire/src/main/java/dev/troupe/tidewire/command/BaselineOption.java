@@ -26,9 +26,9 @@ final class BaselineOption {
       JsonNode earlier = JsonMapper.shared().readTree(file);
       earlier.required("posts").longValue();
       return report -> report.compareWith(earlier);
-    } catch (JacksonException e) {
+    } catch (JacksonException _) {
       throw new IllegalArgumentException(
-          "Cannot read the number of posts in %s. Give a run's report.json".formatted(file), e);
+          "Cannot read the number of posts in %s. Give a run's report.json".formatted(file));
     }
   }
 }

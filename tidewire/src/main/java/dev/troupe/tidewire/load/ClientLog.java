@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.load;
 
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -35,19 +34,23 @@ final class ClientLog {
     window = file.map(FileChannel.MapMode.READ_WRITE, HEADER, WINDOW);
   }
 
-  /** Up to {@code most} bytes from an offset on; none if there is no such file yet. */
+  /** Up to {@code most} bytes of whole lines from an offset on, as far as they are there yet. */
   static ByteBuffer read(Path path, long offset, int most) throws IOException {
-    if (!Files.exists(path) || Files.size(path) < HEADER) {
+    if (!Files.exists(path)) {
       return ByteBuffer.allocate(0);
     }
-    try (RandomAccessFile in = new RandomAccessFile(path.toFile(), "r")) {
-      byte[] header = new byte[HEADER];
-      in.readFully(header);
-      byte[] bytes = new byte[Math.clamp(ByteBuffer.wrap(header).getLong() - offset, 0, most)];
-      in.seek(HEADER + offset);
-      in.readFully(bytes);
-      return ByteBuffer.wrap(bytes);
+    try (FileChannel in = FileChannel.open(path)) {
+      // A header that is copied while it changes may seem too long, so take the lesser of two.
+      long length = Math.min(readLength(in), readLength(in));
+      ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(length - offset, 0, most));
+      in.read(bytes, HEADER + offset);
+      return bytes.flip().limit(bytes.limit() - bytes.limit() % Route.Line.BYTES);
     }
+  }
+
+  private static long readLength(FileChannel in) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER);
+    return in.read(header, 0) == HEADER ? header.getLong(0) : 0;
   }
 
   synchronized long length() {

@@ -8,6 +8,7 @@ import dev.troupe.process.Pid;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -55,8 +56,8 @@ final class Courier {
         continue;
       }
       long from = offset;
-      Bytes bytes =
-          Bytes.copyOf(ClientLog.read(route.file(stage), from, Route.CHUNK_BYTES).array());
+      ByteBuffer lines = ClientLog.read(route.file(stage), from, Route.CHUNK_BYTES);
+      Bytes bytes = Bytes.copyOf(Arrays.copyOf(lines.array(), lines.limit()));
       try {
         offset =
             address(route.to()).<Long>call(reply -> new Chunk(route, from, bytes, reply), PATIENCE);

@@ -61,7 +61,9 @@ public final class LoadedNode {
     Chat chat = new Chat(node, new RestartLimit(limit.max(), duration(limit.within())));
     Witness witness =
         new Witness(world, plan.index(), !plan.oneClock(), clock::micros, files.ledger());
-    Path clients = plan.results().resolve(CLIENTS_FOLDER);
+    // On separate machines each node has its own, so that merging their folders overwrites nothing.
+    String owner = plan.oneClock() ? "" : "-of-" + Ids.node(plan.index());
+    Path clients = plan.results().resolve(CLIENTS_FOLDER + owner);
     stage =
         new Stage(
             world, plan.index(), node, chat, clock, files.ledger(), witness, new Crew(), clients);
