@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -21,6 +23,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Ticket;
 import dev.troupe.topics.Topic;
 import dev.troupe.topics.Topics;
@@ -185,6 +188,36 @@ class TopicsTest {
     }
 
     awaitAll(counts, posts);
+  }
+
+  @Test
+  void aSubscriberIsListedOnceWhileItMoves() {
+    var fans = new ArrayList<KeepAlive<Event<Said>>>();
+    for (int i = 0; i < nodes.size(); i++) {
+      EntityTopic<Say, Said> club = ROOMS.get(i).get("club");
+      fans.add(nodes.get(i).keepAlive("fan", _ -> new SlowToSubscribe(club)));
+    }
+    Kept<Event<Said>> fan = fans.get(0).get("ada");
+    EntityTopic<Say, Said> club = ROOMS.get(0).get("club");
+    fan.start().join();
+    await().atMost(PATIENCE).until(() -> club.subscribers(10).join().total() == 1);
+
+    for (int move = 1; move <= 6; move++) {
+      fan.moveTo("n" + move % 3).join();
+      assertThat(club.subscribers(10).join()).isEqualTo(new Subscribers(1, List.of("fan/ada")));
+      fan.start().join();
+    }
+  }
+
+  private record SlowToSubscribe(EntityTopic<Say, Said> club) implements Behavior<Event<Said>> {
+    @Override
+    public void onStart(Context<Event<Said>> self) {
+      self.processes().sleep(Duration.ofMillis(100));
+      club.subscribe(self.pid(), From.now(), event -> event);
+    }
+
+    @Override
+    public void onMessage(Context<Event<Said>> self, Event<Said> event) {}
   }
 
   /** Tries until it is accepted. */

@@ -3,10 +3,11 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Update;
+import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class Relay extends Upstream {
   private static final long LINGER = Duration.ofSeconds(2).toNanos();
 
   private static final long BETWEEN_LOOKS_AT_LAGGARDS = Duration.ofMillis(10).toNanos();
+  private static final int MOST_ABSENTEES_LISTED = 10_000;
   private static final Subscriber[] NOBODY = {};
   private static final AtomicLongFieldUpdater<Relay> QUEUED =
       AtomicLongFieldUpdater.newUpdater(Relay.class, "queued");
@@ -55,6 +58,7 @@ final class Relay extends Upstream {
   private volatile boolean paused;
   private volatile long queued;
   private @Nullable Fetches fetches;
+  private @Nullable Absentees absentees;
 
   /** The subscribers that get nothing until their mailboxes have room. Null if there are none. */
   private @Nullable Queue<Subscriber> laggards;
@@ -118,11 +122,27 @@ final class Relay extends Upstream {
     laggards.add(subscriber);
   }
 
-  Subscribers listSubscribers(int limit) {
-    var names =
-        Arrays.stream(subscribers, 0, Math.min(size, limit))
-            .flatMap(subscriber -> kind.engine.labelsOf(subscriber.process).stream().limit(1));
-    return new Subscribers(size, names.toList());
+  void onAbsent(String name) {
+    if (absentees == null) {
+      absentees = new Absentees();
+      after(Absentees.REMEMBERED_FOR, this::expireAbsentees);
+    }
+    absentees.add(name, kind.engine.nanoTime());
+  }
+
+  Answer.Listed listSubscribers(Question.ListSubscribers question) {
+    Stream<String> names =
+        Arrays.stream(subscribers, 0, size).map(Subscriber::name).filter(Objects::nonNull);
+    if (question.sought().isEmpty()) {
+      names = names.limit(question.limit());
+    }
+    List<String> read = names.toList();
+    boolean anyAbsent = absentees != null && absentees.expire(kind.engine.nanoTime());
+    return new Answer.Listed(
+        size,
+        read.stream().limit(question.limit()).toList(),
+        read.stream().filter(question.sought()::contains).toList(),
+        anyAbsent ? Objects.requireNonNull(absentees).names(MOST_ABSENTEES_LISTED) : List.of());
   }
 
   /**
@@ -222,8 +242,21 @@ final class Relay extends Upstream {
     inSlices(List.copyOf(earlier), (subscriber, _) -> subscriber.lookForRoom());
   }
 
+  private void expireAbsentees() {
+    if (Objects.requireNonNull(absentees).expire(kind.engine.nanoTime())) {
+      after(Absentees.REMEMBERED_FOR, this::expireAbsentees);
+    } else {
+      absentees = null;
+      retireIfUnused();
+    }
+  }
+
+  private boolean isUnused() {
+    return size == 0 && fetches == null && absentees == null;
+  }
+
   private void retireIfUnused() {
-    if (size == 0 && fetches == null && !lingering) {
+    if (isUnused() && !lingering) {
       lingering = true;
       after(LINGER, this::onLingered);
     }
@@ -231,7 +264,7 @@ final class Relay extends Upstream {
 
   private void onLingered() {
     lingering = false;
-    if (size == 0 && fetches == null) {
+    if (isUnused()) {
       retire();
       kind.onRetired(this);
     }

@@ -10,14 +10,14 @@ import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
-import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
+import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Links;
+import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,11 +73,11 @@ public final class RelayKind {
   }
 
   /** Tells {@code then}, on any thread, who subscribes on this node. */
-  public void listSubscribers(String id, int limit, Consumer<Subscribers> then) {
-    if (byId.get(id) instanceof Relay relay) {
-      relay.execute(() -> then.accept(relay.listSubscribers(limit)));
+  public void listSubscribers(Question.ListSubscribers question, Consumer<Answer> then) {
+    if (byId.get(question.topic().id()) instanceof Relay relay) {
+      relay.execute(() -> then.accept(relay.listSubscribers(question)));
     } else {
-      then.accept(new Subscribers(0, List.of()));
+      then.accept(Answer.Listed.NOBODY);
     }
   }
 

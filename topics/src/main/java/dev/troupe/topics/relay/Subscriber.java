@@ -24,6 +24,7 @@ abstract sealed class Subscriber extends Watch implements Feed
   final AnyPid<Object> process;
   private volatile @Nullable Relay relay;
   private volatile boolean cancelled;
+  private @Nullable String name;
   private int index = GONE;
   private boolean lagging;
 
@@ -44,12 +45,18 @@ abstract sealed class Subscriber extends Watch implements Feed
       return false;
     }
     index = place;
+    name = joined.kind.engine.labelsOf(process).stream().findFirst().orElse(null);
     process.watch(this);
     return true;
   }
 
   final Relay relay() {
     return Objects.requireNonNull(relay);
+  }
+
+  /** What its process went by when it subscribed. */
+  final @Nullable String name() {
+    return name;
   }
 
   final void setIndex(int place) {
@@ -102,7 +109,14 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   @Override
   public final void fire(Pid<?> pid, Reason reason) {
-    cancel();
+    Relay joined = relay();
+    joined.execute(
+        () -> {
+          if (!cancelled && name != null && Absentees.willReturn(reason)) {
+            joined.onAbsent(name);
+          }
+          leave();
+        });
   }
 
   private void leave() {

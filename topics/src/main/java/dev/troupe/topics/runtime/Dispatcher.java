@@ -1,6 +1,5 @@
 package dev.troupe.topics.runtime;
 
-import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.relay.RelayTable;
 import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Answer;
@@ -8,7 +7,6 @@ import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -51,17 +49,14 @@ record Dispatcher(Map<String, LocalKind> kinds, RelayTable relays, Submissions s
     String id = question.topic().id();
     if (kind == null) {
       boolean counts = question instanceof Question.ListSubscribers;
-      reply.accept(
-          counts ? new Answer.Listed(new Subscribers(0, List.of())) : new Answer.Unknown());
+      reply.accept(counts ? Answer.Listed.NOBODY : new Answer.Unknown());
       return;
     }
     switch (question) {
       case Question.Adopt _ -> reply.accept(kind.owned().handOver(id));
       case Question.Copy copy -> reply.accept(kind.owned().readBackFrom(id, copy.newest()));
       case Question.ListNodes _ -> reply.accept(kind.owned().attachedNodes(id));
-      case Question.ListSubscribers list ->
-          kind.relays()
-              .listSubscribers(id, list.limit(), found -> reply.accept(new Answer.Listed(found)));
+      case Question.ListSubscribers list -> kind.relays().listSubscribers(list, reply);
     }
   }
 

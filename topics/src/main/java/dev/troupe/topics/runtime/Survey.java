@@ -9,13 +9,19 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Finds out who subscribes to a topic. The owner says which nodes to ask. If it has only just
  * become the owner, some may not have attached again yet, and so all nodes are asked.
+ *
+ * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
+ * as absent, and it is counted unless a second round finds that it has arrived somewhere.
  */
 record Survey(Engine engine, Links links, TopicName topic, int limit) {
   private static final int MOST_NAMES = 10_000;
@@ -30,18 +36,29 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     return ask(owner, new Question.ListNodes(topic))
         .thenCompose(
             answer ->
-                askAll(answer instanceof Answer.Nodes(List<NodeId> nodes) ? nodes : links.nodes()));
+                survey(answer instanceof Answer.Nodes(List<NodeId> nodes) ? nodes : links.nodes()));
   }
 
-  private CompletableFuture<Subscribers> askAll(List<NodeId> nodes) {
-    var all = CompletableFuture.completedFuture(new Subscribers(0, List.of()));
-    for (NodeId node : nodes) {
-      var one =
-          ask(node, new Question.ListSubscribers(topic, limit))
-              .thenApply(answer -> listed(node, answer));
-      all = all.thenCombine(one, this::merge);
-    }
-    return all;
+  private CompletableFuture<Subscribers> survey(List<NodeId> nodes) {
+    return askAll(nodes, Set.of())
+        .thenCompose(
+            first -> {
+              Set<String> absent = Set.copyOf(all(first, Answer.Listed::absent));
+              return absent.isEmpty()
+                  ? CompletableFuture.completedFuture(first)
+                  : askAll(nodes, absent);
+            })
+        .thenApply(this::merge);
+  }
+
+  private CompletableFuture<List<Answer.Listed>> askAll(List<NodeId> nodes, Set<String> sought) {
+    var question = new Question.ListSubscribers(topic, limit, sought);
+    var answers =
+        nodes.stream()
+            .map(node -> ask(node, question).thenApply(answer -> listed(node, answer)))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
   }
 
   private CompletableFuture<Answer> ask(NodeId node, Question question) {
@@ -54,21 +71,31 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     return answer;
   }
 
-  private Subscribers listed(NodeId node, Answer answer) {
-    if (answer instanceof Answer.Listed(Subscribers subscribers)) {
-      return subscribers;
+  private Answer.Listed listed(NodeId node, Answer answer) {
+    if (answer instanceof Answer.Listed listed) {
+      return listed;
     }
     Link link = links.to(node);
     if (link == null || !link.isOpen()) {
       // Most likely it has died, which must not make every topic's list unavailable.
-      return new Subscribers(0, List.of());
+      return Answer.Listed.NOBODY;
     }
     throw new TopicUnavailableException(
         "Node %s has not said who subscribes to topic %s; try again".formatted(node.name(), topic));
   }
 
-  private Subscribers merge(Subscribers some, Subscribers more) {
-    var names = Stream.concat(some.names().stream(), more.names().stream());
-    return new Subscribers(some.total() + more.total(), names.limit(limit).toList());
+  private Subscribers merge(List<Answer.Listed> answers) {
+    List<String> names = all(answers, Answer.Listed::names);
+    var absent = new LinkedHashSet<>(all(answers, Answer.Listed::absent));
+    names.forEach(absent::remove);
+    all(answers, Answer.Listed::found).forEach(absent::remove);
+    int total = absent.size() + answers.stream().mapToInt(Answer.Listed::total).sum();
+    return new Subscribers(
+        total, Stream.concat(names.stream(), absent.stream()).limit(limit).toList());
+  }
+
+  private static List<String> all(
+      List<Answer.Listed> answers, Function<Answer.Listed, List<String>> part) {
+    return answers.stream().flatMap(answer -> part.apply(answer).stream()).toList();
   }
 }

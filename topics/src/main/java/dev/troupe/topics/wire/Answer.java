@@ -2,7 +2,6 @@ package dev.troupe.topics.wire;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.log.LogHeader;
 import java.util.List;
 
@@ -19,6 +18,14 @@ public sealed interface Answer {
   /** The nodes that are attached. */
   record Nodes(List<NodeId> nodes) implements Answer {}
 
-  /** The subscribers on one node. */
-  record Listed(Subscribers subscribers) implements Answer {}
+  /**
+   * The subscribers on one node.
+   *
+   * @param found those of them that were sought
+   * @param absent those that have just moved or crashed, and are not counted
+   */
+  record Listed(int total, List<String> names, List<String> found, List<String> absent)
+      implements Answer {
+    public static final Listed NOBODY = new Listed(0, List.of(), List.of(), List.of());
+  }
 }

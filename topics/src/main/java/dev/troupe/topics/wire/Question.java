@@ -1,6 +1,7 @@
 package dev.troupe.topics.wire;
 
 import dev.troupe.topics.Position;
+import java.util.Set;
 
 /** What one node asks another. Each may be answered with {@link Answer.Unknown}. */
 public sealed interface Question {
@@ -15,6 +16,6 @@ public sealed interface Question {
   /** Asks the owner for {@link Answer.Nodes}. */
   record ListNodes(TopicName topic) implements Question {}
 
-  /** Asks any node for {@link Answer.Listed}. */
-  record ListSubscribers(TopicName topic, int limit) implements Question {}
+  /** Asks any node for {@link Answer.Listed}, and whether it has certain subscribers. */
+  record ListSubscribers(TopicName topic, int limit, Set<String> sought) implements Question {}
 }
