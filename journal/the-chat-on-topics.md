@@ -7,7 +7,7 @@ This entry is about what was left for the chat to decide. Unless figures are giv
 ## Who holds what
 A room publishes and keeps nothing. A user forwards, and keeps only what shared state tells it again. A session holds the positions, and its client holds them beyond that.
 So a user may be moved with a plain `moveTo`: its sessions find the successor, are told where each room stands, and fetch the difference. They say nothing to the client for 4 s,
-since nothing is lost. Only a lost connection is passed on at once, because 3 of the promised 5 s have gone by then.
+since nothing is lost. Only a lost connection or a lost name is passed on at once, because 3 of the promised 5 s have gone by then.
 
 ## What a join stores
 A client's position cannot be trusted, or a new member could read what was said before it joined.
@@ -17,7 +17,7 @@ A client's position cannot be trusted, or a new member could read what was said 
 | The time of the join | Leaks as much as the clocks differ |
 | A set of (room, position) | One write imports all of a user's rooms. But a leave can remove only the pairs that it knows, and an unconfirmed join would survive it |
 | A map from room to a register | A `set` must first look at what it replaces, and a repeated join would replace the position |
-| **A map from room to a set of positions** | A leave removes the room whatever it holds. Joins that did not know of each other leave two positions, and the earlier counts |
+| **A map from room to a set of positions** | A leave removes the room whatever it holds. Each join adds its position, and the earliest counts |
 
 The same position tells a returning client where to begin a room that was joined from another device, and tells a session that its user has left and joined again while it was cut off.
 
@@ -38,3 +38,33 @@ so no limit on pages makes that safe. The session now waits between a page's pos
 ## Draining
 A node's drain and the gateway's close used to be two shutdown hooks that ran side by side, so all clients left in the same instant. `Node.onDrain` makes dismissing them part of every drain, `bin/troupe drain` included.
 The pace of 1,000 a second is just below the 1,300 to 1,500 first sign-ins a second that three cold nodes managed on four cores. We tried no other.
+
+## What failed
+The benchmark's audit found three wrong answers in the first version, all within its small workloads.
+
+- **A user that lost its name in a cut got the 4 s of silence too**, on top of the 2.5 s that the loss takes. 429 clients were told late.
+- **A replica that was behind took back a join.** After a heal a restarted user read its rooms from the other side's replica. Its sessions dropped the room with its position, and 0.3 s later
+  read it again from the join, so posts came twice. Before, such a flicker cost only a `left` and a `live`. A session now believes a difference that the user has not written itself only when the replicas in reach agree.
+  Asking them about every change would have been simpler, but costs three reads for each session and join. Storing leaves would make the question needless, but they could never be deleted.
+- **A repeated join stored the first one's position again**, so as not to move it. After an unconfirmed leave that did take effect, the user thus joined in the past, and got old posts again.
+  Now every join stores its own position, and those between the first and the last are removed afterwards.
+
+## What it costs
+Three nodes of 75,000 processes on three shared cores of a busy machine, at 40,000 messages a second each, measured 45 s after the load began. The runs took turns.
+The load generator changed too: it now gives every post a key, and keeps positions.
+
+| | before | on topics |
+| --- | --- | --- |
+| Live heap after the set-up, from a histogram | 98.8 MB | 103.3 MB |
+| Bytes a process, as the report has them | 1,318; 1,295 | 1,582; 1,540 |
+| Cores a node | 0.41; 0.40 | 0.59; 0.62 |
+| of those, in the second run, the JIT compiler | 0.02 | 0.11 |
+
+**We had expected less heap, and it is more.** The rooms' tables of members and a third of the monitors are gone. But each session now has a reader, with a cursor for each room: 9 MB for 50,000 sessions, which before knew nothing of their rooms.
+About half of the extra CPU was the compiler, still at work on so few cores. The rest has not been traced, but a node's first post to a room now looks up its name, which attaching used to do.
+
+The package went from 1,852 lines to about 1,600, or from 1,170 to 970 without comments, imports and blank lines. We had aimed at 900 in all. The hand-over is gone, but joins, hooks and the drain took much of its place.
+
+## Left as it is
+- If a room's node dies, and a member's user moves or crashes just before that is noticed and then cannot start again, the 4 s add to the 3 s.
+- A client that signs in across a cut from where it joined a room is not told of that room until the heal.

@@ -179,6 +179,12 @@ class ProtocolTest {
   }
 
   @Test
+  void theHooksInAJarDecideWhoMayJoin() {
+    assertThat(servers.signIn(1, "burglar").ask("join", "vault").toString())
+        .contains("refused", "forbidden");
+  }
+
+  @Test
   void presenceFollowsAUsersConnections() {
     var watcher = servers.signIn(1, "watcher");
     watcher.send(Map.of("type", "watch", "user", "eve"));

@@ -6,19 +6,32 @@ import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.LocalCluster;
 import dev.troupe.testkit.cluster.LocalNode;
+import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.command.Tidewire;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 
 /** Real JVMs that run {@code bin/tidewire serve}. Node 0 lets its clients send very fast. */
 final class Servers implements AutoCloseable {
+  /** The nodes' hooks, which keep everybody out of one room. */
+  public static final class Rules implements Hooks {
+    @Override
+    public CompletableFuture<Boolean> mayJoin(String user, String room) {
+      return CompletableFuture.completedFuture(!room.equals("vault"));
+    }
+  }
+
   final Path secret;
   final Tokens tokens;
 
@@ -32,6 +45,11 @@ final class Servers implements AutoCloseable {
   Servers(Path folder, int count, UnaryOperator<JavaCommand> change) throws IOException {
     secret = Files.writeString(folder.resolve("secret"), "a secret of thirty-two characters\n");
     tokens = Tokens.fromFile(secret);
+    Path hooks = folder.resolve("hooks.jar");
+    try (var jar = new JarOutputStream(Files.newOutputStream(hooks))) {
+      jar.putNextEntry(new JarEntry("META-INF/services/" + Hooks.class.getName()));
+      jar.write(Rules.class.getName().getBytes(StandardCharsets.UTF_8));
+    }
     cluster = LocalCluster.open(folder);
     List<LocalNode> nodes = Stream.generate(cluster::add).limit(count).toList();
     var settings =
@@ -44,6 +62,7 @@ final class Servers implements AutoCloseable {
                       "serve",
                       settings.configuration(node.name()).toString(),
                       "--secret=" + secret,
+                      "--hooks=" + hooks,
                       "--listen=127.0.0.1:0",
                       "--frames-per-second=" + (node.index() == 0 ? 100_000 : 50))
                   .withJvmOptions(
