@@ -21,7 +21,7 @@ final class ResourceHold implements Ownership {
   private final Keeper keeper;
   private final String name;
   private final Hold hold;
-  private Ward ward;
+  private KeptName ward;
 
   /** Null only while the factory runs. */
   private volatile @Nullable Resource resource;
@@ -29,7 +29,7 @@ final class ResourceHold implements Ownership {
   private volatile boolean ready;
   private volatile boolean released;
 
-  ResourceHold(Ward ward) {
+  ResourceHold(KeptName ward) {
     this.ward = ward;
     keeper = ward.keeper;
     name = ward.name();
@@ -56,7 +56,7 @@ final class ResourceHold implements Ownership {
     return resource().mayMove() && keeper.holder.isGrantedByAllInReach(hold);
   }
 
-  void passTo(Ward next) {
+  void passTo(KeptName next) {
     keeper.directory.replace(ward, next);
     ward = next;
   }

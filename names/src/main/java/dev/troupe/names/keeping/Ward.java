@@ -1,17 +1,11 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.names.Kept;
-import dev.troupe.names.directory.Sighting;
-import dev.troupe.names.keeping.Bookkeeper.History;
 import dev.troupe.names.keeping.Departure.Ending;
 import dev.troupe.names.keeping.Phase.Dormant;
 import dev.troupe.names.keeping.Phase.Failed;
-import dev.troupe.names.keeping.Phase.Preparing;
 import dev.troupe.names.keeping.Phase.Simple;
-import dev.troupe.names.lock.Memory;
-import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
-import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Keys;
@@ -21,43 +15,19 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One kept process on this node. It keeps the name while the process is restarted.
- *
- * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
- * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
- * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
- * cluster or if a majority remembers the same. With none of these reasons it gives up the name, or
- * is {@link Dormant} if the name's resource needs it.
- */
-final class Ward extends Enrolment {
-  /** Somebody who waits to hear that the process runs. */
-  record Summons(Asker asker, Purpose purpose) {}
-
-  private static final Duration BETWEEN_CONSULTATIONS = Duration.ofSeconds(1);
-
-  final Kind kind;
-
-  private Phase phase = Simple.CLAIMING;
-
-  private boolean remembered;
-
+/** One kept process on this node. It keeps the name while the process is restarted. */
+final class Ward extends KeptName {
   private short startsAsked;
 
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
-  private @Nullable List<Summons> waiting;
-  private @Nullable ResourceHold resourceHold;
 
   Ward(Keeper keeper, Kind kind, String name) {
-    super(keeper, name);
-    this.kind = kind;
+    super(keeper, kind, name);
   }
 
   boolean isRunning() {
@@ -86,16 +56,6 @@ final class Ward extends Enrolment {
 
   boolean mayMove() {
     return mayLeave() && (resourceHold == null || resourceHold.mayMove());
-  }
-
-  /** Whether the name has been won, and has a resource. */
-  boolean hasResource() {
-    return resourceHold != null;
-  }
-
-  @Override
-  public boolean signs() {
-    return hasResource();
   }
 
   @Nullable Worker worker() {
@@ -135,71 +95,9 @@ final class Ward extends Enrolment {
   }
 
   @Override
-  protected void onHeld(Memory memory, @Nullable NodeId previous) {
-    if (memory == Memory.SURE) {
-      onRemembered();
-    }
-    if (kind.resources != null) {
-      resourceHold = new ResourceHold(this);
-      boolean ready = resourceHold.open(kind.resources, previous);
-      answerLocators();
-      if (!ready) {
-        phase = new Preparing(memory);
-        return;
-      }
-    }
-    decide(memory);
-  }
-
-  void onResourceReady() {
-    if (phase instanceof Preparing(Memory memory)) {
-      decide(memory);
-    }
-  }
-
-  /** Somebody has found reason to think that the process should run. */
-  void doubtIfDormant() {
-    if (phase == Dormant.CERTAIN) {
-      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
-    }
-  }
-
-  /** Gives up a name that was held only for a resource which needs it no longer. */
-  void leaveIfUnused() {
-    if (phase instanceof Dormant && !isNeededByResource()) {
-      leave(phase == Dormant.CERTAIN ? Parting.FORGET : Parting.ABANDON, Plain.NO, unused());
-    }
-  }
-
-  private void decide(Memory memory) {
-    remembered = memory != Memory.NONE;
-    if (memory == Memory.SURE) {
-      onRevived(0);
-      run();
-      return;
-    }
-    phase = Simple.VERIFYING;
-    if (waiting == null) {
-      consultLedger(() -> {});
-    } else {
-      waiting.forEach(this::inquire);
-    }
-  }
-
-  @Override
   protected void addCacher(NodeId node) {
     super.addCacher(node);
     prove();
-  }
-
-  @Override
-  protected void onRival(Sighting rival) {
-    rival.host().ifPresent(node -> leave(Parting.WITHDRAW, new Answer.Elsewhere(node)));
-  }
-
-  @Override
-  protected void onNoMajority() {
-    leave(Parting.WITHDRAW, Plain.UNSURE);
   }
 
   @Override
@@ -318,16 +216,6 @@ final class Ward extends Enrolment {
     }
   }
 
-  boolean hasWaitingSenders() {
-    return !waitingSenders().isEmpty();
-  }
-
-  List<Asker> waitingSenders() {
-    return waiting == null
-        ? List.of()
-        : waiting.stream().filter(it -> it.purpose() == Purpose.USE).map(Summons::asker).toList();
-  }
-
   /** Offers a process that is leaving to the waiting senders: {@code all}, or those it may need. */
   void admitWaitingSenders(boolean all) {
     if (whereabouts() instanceof Answer.Here here) {
@@ -373,15 +261,6 @@ final class Ward extends Enrolment {
     return phase instanceof Failed failed && keeper.site.now() - failed.restsUntil() > nanos;
   }
 
-  /** Gives up the name, and answers everyone who waits. */
-  void leave(Parting parting, Answer answer, Release why) {
-    if (resourceHold != null) {
-      resourceHold.release(why);
-    }
-    keeper.directory.remove(this, parting);
-    onGone(answer);
-  }
-
   /** The process has ended for good. {@code then} hears whether a majority has forgotten it. */
   void forget(Consumer<Boolean> then) {
     if (resourceHold == null) {
@@ -400,28 +279,7 @@ final class Ward extends Enrolment {
   }
 
   @Override
-  boolean review(Runnable then) {
-    if (phase != Dormant.IN_DOUBT) {
-      return super.review(then);
-    }
-    phase = Simple.VERIFYING;
-    consultLedger(then);
-    return true;
-  }
-
-  private void leave(Parting parting, Answer answer) {
-    leave(parting, answer, new Release.Lost());
-  }
-
-  private Release unused() {
-    return keeper.isClosing() ? new Release.Lost() : new Release.Unused();
-  }
-
-  private boolean isNeededByResource() {
-    return resourceHold != null && resourceHold.keepsName();
-  }
-
-  private void onGone(Answer answer) {
+  void onGone(Answer answer) {
     leaveFailure();
     phase = Simple.GONE;
     resourceHold = null;
@@ -461,76 +319,6 @@ final class Ward extends Enrolment {
     departure.shutdown().start(timeout, whenWaiting);
   }
 
-  /** A slow request must not bring back a process that was stopped after its asker gave up. */
-  private void inquire(Summons summons) {
-    summons.asker().isStillWaiting(wanted -> onInquired(summons, wanted));
-  }
-
-  private void onInquired(Summons summons, boolean wanted) {
-    if (phase != Simple.VERIFYING || waiting == null) {
-      return;
-    }
-    if (wanted) {
-      begin();
-      return;
-    }
-    waiting.remove(summons);
-    summons.asker().reply(Plain.UNSURE);
-    if (waiting.isEmpty()) {
-      waiting = null;
-      consultLedger(() -> {});
-    }
-  }
-
-  private void consultLedger(Runnable then) {
-    boolean calm = keeper.calm.prevails();
-    if (!calm && !remembered) {
-      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
-      keeper.site.soon(then);
-      return;
-    }
-    keeper.bookkeeper.read(
-        name(),
-        history -> {
-          onConsulted(history, calm);
-          then.run();
-        });
-  }
-
-  private void onConsulted(Optional<History> read, boolean calm) {
-    if (phase != Simple.VERIFYING) {
-      return;
-    }
-    History history = read.orElse(new History(0, 0));
-    if (history.isKept()) {
-      onRevived(history.started());
-      run();
-    } else if (waiting == null) {
-      if (history.started() > 0) {
-        keeper.bookkeeper.removeStartsBefore(name(), history.stopped());
-      }
-      stayDown(read.isPresent() && calm ? Dormant.CERTAIN : Dormant.IN_DOUBT, Plain.NO);
-    }
-  }
-
-  /** In doubt, the wardens ask again about a name that is given up, but not about one held. */
-  private void stayDown(Dormant dormant, Answer answer) {
-    if (resourceHold == null) {
-      leave(dormant == Dormant.CERTAIN ? Parting.FORGET : Parting.WITHDRAW, answer);
-      return;
-    }
-    phase = dormant;
-    leaveIfUnused();
-    if (phase == Dormant.IN_DOUBT && remembered) {
-      keeper.site.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
-    } else if (phase == Dormant.IN_DOUBT) {
-      keeper.reviewer.reviewLater(this);
-    } else if (phase == Dormant.CERTAIN && remembered) {
-      remembered = false;
-      keeper.holder.disaffirm(hold(), _ -> {});
-    }
-  }
-
   private void restart(Reason reason, boolean loss) {
     long now = keeper.site.now();
     restarts().onEnd(now);
@@ -565,14 +353,15 @@ final class Ward extends Enrolment {
     }
   }
 
-  /** Runs a process that has been asked for. */
-  private void begin() {
+  @Override
+  void begin() {
     phase = Simple.RUNNING;
     ensureSaved();
     run();
   }
 
-  private void run() {
+  @Override
+  void run() {
     // This node may have been paused since it decided to.
     if (!keeper.directory.holds(this) || keeper.isClosing()) {
       onLost();
@@ -619,21 +408,5 @@ final class Ward extends Enrolment {
     }
     summons.asker().reply(here);
     return true;
-  }
-
-  private void answerLocators() {
-    if (waiting != null) {
-      Predicate<Summons> locates = it -> it.purpose() == Purpose.LOCATE;
-      waiting.stream().filter(locates).forEach(summons -> summons.asker().reply(Plain.YES));
-      waiting.removeIf(locates);
-      waiting = waiting.isEmpty() ? null : waiting;
-    }
-  }
-
-  private void answerAll(Answer answer) {
-    if (waiting != null) {
-      waiting.forEach(summons -> summons.asker().reply(answer));
-      waiting = null;
-    }
   }
 }

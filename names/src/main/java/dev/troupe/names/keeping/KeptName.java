@@ -1,0 +1,257 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Bookkeeper.History;
+import dev.troupe.names.keeping.Phase.Dormant;
+import dev.troupe.names.keeping.Phase.Preparing;
+import dev.troupe.names.keeping.Phase.Simple;
+import dev.troupe.names.lock.Memory;
+import dev.troupe.names.resource.Release;
+import dev.troupe.names.site.Asker;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Answer.Plain;
+import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.names.wire.Question.Purpose;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a kept process on this node: it is won and given up here, and this decides whether
+ * the process runs. It is a superclass of {@link Ward}, not a field, to spare each process an
+ * object.
+ *
+ * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
+ * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
+ * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
+ * cluster or if a majority remembers the same. With none of these reasons it gives up the name, or
+ * is {@link Dormant} if the name's resource needs it.
+ */
+abstract class KeptName extends Enrolment {
+  /** Somebody who waits to hear that the process runs, or that the name has its resource. */
+  record Summons(Asker asker, Purpose purpose) {}
+
+  private static final Duration BETWEEN_CONSULTATIONS = Duration.ofSeconds(1);
+
+  final Kind kind;
+  Phase phase = Simple.CLAIMING;
+  @Nullable List<Summons> waiting;
+  @Nullable ResourceHold resourceHold;
+  private boolean remembered;
+
+  KeptName(Keeper keeper, Kind kind, String name) {
+    super(keeper, name);
+    this.kind = kind;
+  }
+
+  /** Runs a process that has been asked for. */
+  abstract void begin();
+
+  /** Runs a process that is kept already. */
+  abstract void run();
+
+  /** This has left the directory. Everyone who waits gets the answer. */
+  abstract void onGone(Answer answer);
+
+  /** Whether the name has been won, and has a resource. */
+  boolean hasResource() {
+    return resourceHold != null;
+  }
+
+  @Override
+  public boolean signs() {
+    return hasResource();
+  }
+
+  @Override
+  protected void onHeld(Memory memory, @Nullable NodeId previous) {
+    if (memory == Memory.SURE) {
+      onRemembered();
+    }
+    if (kind.resources != null) {
+      resourceHold = new ResourceHold(this);
+      boolean ready = resourceHold.open(kind.resources, previous);
+      answerLocators();
+      if (!ready) {
+        phase = new Preparing(memory);
+        return;
+      }
+    }
+    decide(memory);
+  }
+
+  @Override
+  protected void onRival(Sighting rival) {
+    rival.host().ifPresent(node -> leave(Parting.WITHDRAW, new Answer.Elsewhere(node)));
+  }
+
+  @Override
+  protected void onNoMajority() {
+    leave(Parting.WITHDRAW, Plain.UNSURE);
+  }
+
+  void onResourceReady() {
+    if (phase instanceof Preparing(Memory memory)) {
+      decide(memory);
+    }
+  }
+
+  /** Somebody has found reason to think that the process should run. */
+  void doubtIfDormant() {
+    if (phase == Dormant.CERTAIN) {
+      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
+    }
+  }
+
+  /** Gives up a name that was held only for a resource which needs it no longer. */
+  void leaveIfUnused() {
+    if (phase instanceof Dormant && !isNeededByResource()) {
+      leave(phase == Dormant.CERTAIN ? Parting.FORGET : Parting.ABANDON, Plain.NO, unused());
+    }
+  }
+
+  @Override
+  boolean review(Runnable then) {
+    if (phase != Dormant.IN_DOUBT) {
+      return super.review(then);
+    }
+    phase = Simple.VERIFYING;
+    consultLedger(then);
+    return true;
+  }
+
+  boolean hasWaitingSenders() {
+    return !waitingSenders().isEmpty();
+  }
+
+  List<Asker> waitingSenders() {
+    return waiting == null
+        ? List.of()
+        : waiting.stream().filter(it -> it.purpose() == Purpose.USE).map(Summons::asker).toList();
+  }
+
+  /** Gives up the name, and answers everyone who waits. */
+  void leave(Parting parting, Answer answer, Release why) {
+    if (resourceHold != null) {
+      resourceHold.release(why);
+    }
+    keeper.directory.remove(this, parting);
+    onGone(answer);
+  }
+
+  void leave(Parting parting, Answer answer) {
+    leave(parting, answer, new Release.Lost());
+  }
+
+  Release unused() {
+    return keeper.isClosing() ? new Release.Lost() : new Release.Unused();
+  }
+
+  /** A slow request must not bring back a process that was stopped after its asker gave up. */
+  void inquire(Summons summons) {
+    summons.asker().isStillWaiting(wanted -> onInquired(summons, wanted));
+  }
+
+  void answerAll(Answer answer) {
+    if (waiting != null) {
+      waiting.forEach(summons -> summons.asker().reply(answer));
+      waiting = null;
+    }
+  }
+
+  private void decide(Memory memory) {
+    remembered = memory != Memory.NONE;
+    if (memory == Memory.SURE) {
+      onRevived(0);
+      run();
+      return;
+    }
+    phase = Simple.VERIFYING;
+    if (waiting == null) {
+      consultLedger(() -> {});
+    } else {
+      waiting.forEach(this::inquire);
+    }
+  }
+
+  private void onInquired(Summons summons, boolean wanted) {
+    if (phase != Simple.VERIFYING || waiting == null) {
+      return;
+    }
+    if (wanted) {
+      begin();
+      return;
+    }
+    waiting.remove(summons);
+    summons.asker().reply(Plain.UNSURE);
+    if (waiting.isEmpty()) {
+      waiting = null;
+      consultLedger(() -> {});
+    }
+  }
+
+  private void consultLedger(Runnable then) {
+    boolean calm = keeper.calm.prevails();
+    if (!calm && !remembered) {
+      stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
+      keeper.site.soon(then);
+      return;
+    }
+    keeper.bookkeeper.read(
+        name(),
+        history -> {
+          onConsulted(history, calm);
+          then.run();
+        });
+  }
+
+  private void onConsulted(Optional<History> read, boolean calm) {
+    if (phase != Simple.VERIFYING) {
+      return;
+    }
+    History history = read.orElse(new History(0, 0));
+    if (history.isKept()) {
+      onRevived(history.started());
+      run();
+    } else if (waiting == null) {
+      if (history.started() > 0) {
+        keeper.bookkeeper.removeStartsBefore(name(), history.stopped());
+      }
+      stayDown(read.isPresent() && calm ? Dormant.CERTAIN : Dormant.IN_DOUBT, Plain.NO);
+    }
+  }
+
+  /** In doubt, the wardens ask again about a name that is given up, but not about one held. */
+  private void stayDown(Dormant dormant, Answer answer) {
+    if (resourceHold == null) {
+      leave(dormant == Dormant.CERTAIN ? Parting.FORGET : Parting.WITHDRAW, answer);
+      return;
+    }
+    phase = dormant;
+    leaveIfUnused();
+    if (phase == Dormant.IN_DOUBT && remembered) {
+      keeper.site.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
+    } else if (phase == Dormant.IN_DOUBT) {
+      keeper.reviewer.reviewLater(this);
+    } else if (phase == Dormant.CERTAIN && remembered) {
+      remembered = false;
+      keeper.holder.disaffirm(hold(), _ -> {});
+    }
+  }
+
+  private boolean isNeededByResource() {
+    return resourceHold != null && resourceHold.keepsName();
+  }
+
+  private void answerLocators() {
+    if (waiting != null) {
+      Predicate<Summons> locates = it -> it.purpose() == Purpose.LOCATE;
+      waiting.stream().filter(locates).forEach(summons -> summons.asker().reply(Plain.YES));
+      waiting.removeIf(locates);
+      waiting = waiting.isEmpty() ? null : waiting;
+    }
+  }
+}
