@@ -53,6 +53,32 @@ final class Audience {
     simulation.after(Duration.ofSeconds(20), () -> crowd.forEach(Subscriber::kill));
   }
 
+  /**
+   * A few return on one node within milliseconds, each with its own position, so that their fetches
+   * overlap each other, a post, and perhaps the copy of a log that has just moved.
+   */
+  void returnTogether(TopicName topic) {
+    activity.after(
+        Duration.ZERO,
+        node -> {
+          activity.after(
+              Duration.ofNanos(simulation.random().nextInt(4_000_000)),
+              other -> cluster.submit(other, topic, null, "meanwhile"));
+          for (int left = 3; left > 0 && present.size() < 2 * MOST_SUBSCRIBERS; left--) {
+            simulation.after(
+                Duration.ofNanos(simulation.random().nextInt(4_000_000)),
+                () ->
+                    activity.on(
+                        node,
+                        () ->
+                            subscribe(
+                                node,
+                                topic,
+                                new From(cluster.publications(topic).anyPosition(), null))));
+          }
+        });
+  }
+
   /** Each topic that has readers needs a forwarder, also after the load has ended. */
   void addMissingForwarders(SimulatedNode node, int least) {
     for (TopicName topic : topics) {
@@ -69,8 +95,8 @@ final class Audience {
   }
 
   private void arrive(SimulatedNode node) {
-    if (present.size() >= MOST_SUBSCRIBERS) {
-      return;
+    while (present.size() >= MOST_SUBSCRIBERS) {
+      dismiss(present.remove(simulation.random().nextInt(present.size())));
     }
     TopicName topic = simulation.pick(topics);
     if (simulation.random().nextInt(3) > 0) {

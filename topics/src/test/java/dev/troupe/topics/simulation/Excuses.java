@@ -70,9 +70,16 @@ final class Excuses {
     return simulation.now() - time >= retention.age().toNanos() * 0.98;
   }
 
-  /** Whether a message may have been dropped for its age, or to make room. */
-  boolean mayBeEvicted(Attempt message) {
-    return retention.bytes() < AMPLE_BYTES || isTooOld(message.publishedAtOrAfter());
+  /**
+   * Whether a message may have been dropped for its age or to make room, or lost by a copy that
+   * failed. Nothing has been copied while the entity that published it still runs.
+   */
+  boolean mayBeGone(Attempt message) {
+    long publishedAt = message.publishedAtOrAfter();
+    boolean mayHaveMoved = message.publishedBy == null || !message.publishedBy.hasNotEnded();
+    return retention.bytes() < AMPLE_BYTES
+        || isTooOld(publishedAt)
+        || (mayHaveMoved && hasBeenDisturbedSince(publishedAt));
   }
 
   private boolean isWell(Machine machine) {

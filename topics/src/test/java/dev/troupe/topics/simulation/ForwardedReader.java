@@ -1,5 +1,7 @@
 package dev.troupe.topics.simulation;
 
+import static dev.troupe.cluster.simulation.Violation.check;
+
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -35,6 +37,7 @@ public final class ForwardedReader extends Subscriber {
 
   private final class Following implements Behavior<Message> {
     private @Nullable Reader<Post> reader;
+    private int emptyPagesInARow;
 
     @Override
     public void onStart(Context<Message> self) {
@@ -47,8 +50,10 @@ public final class ForwardedReader extends Subscriber {
     @Override
     public void onMessage(Context<Message> self, Message message) throws Exception {
       switch (message) {
-        case Updated(var update) ->
-            Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
+        case Updated(var update) -> {
+          checkItComesToRest(update);
+          Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
+        }
         case FindForwarder _ -> findForwarder(self);
       }
     }
@@ -59,6 +64,17 @@ public final class ForwardedReader extends Subscriber {
       Objects.requireNonNull(reader).suspendAll(down.reason(), ForwardedReader.this::onEvent);
       reading.onNewForwarder(null);
       self.sendAfter(BETWEEN_TRIES, new FindForwarder());
+    }
+
+    private void checkItComesToRest(Update<Post> update) {
+      boolean isEmptyPage =
+          update instanceof Update.Page<Post> page
+              && page.after().equals(page.asked())
+              && page.messages().isEmpty();
+      emptyPagesInARow = isEmptyPage ? emptyPagesInARow + 1 : 0;
+      cluster
+          .simulation()
+          .guard(() -> check(emptyPagesInARow < 5, "%s fetches without end", reading));
     }
 
     private void findForwarder(Context<Message> self) {

@@ -241,7 +241,7 @@ final class Publications {
     if (attempts.isEmpty()) {
       return null;
     }
-    int back = (int) (simulation.random().nextExponential() * 30);
+    int back = (int) (simulation.random().nextExponential() * simulation.pick(List.of(3, 30, 300)));
     return attempts.get(Math.max(0, attempts.size() - 1 - back)).position;
   }
 
@@ -306,7 +306,7 @@ final class Publications {
       simulation.count("keys published again after an eviction");
       Attempt first = Objects.requireNonNull(other.position).offset() < offset ? other : attempt;
       check(
-          excuses.mayBeEvicted(first) || excuses.hasBeenDisturbedSince(first.publishedAtOrAfter()),
+          excuses.mayBeGone(first),
           "one key was published twice while it was retained: %s and %s",
           other,
           attempt);

@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class Publishing {
   private static final int MOST_TRIES = 5;
+  private static final String HEAVY_TEXT = "x".repeat(17_000);
 
   private final TopicCluster cluster;
   private final Simulation simulation;
@@ -60,10 +61,14 @@ final class Publishing {
         });
   }
 
+  /**
+   * A heavy one makes a log that takes long enough to copy for other things to happen meanwhile.
+   */
   private void burst(SimulatedNode node, TopicName topic) {
-    simulation.count("bursts");
+    boolean heavy = simulation.random().nextInt(3) == 0;
+    simulation.count(heavy ? "heavy bursts" : "bursts");
     for (int left = simulation.random().nextInt(50, 300); left > 0; left--) {
-      var _ = cluster.submit(node, topic, null, text());
+      var _ = cluster.submit(node, topic, null, heavy ? HEAVY_TEXT : text());
     }
   }
 

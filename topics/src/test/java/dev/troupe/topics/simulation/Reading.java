@@ -199,10 +199,7 @@ final class Reading {
         mayBeInvalid || hasACause(gap), "%s at %s has got %s without a cause", this, position, gap);
     Attempt skipped = topic.at(to);
     check(
-        skipped == null
-            || to.equals(from.limit())
-            || excuses.mayBeEvicted(skipped)
-            || excuses.hasBeenDisturbedSince(skipped.publishedAtOrAfter()),
+        skipped == null || to.equals(from.limit()) || excuses.mayBeGone(skipped),
         "%s has got %s, which skips a message that must be retained: %s",
         this,
         gap,
@@ -222,6 +219,7 @@ final class Reading {
     long aliveAt = topic.lastKnownAliveAt(position.epoch());
     boolean mayHaveLapsed = !hasBeenAttachedThroughout && excuses.isTooOld(aliveAt);
     return gap.cause() == Cause.NEW_EPOCH
+        && !topic.isEarlier(gap.position().epoch(), position.epoch())
         && (excuses.hasBeenDisturbedSince(aliveAt) || mayHaveLapsed);
   }
 

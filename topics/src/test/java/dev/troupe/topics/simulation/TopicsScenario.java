@@ -196,10 +196,16 @@ public final class TopicsScenario implements Scenario {
   }
 
   private void move(SimulatedNode from) {
+    TopicName topic = simulation.pick(PUBLISHED);
     String to = simulation.pick(simulation.machines()).name();
     simulation.then(
-        TopicsNode.of(from).kept(simulation.pick(PUBLISHED)).moveTo(to),
-        moved -> simulation.count(moved ? "moves" : "moves refused"));
+        TopicsNode.of(from).kept(topic).moveTo(to),
+        moved -> {
+          simulation.count(moved ? "moves" : "moves refused");
+          if (moved && simulation.random().nextInt(8) == 0) {
+            audience.returnTogether(topic);
+          }
+        });
   }
 
   private void cheer(SimulatedNode node) {
