@@ -14,6 +14,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Topics**
 - [Topics](topics.md): one way to fall behind, where a relay runs, and the log.
+- [Checking topics](checking-topics.md): what may excuse a gap, and what the planted bugs showed.
 
 **Between nodes**
 - [A codec derived from records](a-codec-derived-from-records.md): versions without annotations.

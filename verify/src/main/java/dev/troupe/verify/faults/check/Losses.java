@@ -42,7 +42,7 @@ final class Losses {
   }
 
   /** Whether some node mostly waited for a core, for as long as a lease lasts. */
-  boolean lackedCores(Span span) {
+  private boolean lackedCores(Span span) {
     return history.nodes().stream().anyMatch(life -> life.starved(span) > 3 * RunClock.SECOND);
   }
 

@@ -173,8 +173,7 @@ final class SubscriberCheck {
       var calm = new Span(nextLookAt - WITHIN - Circumstances.AFTERMATH, nextLookAt);
       if (!subscription.way().equals("slow")
           && weather.isWhole(calm)
-          && weather.stalled(calm) <= Circumstances.HARMLESS_STALL
-          && !losses.lackedCores(calm)) {
+          && weather.stalled(calm) <= Circumstances.HARMLESS_STALL) {
         checkItKeepsUp(nextLookAt);
       }
     }

@@ -18,8 +18,8 @@ import java.util.Map;
  * it is retained. {@link SubscriberCheck} judges what each subscriber got.
  */
 final class TopicCheck {
-  /** The API says "about 3 s". */
-  private static final long RECEIPT_WITHIN = 4 * SECOND;
+  /** The API says "about 3 s". As for a write, a want of cores does not move this. */
+  private static final long RECEIPT_WITHIN = 5 * SECOND;
 
   private record KeyInEpoch(long key, long epoch) {}
 
@@ -62,10 +62,7 @@ final class TopicCheck {
     long deadline = request.life().after(request.time(), RECEIPT_WITHIN);
     long answeredAt = receipts.isEmpty() ? request.life().ended() : receipts.getFirst().time();
     verdict.demand(
-        answeredAt <= deadline + request.life().starved(new Span(request.time(), answeredAt)),
-        "a request got no receipt within 4 s",
-        request,
-        receipts);
+        answeredAt <= deadline, "a request got no receipt within 5 s", request, receipts);
     receipts.forEach(receipt -> checkIsTrue(request, receipt));
   }
 

@@ -1,0 +1,26 @@
+# Checking topics
+
+The checks of topics were written from the API and the model, before the code could be read. They use only the public API.
+
+## What may excuse a gap
+A check that allows a gap after any fault passes almost anything, since random faults never stop. So a quarter of the simulator's seeds have only planned events: moves, drains, joins, passivation, crashes in place and
+reset connections. There no epoch may end, and nobody may be suspended. On real nodes likewise, a drain excuses nothing.
+
+A later message hides that a subscriber has missed the last one. So some topics are nearly silent, and the load ends with the faults.
+
+## What the planted bugs showed
+With 8 seeds each, the first scenario missed four of the model's 19 bugs. It was changed until 20 seeds catch each:
+
+| Missed | Why | Change |
+| --- | --- | --- |
+| A frame begins an epoch | Any fault excused skipping a retained message, as a failed copy | No copy has failed while the entity that published the message still runs |
+| A gap during the copy; leaving before the copy | A log was copied in a millisecond or two | Bursts of several megabytes, and subscribers that return with old positions just after a move |
+| An unchecked predecessor | A node must win a name back within seconds of losing it | None. It needs more seeds, and few nodes |
+
+## What was found
+- **A silent tail.** A relay gave a page also to later readers whose next message it held. Such a reader believed the page's head, though its forwarder on another node had told it of a newer one, and so stayed live without
+  the last messages. It now gets the messages without the head, and fetches again. The model has no such sharing. This was found by reading; 20 random seeds do not find it, so a story in `SubscribingTest` guards it.
+- **A race.** The test for overload reads a topic's attachments without the lock, and could see an array whose last cell was not yet filled. Also found by reading.
+- **`subscribers()` failed for seconds after any node's death or restart**, since the dead node did not answer. The scenario found that. A node whose stream has ended is now left out.
+
+One guess was wrong: that a reset connection during a move would begin a new epoch. A stream outlives its connections, and a story now shows that.
