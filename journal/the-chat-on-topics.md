@@ -6,7 +6,7 @@ This entry is about what was left for the chat to decide. Unless figures are giv
 
 ## Who holds what
 A room publishes and keeps nothing. A user forwards, and keeps only what shared state tells it again. A session holds the positions, and its client holds them beyond that.
-So a user may be moved with a plain `moveTo`: its sessions find the successor, are told where each room stands, and fetch the difference. They say nothing to the client for 4 s,
+So a user may be moved with a plain `moveTo`: its sessions find the successor, are told where each room stands, and fetch the difference. They say nothing to the client for 1.5 s,
 since nothing is lost. Only a lost connection or a lost name is passed on at once, because 3 of the promised 5 s have gone by then.
 
 ## What a join stores
@@ -66,5 +66,4 @@ About half of the extra CPU was the compiler, still at work on so few cores. The
 The package went from 1,852 lines to about 1,600, or from 1,170 to 970 without comments, imports and blank lines. We had aimed at 900 in all. The hand-over is gone, but joins, hooks and the drain took much of its place.
 
 ## Left as it is
-- If a room's node dies, and a member's user moves or crashes just before that is noticed and then cannot start again, the 4 s add to the 3 s.
 - A client that signs in across a cut from where it joined a room is not told of that room until the heal.

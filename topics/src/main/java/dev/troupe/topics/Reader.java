@@ -3,6 +3,7 @@ package dev.troupe.topics;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One process's positions in any number of topics of a kind. It turns the {@linkplain Update
@@ -16,8 +17,12 @@ public interface Reader<E> {
    */
   void add(String topic, From from);
 
-  /** Forgets a topic and its position. Its updates are ignored from now on. */
-  void remove(String topic);
+  /**
+   * Forgets a topic. Its updates are ignored from now on.
+   *
+   * @return the position that it had reached, if it had any
+   */
+  Optional<Position> remove(String topic);
 
   /** Whether the topic has been added, and not removed since. */
   boolean contains(String topic);

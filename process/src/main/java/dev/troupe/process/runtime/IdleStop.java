@@ -28,6 +28,9 @@ final class IdleStop extends PendingStop {
   }
 
   @Override
+  public void callOff() {} // A withdrawal leaves nothing behind.
+
+  @Override
   void onReached() throws Exception {
     Agenda agenda = process.agenda();
     if (!accept()) {

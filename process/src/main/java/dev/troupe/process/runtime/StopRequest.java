@@ -18,6 +18,9 @@ public interface StopRequest {
         public void submit() {}
 
         @Override
+        public void callOff() {}
+
+        @Override
         public boolean withdraw() {
           return false;
         }
@@ -35,7 +38,7 @@ public interface StopRequest {
   boolean withdraw();
 
   /** After a withdrawal, tells the process that no other request will follow. */
-  default void callOff() {}
+  void callOff();
 
   /** How many callbacks and postponed messages the process is waiting for. */
   int workLeft();

@@ -81,7 +81,7 @@ public final class Chat {
 
   /** Starts the service without hooks, and with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
-    this(node, limit, Hooks.NONE);
+    this(node, limit, Hooks.none());
   }
 
   /** The same, with hooks. */
@@ -107,7 +107,8 @@ public final class Chat {
             topic -> new Room(topic, hooks),
             options.withIdleTimeout(PASSIVATE_ROOMS_AFTER),
             Numbering.FROM_TIME_OF_DAY);
-    users = node.keepAlive(USER, name -> new User(this, name), options);
+    // A user belongs with its sessions, so a new node gets users as it gets clients.
+    users = node.keepAlive(USER, name -> new User(this, name), options.withoutRebalancing());
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Porter(node.cluster(), users, admission, strays));
     node.onDrain(() -> dismissAll(TO_DISMISS_ALL));

@@ -6,7 +6,9 @@ import java.util.concurrent.CompletableFuture;
 /** A deployment's own rules and storage. Every node has one, which many processes call at once. */
 public interface Hooks {
   /** Anybody may join and post, and nothing is stored. */
-  Hooks NONE = new Hooks() {};
+  static Hooks none() {
+    return new Hooks() {};
+  }
 
   /** Whether a user may join a room. It must not block. If it fails, the join is unavailable. */
   default CompletableFuture<Boolean> mayJoin(String user, String room) {

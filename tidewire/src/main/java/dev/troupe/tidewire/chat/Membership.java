@@ -14,15 +14,15 @@ import java.util.Set;
 record Membership(String room, Position joinedAt) {
   static final Comparator<Position> IN_TIME = Comparator.comparingLong(Position::offset);
 
-  /** All members on a node share one copy of the name. */
-  Membership {
-    room = room.intern();
-  }
-
-  /** Each join since the last leave has stored a position. The first counts. */
+  /**
+   * Each join since the last leave has stored a position. The first counts. All members on a node
+   * share one copy of a name.
+   */
   static List<Membership> listOf(Map<String, Set<Position>> joinsByRoom) {
     return joinsByRoom.entrySet().stream()
-        .map(room -> new Membership(room.getKey(), Collections.min(room.getValue(), IN_TIME)))
+        .map(
+            room ->
+                new Membership(room.getKey().intern(), Collections.min(room.getValue(), IN_TIME)))
         .toList();
   }
 

@@ -15,16 +15,22 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rooms that one session reads for its client, and which of them are live. */
 final class Reading implements Context.Callback<Event<Post>> {
+  private static final int MOST_REMEMBERED = 16;
+
   private final Client client;
   private final Reader<Post> reader;
   private @Nullable List<Membership> memberships;
 
   /** It is nearly always empty, and then takes no memory. */
   private Set<String> notLive = Set.of();
+
+  /** The rooms that it has left last, each with the position that it had reached there. */
+  private List<Membership> left = List.of();
 
   Reading(Client client, Reader<Post> reader) {
     this.client = client;
@@ -58,19 +64,23 @@ final class Reading implements Context.Callback<Event<Post>> {
     var added = new HashMap<String, Membership>();
     latest.forEach(each -> added.put(each.room(), each));
     for (Membership known : Objects.requireNonNullElse(memberships, List.<Membership>of())) {
-      Membership now = added.get(known.room());
-      if (now == null || now.beganAfter(known)) {
-        reader.remove(known.room());
-        setLive(known.room(), true);
-        client.onNotice(new Notice.Left(known.room()));
-      } else {
-        added.remove(known.room());
+      String room = known.room();
+      Membership now = added.remove(room);
+      if (now == null) {
+        reader.remove(room).ifPresent(reached -> remember(room, reached));
+        setLive(room, true);
+        client.onNotice(new Notice.Left(room));
+      } else if (now.beganAfter(known)) { // It is a member again, so at most it has a gap.
+        Position reached = reader.remove(room).orElse(now.joinedAt());
+        reader.add(room, From.after(reached).notBefore(now.joinedAt()));
+        setLive(room, false);
       }
     }
     Optional<Map<String, Position>> positions =
         added.isEmpty() ? Optional.empty() : client.positions();
     for (var joined : added.values()) {
-      Position start = positions.orElse(Map.of()).getOrDefault(joined.room(), joined.joinedAt());
+      Position start = positions.orElse(Map.of()).get(joined.room());
+      start = start != null ? start : firstUnread(joined);
       From from = positions.isEmpty() && !hasBegun() ? From.now() : From.after(start);
       reader.add(joined.room(), from.notBefore(joined.joinedAt()));
       setLive(joined.room(), false);
@@ -93,6 +103,20 @@ final class Reading implements Context.Callback<Event<Post>> {
       setLive(event.topic(), event instanceof Event.Live);
     }
     client.onEvent(event);
+  }
+
+  private void remember(String room, Position reached) {
+    var newest = Stream.of(new Membership(room, reached));
+    left = Stream.concat(newest, left.stream()).limit(MOST_REMEMBERED).toList();
+  }
+
+  /** A session learns of a leave a little late, and so may have read on beyond the next join. */
+  private Position firstUnread(Membership joined) {
+    return Stream.concat(Stream.of(joined), left.stream())
+        .filter(each -> each.room().equals(joined.room()))
+        .map(Membership::joinedAt)
+        .max(Membership.IN_TIME)
+        .orElseThrow();
   }
 
   private void replay(Event<Post> event) throws Exception {

@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What a session keeps only while it looks for its user, or doubts the user's list of rooms. */
 final class Recovery {
-  /** The client hears nothing of a recovery that ends in this time, since nothing is lost. */
-  private static final Duration GRACE = Duration.ofSeconds(4);
+  /**
+   * The client hears nothing of a recovery that ends in this time, since nothing is lost. With the
+   * 3 s that it takes to notice a cut, it stays within P2's 5 s.
+   */
+  private static final Duration GRACE = Duration.ofMillis(1500);
 
   private static final int LONGEST_RETRY_MILLIS = 300;
 

@@ -36,7 +36,10 @@ record StoredRooms(State state, Cluster cluster) {
         .completeOnTimeout(false, TO_BE_SURE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  /** Whether no replica contradicts this list. One that cannot be read has no say. */
+  /**
+   * Whether every replica in reach confirms this list. One that is too busy to answer may know
+   * better.
+   */
   CompletableFuture<Boolean> agreeWith(String user, List<Membership> claimed) {
     Set<Membership> expected = Set.copyOf(claimed);
     Stream<String> homes = state.homes(key(user)).stream().filter(this::isInReach);
@@ -47,8 +50,8 @@ record StoredRooms(State state, Cluster cluster) {
                     .read()
                     .handle(
                         (rooms, _) ->
-                            rooms == null
-                                || expected.equals(Set.copyOf(Membership.listOf(rooms))))));
+                            rooms != null
+                                && expected.equals(Set.copyOf(Membership.listOf(rooms))))));
   }
 
   private boolean isInReach(String node) {

@@ -138,6 +138,8 @@ final class User implements Behavior<UserMessage> {
     if (isMember == (head == null)) {
       written = written.isEmpty() ? new HashSet<>() : written;
       written.add(room);
+    } else {
+      forgetWrites(Set.of(room)); // What shared state shows next may be a write that this cancels.
     }
     var rooms = chat.roomsOf(name);
     Write write = head == null ? rooms.remove(room) : rooms.at(room).add(head);

@@ -80,7 +80,7 @@ final class ServeCommand implements Callable<Integer> {
 
   private Hooks hooks() throws MalformedURLException {
     if (hooksJar == null) {
-      return Hooks.NONE;
+      return Hooks.none();
     }
     var loader =
         new URLClassLoader(new URL[] {hooksJar.toUri().toURL()}, Hooks.class.getClassLoader());

@@ -44,7 +44,7 @@ class ChatTest {
   private final class Rules implements Hooks {
     @Override
     public CompletableFuture<Boolean> mayJoin(String user, String room) {
-      return permissions.getOrDefault(room, Hooks.NONE.mayJoin(user, room));
+      return permissions.getOrDefault(room, Hooks.none().mayJoin(user, room));
     }
 
     @Override
@@ -218,6 +218,38 @@ class ChatTest {
     host.say("salon", "welcome back");
     away.signIn(chat);
     assertThat(away.hearUpTo("welcome back")).containsExactly("Gap", "welcome back");
+  }
+
+  @Test
+  void aSessionThatLearnsOfALeaveLateGetsNoPostTwiceAfterTheNextJoin() {
+    Person host = person("uma", "attic");
+    Person uli = person("uli", "attic");
+    Position joinedAgainAt = ((Accepted) host.say("attic", "first")).position();
+    host.say("attic", "second");
+    assertThat(uli.hearUpTo("second")).containsExactly("first", "second");
+
+    uli.session().send(new FromUser.Memberships(List.of(), true));
+    uli.next(Notice.Left.class);
+    uli.session()
+        .send(new FromUser.Memberships(List.of(new Membership("attic", joinedAgainAt)), true));
+    host.say("attic", "third");
+
+    assertThat(uli.hearUpTo("third")).containsExactly("third");
+  }
+
+  @Test
+  void aSessionThatLearnsOfALeaveTogetherWithTheNextJoinIsNotToldThatItHasLeft() {
+    Person val = person("val", "cellar");
+    Position joinedAgainAt = ((Accepted) val.say("cellar", "first")).position();
+    Person host = person("vic", "cellar");
+    val.hearUpTo("first");
+
+    val.session()
+        .send(new FromUser.Memberships(List.of(new Membership("cellar", joinedAgainAt)), true));
+    host.say("cellar", "second");
+
+    assertThat(val.hearUpTo("second")).containsExactly("second");
+    assertThat(val.notices).noneMatch(Notice.Left.class::isInstance);
   }
 
   @Test

@@ -153,7 +153,10 @@ class MovingTest {
     for (int node = 0; node < nodes.size(); node++) {
       chats.add(
           new Chat(
-              nodes.get(node), LIMIT, Hooks.NONE, node == 2 ? Duration.ZERO : Duration.ofHours(1)));
+              nodes.get(node),
+              LIMIT,
+              Hooks.none(),
+              node == 2 ? Duration.ZERO : Duration.ofHours(1)));
     }
   }
 

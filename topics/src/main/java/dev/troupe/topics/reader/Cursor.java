@@ -4,6 +4,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public final class Cursor {
 
   public String topic() {
     return topic;
+  }
+
+  /** Nothing if it is to begin when it turns live, and has not yet. */
+  public Optional<Position> reached() {
+    return offset == UNPLACED ? Optional.empty() : Optional.of(position());
   }
 
   /** Whether this is certainly the topic that a position belongs to. Epochs are unique. */

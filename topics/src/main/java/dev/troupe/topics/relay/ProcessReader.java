@@ -11,6 +11,7 @@ import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
 import dev.troupe.topics.reader.Cursors;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -47,9 +48,11 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
   }
 
   @Override
-  public void remove(String topic) {
+  public Optional<Position> remove(String topic) {
+    Optional<Position> reached = Optional.ofNullable(cursors.get(topic)).flatMap(Cursor::reached);
     cursors.remove(topic);
     fetchForAll();
+    return reached;
   }
 
   @Override

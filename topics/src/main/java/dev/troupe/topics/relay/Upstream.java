@@ -23,8 +23,8 @@ abstract class Upstream extends Serial {
     RETIRED
   }
 
-  /** A move takes far less, and P2 allows 5 s. */
-  private static final long SUSPEND_AFTER = Duration.ofSeconds(4).toNanos();
+  /** A move takes far less. P2 allows 5 s, and a busy node may need the rest to tell everybody. */
+  private static final long SUSPEND_AFTER = Duration.ofSeconds(2).toNanos();
 
   private static final long FIRST_RETRY = Duration.ofMillis(2).toNanos();
   private static final int MOST_DOUBLINGS = 8;
