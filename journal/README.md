@@ -34,6 +34,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Who held a name last](who-held-a-name-last.md): signed grants, and a name that is held without a process.
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
 - [Finishing before a move](finishing-before-a-move.md): waits that depend on each other, and whom to let in.
+- [Telling a holder that was never found](telling-an-unfound-holder.md): who must hear of a dropped send by name, and a late signal that was none.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
 - [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.
 - [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.

@@ -42,11 +42,3 @@ A process may save its state in `onIdle`, and stop in the callback. The passivat
 was taken for the save. Now each callback knows whether it goes back to `onIdle`. The simulator had missed this because its processes stopped only in `onIdle` itself.
 
 A first check of `onStop` at a node's close was never reached in 180 seeds, since it asked for 8 s without a fault. We saw that only because its count was missing from the report.
-
-## Still open
-`node` seed 500365 (at 48bdce5) breaks P1. A node that has restarted, and has no view yet, can send by pid but cannot look a name up. Its send by name is dropped after 10 s, and the sender
-is told. But the holder, which is within reach and monitors the sender, is not, and then gets a later message by pid. The same should happen to a sender that is cut off from
-all of a name's replicas, but not from its holder.
-
-We tried signalling the loss to a holder that the sender had identified. That also fired watches that were made after the send, in 2 of 130 seeds, and it misses a holder that nothing
-else is sent to. So it was not kept. A look-up that asks its peers directly when it can reach no replica would deliver the message instead.

@@ -49,7 +49,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.node = stream.peer().id();
     this.links = new LinkTable(this::send);
     this.watched = new WatchedTable(this::send, this::later);
-    this.watchers = new WatcherTable(this::send);
+    this.watchers = new WatcherTable(node, this::send);
     this.credits = new Credits(this::send, this::later);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);

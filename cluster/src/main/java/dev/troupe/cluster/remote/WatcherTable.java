@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
@@ -29,12 +30,19 @@ final class WatcherTable {
         out.accept(new Control.Down(number, reason));
       }
     }
+
+    @Override
+    protected NodeId remoteNode() {
+      return node;
+    }
   }
 
+  private final NodeId node;
   private final Consumer<Control> out;
   private final Map<Long, Agent> agents = new ConcurrentHashMap<>();
 
-  WatcherTable(Consumer<Control> out) {
+  WatcherTable(NodeId node, Consumer<Control> out) {
+    this.node = node;
     this.out = out;
   }
 

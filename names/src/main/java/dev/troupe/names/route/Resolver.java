@@ -5,6 +5,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -34,6 +35,12 @@ public interface Resolver {
    * given a test of a process's number, which every number passes if the node cannot say.
    */
   void askForHolder(NodeId node, String name, Consumer<LongPredicate> answer);
+
+  /**
+   * The same, but it asks again while the node cannot say. {@code answer} is given nothing if no
+   * process there holds the name, or if the stream to that node has ended.
+   */
+  void findHolderOn(NodeId node, String name, Consumer<Optional<Pid<?>>> answer);
 
   /** Whether a process holds the name and may still handle messages, or that cannot be told. */
   CompletableFuture<Boolean> mayBeHeld(String name);

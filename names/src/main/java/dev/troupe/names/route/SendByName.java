@@ -14,7 +14,7 @@ final class SendByName implements Send, Parcel {
   final Route<?> route;
   final String name;
 
-  /** Whether a lobby has it, and will hand it over or fail it. */
+  /** Whether a lobby has it, or has failed it and {@link LossSignals} is not done with it yet. */
   boolean inLobby;
 
   private final Sender sender;

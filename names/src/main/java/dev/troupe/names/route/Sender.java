@@ -27,6 +27,7 @@ final class Sender implements Attachment, Sequencer {
 
   private final Router router;
   private final SendOrder order;
+  private final LossSignals losses;
   private long sends;
   private int inLobbies;
 
@@ -48,6 +49,7 @@ final class Sender implements Attachment, Sequencer {
     this.router = router;
     this.author = author;
     order = new SendOrder(router, this);
+    losses = new LossSignals(router, this, this::forgetDropped);
   }
 
   /** Sends by a name whose holder is not cached, for a caller that has no sender. */
@@ -187,12 +189,17 @@ final class Sender implements Attachment, Sequencer {
         });
   }
 
+  /** Unless the replicas have said that there is none, the name may have a holder all the same. */
   void onNoHolder(SendByName send, Reason reason) {
     step(
         () -> {
-          leaveLobby(send);
-          send.drop(reason);
-          order.remove(send);
+          if (send.drop(reason)
+              && reason != Reason.NO_PROCESS
+              && author instanceof Author.AProcess(Pid<?> pid)) {
+            losses.add(pid, send);
+          } else {
+            forgetDropped(send);
+          }
         });
   }
 
@@ -219,7 +226,12 @@ final class Sender implements Attachment, Sequencer {
     Binding binding = send.route.binding();
     if (binding == null || !binding.enter()) {
       add(send);
-      enterLobby(send, mail::refuse);
+      enterLobby(
+          send,
+          full -> {
+            forgetDropped(send);
+            mail.refuse(full);
+          });
       return;
     }
     try {
@@ -301,7 +313,7 @@ final class Sender implements Attachment, Sequencer {
     }
     for (Send each : queue.all()) {
       if (each instanceof SendByName byName && order.isWaiting(each) && !byName.inLobby) {
-        enterLobby(byName, full -> byName.drop(full.reason()));
+        enterLobby(byName, full -> onNoHolder(byName, full.reason()));
       }
     }
   }
@@ -326,10 +338,13 @@ final class Sender implements Attachment, Sequencer {
     try {
       send.route.dispatch(send);
     } catch (NameUnavailableException full) {
-      leaveLobby(send);
-      order.remove(send);
       ifFull.accept(full);
     }
+  }
+
+  private void forgetDropped(SendByName send) {
+    leaveLobby(send);
+    order.remove(send);
   }
 
   private void leaveLobby(SendByName send) {

@@ -9,6 +9,7 @@
  * its further sends pass. That keeps the order between a name, another name and a pid.
  *
  * <p>A message that waits is either handed to a holder or dropped. A drop is told to its sender,
- * and fires the monitors of the name that cover it ({@code NameMonitors}).
+ * and fires the monitors of the name that cover it ({@code NameMonitors}). A holder that watches
+ * the sender is told too, even if it was never found ({@code LossSignals}).
  */
 package dev.troupe.names.route;

@@ -5,6 +5,7 @@ import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Seeker;
 import dev.troupe.names.route.Resolver;
+import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question;
@@ -13,6 +14,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -100,6 +102,29 @@ record Finder(
         answer instanceof Answer.Here(long holder)
             ? number == holder
             : answer == Answer.Plain.UNSURE;
+  }
+
+  @Override
+  public void findHolderOn(NodeId node, String name, Consumer<Optional<Pid<?>>> then) {
+    desk.post(() -> findHolderOn(node, name, 0, then));
+  }
+
+  /** A node cannot say while its lease is overdue. That ends soon, with a renewal or a loss. */
+  private void findHolderOn(
+      NodeId node, String name, int failures, Consumer<Optional<Pid<?>>> then) {
+    Site site = desk.protocol.site;
+    site.ask(
+        node,
+        new Question.Confirm(name, false),
+        answer -> {
+          if (answer instanceof Answer.Here(long holder)) {
+            desk.engine.execute(() -> then.accept(Optional.of(pids.apply(node, holder))));
+          } else if (answer == Answer.Plain.UNSURE && site.isUp(node)) {
+            site.retry(failures, () -> findHolderOn(node, name, failures + 1, then));
+          } else {
+            desk.engine.execute(() -> then.accept(Optional.empty()));
+          }
+        });
   }
 
   @Override

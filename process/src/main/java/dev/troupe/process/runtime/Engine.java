@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
@@ -407,6 +408,20 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   public List<Pid<?>> linksOf(Pid<?> local) {
     Process<?> process = process(local);
     return process != null ? process.links() : List.of();
+  }
+
+  /** The other nodes from which a local process is monitored, called or linked to. */
+  public List<NodeId> nodesWatching(Pid<?> local) {
+    Process<?> process = process(local);
+    if (process == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            process.watchers().stream().map(Watch::remoteNode),
+            process.links().stream().map(Pid::node))
+        .filter(node -> node != null && !node.equals(id()))
+        .distinct()
+        .toList();
   }
 
   /** The names that a local process goes by. */

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,10 @@ abstract class LocalPid<M> extends AnyPid<M> {
     if (!buried) {
       watchers = watch.removeFrom(watchers);
     }
+  }
+
+  final synchronized List<Watch> watchers() {
+    return Watch.listOf(watchers);
   }
 
   /** Hold the lock. */

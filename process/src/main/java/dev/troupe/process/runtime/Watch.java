@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ public abstract class Watch extends Tie {
   /** Whether this may be watching for the local pid with this number: true unless known not to. */
   public boolean mayBeFor(long number) {
     return true;
+  }
+
+  /** The other node whose processes this stands for, or null if it is this node's own. */
+  protected @Nullable NodeId remoteNode() {
+    return null;
   }
 
   /** The watches of a list, which stays as it is. */

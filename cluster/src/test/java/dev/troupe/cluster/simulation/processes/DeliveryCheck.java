@@ -1,6 +1,7 @@
 package dev.troupe.cluster.simulation.processes;
 
 import static dev.troupe.cluster.simulation.Violation.check;
+import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.simulation.Simulation;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P1: between two processes, messages arrive in order and once, whether they go by pid or by name.
@@ -22,11 +24,14 @@ final class DeliveryCheck {
   /** A message may wait 10 s for a holder, and its loss may then take 5 s to be signalled. */
   static final long FATE_WITHIN = Duration.ofSeconds(15).toNanos();
 
+  /** A message waits at least this long for a holder that cannot be looked up. */
+  private static final long LEAST_WAIT = Duration.ofMillis(4700).toNanos();
+
   private record Ends(Participant sender, Target target) {}
 
   /** What one process has sent to one process, or by one name. */
   private static final class Channel {
-    /** By pid only, in order. */
+    /** Those that were meant for one process, by its pid or by a name that it held, in order. */
     final Deque<Send> notYetArrived = new ArrayDeque<>();
 
     int lastArrived = -1;
@@ -53,8 +58,9 @@ final class DeliveryCheck {
   /** Call this just before the send. */
   Send onSend(Participant sender, Target target) {
     Send send = add(sender, target, watchesBetween(sender, target));
-    if (target instanceof Target.ByPid) {
-      channel(sender, target).notYetArrived.add(send);
+    if (receiverOf(target) instanceof Participant receiver
+        && (target instanceof Target.ByPid || !mayKnowEarlierHolder(sender, receiver))) {
+      channel(sender, new Target.ByPid(receiver)).notYetArrived.add(send);
     }
     young.add(send);
     return send;
@@ -133,6 +139,27 @@ final class DeliveryCheck {
     channel(dead, new Target.ByPid(watcher)).deathSeen = true;
   }
 
+  /**
+   * Whether one of two processes has sent the other a message by name that has outwaited its
+   * look-up, and whose loss can have been signalled at {@code time} or since. That fires whatever
+   * ties the two by then, even if their own nodes have always been in touch.
+   */
+  boolean wasDroppedBetween(Participant one, Participant other, long time) {
+    boolean dropped =
+        sends.reversed().stream()
+            .takeWhile(send -> send.sentAt >= time - FATE_WITHIN)
+            .filter(send -> send.target instanceof Target.ByName && !send.isCall)
+            .filter(send -> send.arrivedAt == null && simulation.now() - send.sentAt > LEAST_WAIT)
+            .anyMatch(
+                send ->
+                    (send.sender == one && isFor(send, other))
+                        || (send.sender == other && isFor(send, one)));
+    if (dropped) {
+      simulation.count("signals between sound nodes, for a dropped send by name");
+    }
+    return dropped;
+  }
+
   /** Whether all that was sent before {@code time} has been judged. */
   boolean hasJudgedUpTo(long time) {
     return overdue.isEmpty() && (young.isEmpty() || young.element().sentAt >= time);
@@ -143,7 +170,7 @@ final class DeliveryCheck {
       Send send = young.remove();
       checkProgress(send);
       checkRefusal(send);
-      if (!send.handled && !send.undelivered) {
+      if (!send.handled) {
         simulation.count(send.watches.isEmpty() ? "lost unwatched" : "lost under a watch");
         overdue.add(send);
       }
@@ -158,7 +185,9 @@ final class DeliveryCheck {
               + (history.isAnyFaultOn() ? ", during a fault" : ""));
       check(send.handled, "progress: no fault excuses that %s was not handled", send);
       check(
-          !send.unanswered || !send.sender.takesMessages(),
+          !send.unanswered
+              || !send.sender.takesMessages()
+              || wasDroppedBetween(send.sender, requireNonNull(send.arrivedAt), send.sentAt),
           "progress: no fault excuses that the call %s failed",
           send);
     }
@@ -191,12 +220,13 @@ final class DeliveryCheck {
 
   /** The time of a paused node starts when it wakes. */
   private boolean isAccountedFor(Send send) {
-    if (send.handled || send.undelivered) {
+    if (send.handled) {
       return true;
     }
     boolean waiting = false;
     for (Watch watch : send.watches) {
-      if (watch.isOpen()) {
+      boolean isToldOtherwise = send.undelivered && watch.watcher == send.sender;
+      if (watch.isOpen() && !isToldOtherwise) {
         long from = simulation.now() - FATE_WITHIN;
         check(
             !history.wasAwakeSince(send.sender, from)
@@ -232,11 +262,7 @@ final class DeliveryCheck {
   private List<Watch> watchesBetween(Participant sender, Target target) {
     List<Watch> found = new ArrayList<>(2);
     addWatches(sender, target, found);
-    Participant receiver =
-        switch (target) {
-          case Target.ByPid(Participant process) -> process;
-          case Target.ByName(String name) -> history.holder(name);
-        };
+    Participant receiver = receiverOf(target);
     if (receiver != null && receiver != sender) {
       addWatches(receiver, new Target.ByPid(sender), found);
       if (target instanceof Target.ByName) {
@@ -244,6 +270,19 @@ final class DeliveryCheck {
       }
     }
     return found;
+  }
+
+  /** Until its node learns that one is gone, a send by name goes there, and is no gap here. */
+  private boolean mayKnowEarlierHolder(Participant sender, Participant holder) {
+    long from = Math.max(holder.namedAt, sender.node.awakeSince());
+    return simulation.now() - from <= SignalCheck.WITHIN;
+  }
+
+  private @Nullable Participant receiverOf(Target target) {
+    return switch (target) {
+      case Target.ByPid(Participant process) -> process;
+      case Target.ByName(String name) -> history.holder(name);
+    };
   }
 
   private static void addWatches(Participant watcher, Target target, List<Watch> found) {

@@ -122,9 +122,17 @@ public final class History {
         || simulation.nodes().stream().anyMatch(SimulatedNode::isPaused);
   }
 
+  /** A node may wake, answer its peers and crash, all between two looks. */
+  private void noteWaking(Participant process) {
+    if (process.node.awakeSince() <= process.node.awakeAt()) {
+      process.aliveAt = Math.max(process.aliveAt, process.node.awakeSince());
+    }
+  }
+
   private void look() {
     simulation.after(BETWEEN_LOOKS, this::look);
     reachability.look();
+    living.forEach(this::noteWaking);
     living.removeIf(process -> !process.isAlive());
     living.forEach(process -> process.aliveAt = Math.max(process.aliveAt, process.node.awakeAt()));
     living.forEach(signals::look);

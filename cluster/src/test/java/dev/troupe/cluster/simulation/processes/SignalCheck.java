@@ -12,7 +12,7 @@ import java.util.List;
  * stopped, however long the fault lasts. It does not fire without a cause.
  */
 final class SignalCheck {
-  private static final long WITHIN = Duration.ofSeconds(5).toNanos();
+  static final long WITHIN = Duration.ofSeconds(5).toNanos();
 
   private final Simulation simulation;
   private final History history;
@@ -35,7 +35,8 @@ final class SignalCheck {
     }
     if (reason == Reason.NO_CONNECTION) {
       check(
-          !history.reachability().hasBeenSoundSince(watch.watcher.node, target.node, watch.madeAt),
+          !history.reachability().hasBeenSoundSince(watch.watcher.node, target.node, watch.madeAt)
+              || history.deliveries.wasDroppedBetween(watch.watcher, target, watch.madeAt),
           "P2: %s fired NO_CONNECTION without a fault",
           watch);
     } else {

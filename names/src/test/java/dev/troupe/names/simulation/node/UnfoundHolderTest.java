@@ -1,0 +1,130 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network;
+import dev.troupe.names.Name;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A sender on n0 is cut off from all of a name's replicas, but not from its holder on n1. */
+class UnfoundHolderTest {
+  enum Tie {
+    MONITOR,
+    LINK
+  }
+
+  record Watch(Tie tie, Pid<Object> sender) {}
+
+  private static final int NODES = 8;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(1, NODES, node -> node.cluster().register(Watch.class));
+  private final Listener holder = new Listener();
+  private final Listener bystander = new Listener();
+  private final String desk = nameWithoutReplicasOn("n0", "n1");
+  private Pid<Object> holderPid;
+  private Pid<Object> bystanderPid;
+  private Network.Damage cut;
+
+  @BeforeEach
+  void registerAndCut() {
+    Pid<Object> pid = cluster.node(1).processes().spawn(holder);
+    cluster.await(name(1, desk).register(pid));
+    cluster.await(name(1, "holder").register(pid));
+    cluster.await(name(1, "bystander").register(cluster.node(1).processes().spawn(bystander)));
+    holderPid = cluster.await(name(0, "holder").whereIs()).orElseThrow();
+    bystanderPid = cluster.await(name(0, "bystander").whereIs()).orElseThrow();
+    List<Machine> rest = IntStream.range(2, NODES).mapToObj(cluster::machine).toList();
+    cut = cluster.simulation().network().cut(List.of(List.of(cluster.machine(0)), rest));
+    cluster.simulation().runFor(ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatWatchesTheSenderLearnsOfADropBeforeTheNextMessage(Tie tie) {
+    cluster.<Object>run(
+        0,
+        self -> {
+          self.trapExits(true);
+          holderPid.send(new Watch(tie, self.pid()));
+          bystanderPid.send(new Watch(tie, self.pid()));
+          self.processes().sleep(ofSeconds(1));
+          name(0, desk).send("dropped");
+          holderPid.send("next");
+          bystanderPid.send("aside");
+          self.processes().sleep(ofSeconds(6));
+
+          assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "next");
+          assertThat(bystander.heard).containsExactly("aside");
+        });
+  }
+
+  @Test
+  void itLearnsOfItThoughNothingIsSentToItsPid() {
+    cluster.<Object>run(
+        0,
+        self -> {
+          holderPid.send(new Watch(Tie.MONITOR, self.pid()));
+          self.processes().sleep(ofSeconds(1));
+          name(0, desk).send("dropped");
+          self.processes().sleep(ofSeconds(6));
+          assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+
+          cut.heal();
+          self.processes().sleep(ofSeconds(8));
+          name(0, desk).send("next");
+          self.processes().sleep(ofSeconds(1));
+          assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "next");
+        });
+  }
+
+  private String nameWithoutReplicasOn(String... nodes) {
+    return IntStream.range(0, 100)
+        .mapToObj(number -> "desk-" + number)
+        .filter(id -> name(0, id).replicaGroup().stream().noneMatch(List.of(nodes)::contains))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Name<Object> name(int node, String id) {
+    return cluster.node(node).names().name(id, Object.class);
+  }
+
+  private static final class Listener implements Behavior<Object> {
+    final List<Object> heard = new ArrayList<>();
+
+    @Override
+    public void onMessage(Context<Object> self, Object message) {
+      self.trapExits(true);
+      switch (message) {
+        case Watch(Tie tie, Pid<Object> sender) when tie == Tie.LINK -> self.link(sender);
+        case Watch(_, Pid<Object> sender) -> self.monitor(sender);
+        default -> heard.add(message);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Object> self, Down down) {
+      heard.add(down.reason());
+    }
+
+    @Override
+    public void onExit(Context<Object> self, Exit exit) {
+      heard.add(exit.reason());
+    }
+  }
+}
