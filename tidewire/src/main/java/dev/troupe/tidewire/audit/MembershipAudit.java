@@ -175,9 +175,11 @@ final class MembershipAudit {
         from = Math.round(hosting.moves().get(move).fault().at() * 1e6);
       }
     }
+    boolean lacksPosition = false;
     for (Stretch stretch : timeline) {
-      if (stretch.began() == Cause.FORGOTTEN) {
+      if (lacksPosition || stretch.began() == Cause.FORGOTTEN) {
         from = Math.max(from, stretch.to());
+        lacksPosition = stretch.last() == Stretch.NO_OFFSET;
       } else if (stretch.ended() == Cause.DISPLACED
           && stretch.from() < from
           && stretch.to() >= from) {

@@ -17,6 +17,9 @@ final class Moves {
   /** So many seconds before a kill the node begins to save its clients. */
   private static final double LEAD = 2;
 
+  /** Between machines they must also be sent, through streams that may be seconds behind. */
+  private static final double LEAD_TO_SEND = 10;
+
   private static final Duration TO_SEND = Duration.ofSeconds(5);
 
   private final Crowd crowd;
@@ -73,7 +76,7 @@ final class Moves {
       background.start(
           "saving clients",
           () -> {
-            stage.clock().sleepUntil(kill.at() - LEAD);
+            stage.clock().sleepUntil(kill.at() - (sharesFolder ? LEAD : LEAD_TO_SEND));
             prepare();
           });
     }

@@ -14,6 +14,7 @@ import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Writes a {@link Result.Sample} each second, and the ledger more often than that. */
 final class Sampler {
@@ -39,10 +40,14 @@ final class Sampler {
     this.afterWarmup = stage.node().state().metrics();
   }
 
-  /** Collects all garbage, and returns what is left. */
+  /** Collects all garbage, and returns what was left then, without what is allocated afterwards. */
   static long liveHeapBytes() {
     System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .flatMap(pool -> Stream.ofNullable(pool.getCollectionUsage()))
+        .mapToLong(MemoryUsage::getUsed)
+        .sum();
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.troupe.tidewire.audit.Story.Posted;
 import dev.troupe.tidewire.audit.Story.Verdict;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.witness.Tally;
 import dev.troupe.tidewire.workload.Event;
 import dev.troupe.topics.Position;
 import java.io.IOException;
@@ -130,6 +131,32 @@ class ReturningClientCheckTest {
     story.live();
 
     assertThat(story.verdict(folder).findings().count(Count.DUPLICATED)).isOne();
+  }
+
+  @Test
+  void aClientWhosePositionsWereLostIsAuditedAgainFromItsFirstPosition() throws IOException {
+    Story story = new Story(KILL);
+    story.deliver(story.post());
+    story.at(5);
+    story.reconnect();
+    story.live();
+    story.client.clear();
+    story.client = new Tally(story.witness, 0, 0, false);
+    story.client.restoreNothing();
+    story.at(13);
+    story.client.signingIn();
+    story.client.signedIn(new int[] {0});
+    story.client.suspended(0, Cause.NO_CONNECTION);
+    story.at(14);
+    story.post();
+    story.at(15);
+    story.live();
+    story.post();
+
+    Verdict verdict = story.verdict(folder);
+
+    assertThat(verdict.findings().count(Count.UNAUDITED)).isOne();
+    assertThat(verdict.lost()).isOne();
   }
 
   @Test
