@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** From when the 5 s of a monitor run, if its target's node is paused and then crashes. */
 class SignalCheckTest {
   /** Short enough for the stream to last. It ends between two looks of the history. */
-  private static final Duration PAUSE = ofMillis(2310);
+  private static final Duration PAUSE = ofMillis(2060);
 
   private final Simulation simulation = new Simulation(1);
   private final History history = new History(simulation, new World() {});
@@ -59,7 +59,7 @@ class SignalCheckTest {
   @Test
   void theyRunFromThePauseIfTheNodeNeverWakes() {
     crashAfter(PAUSE.minusMillis(20));
-    simulation.runFor(ofMillis(2600));
+    simulation.runFor(ofMillis(2850));
 
     assertThatThrownBy(() -> simulation.runFor(ofMillis(200))).hasMessageContaining("P2");
   }
