@@ -1,7 +1,7 @@
 # Keys that collide
 
 Clients choose names and keys, and strings with one `hashCode` are easy to make. Reading the code showed two tables with linear probing that held
-such keys: `state.index.Index`, on `hashCode`, and `names.lock.NameTable`, on a fixed hash of its own. Both work on a protocol's thread, so
+such keys: `process.index.Index`, on `hashCode`, and `names.lock.NameTable`, on a fixed hash of its own. Both work on a protocol's thread, so
 a quadratic cost would look like a dead node. Both exist to save memory, so `HashMap` was no answer.
 
 | | |

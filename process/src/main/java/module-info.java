@@ -9,6 +9,8 @@ module dev.troupe.process {
   exports dev.troupe.process;
   exports dev.troupe.process.supervision;
   exports dev.troupe.process.testing;
+  exports dev.troupe.process.index to
+      dev.troupe.state;
   exports dev.troupe.process.message to
       dev.troupe.topics,
       dev.troupe.cluster,

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.index.Index;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,7 +47,7 @@ sealed interface Links {
 
     @Override
     public Links with(AnyPid<?> pid) {
-      return new Many(new HashSet<>(4)).with(only).with(pid);
+      return new Many(new Index<>(each -> each)).with(only).with(pid);
     }
 
     @Override
@@ -60,27 +61,27 @@ sealed interface Links {
     }
   }
 
-  record Many(Set<AnyPid<?>> pids) implements Links {
+  record Many(Index<AnyPid<?>, AnyPid<?>> pids) implements Links {
     @Override
     public boolean contains(AnyPid<?> pid) {
-      return pids.contains(pid);
+      return pids.get(pid) != null;
     }
 
     @Override
     public Links with(AnyPid<?> pid) {
-      pids.add(pid);
+      pids.put(pid);
       return this;
     }
 
     @Override
     public Links without(AnyPid<?> pid) {
       pids.remove(pid);
-      return pids.size() == 1 ? new One(pids.iterator().next()) : this;
+      return pids.size() == 1 ? new One(pids.values().findAny().orElseThrow()) : this;
     }
 
     @Override
     public void forEach(Consumer<AnyPid<?>> action) {
-      pids.forEach(action);
+      pids.values().forEach(action);
     }
   }
 }

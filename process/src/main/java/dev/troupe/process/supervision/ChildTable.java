@@ -1,5 +1,7 @@
 package dev.troupe.process.supervision;
 
+import java.util.List;
+import dev.troupe.process.index.Index;
 import dev.troupe.process.Pid;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,20 +12,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The children of a {@link DynamicSupervisorProcess}, by key and by pid.
  *
- * <p>Keys may come from outsiders, so they are in a {@link HashMap}, which survives colliding
- * hashes. Pids are the runtime's, so for them the children are their own hash chains, which saves
- * an object for each.
+ * <p>Keys may come from outsiders, so they are in an {@link Index}, which survives colliding
+ * hashes. Pids are the runtime's, so for them the children are their own hash chains.
  */
 final class ChildTable<K, M> {
-  private final Map<K, DynamicChild<K, M>> byKey = new HashMap<>();
+  private final Index<K, DynamicChild<K, M>> byKey = new Index<>(child -> child.key);
   private @Nullable DynamicChild<K, M>[] byPid = buckets(16);
 
   int size() {
     return byKey.size();
   }
 
-  Collection<DynamicChild<K, M>> all() {
-    return byKey.values();
+  List<DynamicChild<K, M>> all() {
+    return byKey.values().toList();
   }
 
   @Nullable DynamicChild<K, M> withKey(K key) {
@@ -39,16 +40,16 @@ final class ChildTable<K, M> {
   }
 
   Children describe(int limit) {
-    return new Children(size(), all().stream().limit(limit).map(DynamicChild::describe).toList());
+    return new Children(size(), byKey.values().limit(limit).map(DynamicChild::describe).toList());
   }
 
   DynamicChild<K, M> add(K key) {
     if (size() == byPid.length) {
       byPid = buckets(2 * byPid.length);
-      all().forEach(this::chain);
+      byKey.values().forEach(this::chain);
     }
     var child = new DynamicChild<K, M>(key);
-    byKey.put(key, child);
+    byKey.put(child);
     return child;
   }
 

@@ -37,7 +37,7 @@ final class MassShutdown<K, M> implements Behavior<Request> {
 
   void begin(Context<Request> self) {
     boolean brutal = spec.policy().shutdown().isZero();
-    for (DynamicChild<K, M> child : List.copyOf(children.all())) {
+    for (DynamicChild<K, M> child : children.all()) {
       Pid<M> pid = child.pid;
       if (pid == null) {
         forget(child);

@@ -79,7 +79,7 @@ final class Mirror {
 
   /** A new feed begins. Followers see the old rows until it has caught up. */
   void startLoading() {
-    loading = new RowSet(subject.key());
+    loading = new RowSet(subject);
   }
 
   void apply(Update update, Predicate<Row> isVisible) {
@@ -142,7 +142,7 @@ final class Mirror {
 
   private void put(Transition transition, Row row, Predicate<Row> isVisible) {
     if (!isVisible.test(row)) {
-      hidden = hidden == null ? new RowSet(subject.key()) : hidden;
+      hidden = hidden == null ? new RowSet(subject) : hidden;
       hidden.put(row);
       transition.clear(row);
       return;

@@ -7,7 +7,7 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.index.Index;
+import dev.troupe.process.index.Index;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Updates;

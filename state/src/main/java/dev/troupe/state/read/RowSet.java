@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one key, in order of position. A node may hold one of these for each of its processes, so
- * a row is packed into a single array, and a few rows are kept without a tree.
+ * a row is packed into a single array, without the subject's scope with which all places begin, and a few rows are kept without a tree.
  */
 final class RowSet {
   private static final int FEW = 16;
@@ -23,12 +23,12 @@ final class RowSet {
       (one, other) ->
           Arrays.compareUnsigned(one, HEADER, positionEnd(one), other, HEADER, positionEnd(other));
 
-  private final String key;
+  private final Subject subject;
   private byte[][] few = NONE;
   private @Nullable NavigableMap<byte[], byte[]> many;
 
-  RowSet(String key) {
-    this.key = key;
+  RowSet(Subject subject) {
+    this.subject = subject;
   }
 
   @Nullable Row get(Bytes position) {
@@ -88,33 +88,42 @@ final class RowSet {
     if (many == null) {
       return all().filter(row -> Places.isWithin(row.place(), scope));
     }
-    return many.subMap(probe(scope), probe(Places.after(scope))).values().stream()
-        .map(this::unpack);
+    return many.tailMap(probe(scope)).values().stream()
+        .map(this::unpack).takeWhile(row -> Places.isWithin(row.place(), scope));
   }
 
-  private static byte[] probe(Bytes position) {
-    var out = ByteBuffer.allocate(HEADER + position.length());
-    return out.putChar((char) position.length()).put(position.asBuffer()).array();
+  private byte[] probe(Bytes position) {
+    ByteBuffer rest = afterScope(position);
+    var out = ByteBuffer.allocate(HEADER + rest.remaining());
+    return out.putChar((char) rest.remaining()).put(rest).array();
   }
 
-  private static byte[] pack(Row row) {
-    int position = row.place().length() + Long.BYTES;
+  private byte[] pack(Row row) {
+    ByteBuffer place = afterScope(row.place());
+    int position = place.remaining() + Long.BYTES;
     return ByteBuffer.allocate(HEADER + position + Integer.BYTES + row.value().length())
         .putChar((char) position)
-        .put(row.place().asBuffer())
+        .put(place)
         .putLong(row.writer())
         .putInt(row.counter())
         .put(row.value().asBuffer())
         .array();
   }
 
+  private ByteBuffer afterScope(Bytes place) {
+    assert Places.isWithin(place, subject.scope()) : "a feed brings only rows within its scope";
+    return place.asBuffer().position(subject.scope().length());
+  }
+
   private Row unpack(byte[] packed) {
     int writerAt = positionEnd(packed) - Long.BYTES;
     int valueAt = writerAt + Long.BYTES + Integer.BYTES;
+    var place = ByteBuffer.allocate(subject.scope().length() + writerAt - HEADER);
+    place.put(subject.scope().asBuffer()).put(packed, HEADER, writerAt - HEADER);
     var in = ByteBuffer.wrap(packed).position(writerAt);
     return new Row(
-        key,
-        Bytes.copyOf(packed, HEADER, writerAt - HEADER),
+        subject.key(),
+        Bytes.copyOf(place.array()),
         in.getLong(),
         in.getInt(),
         Bytes.copyOf(packed, valueAt, packed.length - valueAt));

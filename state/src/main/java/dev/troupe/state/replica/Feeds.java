@@ -9,7 +9,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.index.Index;
+import dev.troupe.process.index.Index;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Follow;

@@ -8,7 +8,7 @@ import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Mint;
-import dev.troupe.state.index.Index;
+import dev.troupe.process.index.Index;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.HashMap;

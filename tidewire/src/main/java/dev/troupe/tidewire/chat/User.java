@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.SharedMap;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
@@ -41,7 +43,7 @@ final class User implements Behavior<UserMessage> {
   static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
   private final Chat chat;
-  private final String name;
+  private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
   private List<Pid<SessionMessage>> sessions = List.of();
   private List<Membership> memberships = List.of();
 
@@ -55,13 +57,12 @@ final class User implements Behavior<UserMessage> {
 
   User(Chat chat, String name) {
     this.chat = chat;
-    this.name = name;
+    joins = chat.roomsOf(name);
   }
 
   @Override
   public void onStart(Context<UserMessage> self) {
-    chat.roomsOf(name)
-        .subscribe(
+    joins.subscribe(
             self.pid(),
             change -> new Stored(Membership.listOf(change.updated()), change.removed()));
   }
@@ -141,15 +142,14 @@ final class User implements Behavior<UserMessage> {
     } else {
       forgetWrites(Set.of(room)); // What shared state shows next may be a write that this cancels.
     }
-    var rooms = chat.roomsOf(name);
-    Write write = head == null ? rooms.remove(room) : rooms.at(room).add(head);
+    Write write = head == null ? joins.remove(room) : joins.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             forgetWrites(Set.of(room));
           } else if (isMember && head != null) {
-            self.onComplete(rooms.at(room).read(), joins -> prune(room, joins, head), _ -> {});
+            self.onComplete(joins.at(room).read(), all -> prune(room, all, head), _ -> {});
           }
           save.reply().send(answer(save.tag(), outcome));
         });
@@ -159,12 +159,12 @@ final class User implements Behavior<UserMessage> {
    * A repeated join has stored its own position, since a leave that is in doubt may yet remove the
    * first. Those in between are of no more use.
    */
-  private void prune(String room, Set<Position> joins, Position latest) {
-    joins.stream()
+  private void prune(String room, Set<Position> all, Position latest) {
+    all.stream()
         .filter(join -> join.offset() < latest.offset())
         .sorted(Membership.IN_TIME)
         .skip(1)
-        .forEach(chat.roomsOf(name).at(room)::remove);
+        .forEach(joins.at(room)::remove);
   }
 
   private void forgetWrites(Set<String> rooms) {

@@ -49,6 +49,7 @@ public final class OwnedTopic implements Resource {
 
   private final Surroundings surroundings;
   private final Ownership ownership;
+  private final String id;
   private final BriefLock lock = new BriefLock();
   private final Attachments attachments = new Attachments();
   private final long heldSince;
@@ -60,12 +61,13 @@ public final class OwnedTopic implements Resource {
   OwnedTopic(Surroundings surroundings, Ownership ownership) {
     this.surroundings = surroundings;
     this.ownership = ownership;
+    id = ownership.id();
     heldSince = surroundings.clock().now();
     lastUsed = heldSince;
   }
 
   String id() {
-    return ownership.id();
+    return id;
   }
 
   TopicName name() {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Cursor {
   private static final long UNPLACED = -1;
 
+  /** The next in its chain of the {@link Cursors}. */
+  @Nullable Cursor next;
+
   private final String topic;
   private final @Nullable Position limit;
   private long epoch;

@@ -1,5 +1,6 @@
 package dev.troupe.topics.reader;
 
+import java.util.stream.Stream;
 import dev.troupe.topics.Position;
 import java.util.Arrays;
 import java.util.List;
@@ -7,60 +8,71 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One reader's cursors by topic, in a flat table, since a node has some for each of its sessions.
+ * One reader's cursors by topic. A node has a reader for each of its sessions, so this is a
+ * superclass, the cursors are their own list, and only a reader of many has a hash table.
  */
-public final class Cursors {
-  /** Open addressing. Its length is a power of two, and at least one cell is empty. */
-  private @Nullable Cursor[] cells = new Cursor[2];
+public abstract class Cursors {
+  private static final int LONGEST_CHAIN = 4;
 
-  private int size;
+  /** The only chain, as long as there are no buckets. */
+  private @Nullable Cursor first;
 
-  public @Nullable Cursor get(String topic) {
-    return get(topic, null);
+  private @Nullable Cursor @Nullable [] buckets;
+
+  protected final @Nullable Cursor cursorOf(String topic) {
+    Cursor found = chainOf(topic);
+    while (found != null && !found.topic().equals(topic)) {
+      found = found.next;
+    }
+    return found;
   }
 
-  /** The same, but quicker with a {@code hint}: a position in that topic spares comparing names. */
-  public @Nullable Cursor get(String topic, @Nullable Position hint) {
-    int mask = cells.length - 1;
-    for (int cell = topic.hashCode() & mask; ; cell = (cell + 1) & mask) {
-      Cursor found = cells[cell];
-      if (found == null
-          || (hint != null && found.isInEpochOf(hint))
-          || found.topic().equals(topic)) {
-        return found;
-      }
+  /** The topic's cursor if it is in this position's epoch. That spares comparing names. */
+  protected final @Nullable Cursor cursorAt(String topic, Position position) {
+    Cursor found = chainOf(topic);
+    while (found != null && !found.isInEpochOf(position)) {
+      found = found.next;
     }
+    return found;
   }
 
   /** For a topic that has none. */
-  public void add(Cursor cursor) {
-    if (++size > cells.length * 3 / 4) {
-      rebuild(all(), cells.length * 2);
+  protected final void addCursor(Cursor cursor) {
+    link(cursor);
+    if (chainFrom(cursor).count() > LONGEST_CHAIN) {
+      rebuild(cursors());
     }
-    insert(cursor);
   }
 
-  public void remove(String topic) {
-    List<Cursor> rest = all().stream().filter(cursor -> !cursor.topic().equals(topic)).toList();
-    size = rest.size();
-    rebuild(rest, cells.length);
+  protected final void removeCursor(String topic) {
+    rebuild(cursors().stream().filter(cursor -> !cursor.topic().equals(topic)).toList());
   }
 
-  public List<Cursor> all() {
-    return Arrays.stream(cells).filter(Objects::nonNull).toList();
+  protected final List<Cursor> cursors() {
+    Stream<@Nullable Cursor> chains = buckets == null ? Stream.of(first) : Arrays.stream(buckets);
+    return chains.flatMap(Cursors::chainFrom).toList();
   }
 
-  private void rebuild(List<Cursor> cursors, int length) {
-    cells = new Cursor[length];
-    cursors.forEach(this::insert);
+  private void rebuild(List<Cursor> all) {
+    first = null;
+    buckets = all.size() > LONGEST_CHAIN ? new Cursor[2 * Integer.highestOneBit(all.size())] : null;
+    all.reversed().forEach(this::link);
   }
 
-  private void insert(Cursor cursor) {
-    int mask = cells.length - 1;
-    int cell = cursor.topic().hashCode() & mask;
-    while (cells[cell] != null) {
-      cell = (cell + 1) & mask;
+  private void link(Cursor cursor) {
+    cursor.next = chainOf(cursor.topic());
+    if (buckets == null) {
+      first = cursor;
+    } else {
+      buckets[cursor.topic().hashCode() & (buckets.length - 1)] = cursor;
     }
-    cells[cell] = cursor;
+  }
+
+  private @Nullable Cursor chainOf(String topic) {
+    return buckets == null ? first : buckets[topic.hashCode() & (buckets.length - 1)];
+  }
+
+  private static Stream<Cursor> chainFrom(@Nullable Cursor start) {
+    return Stream.iterate(start, Objects::nonNull, cursor -> cursor.next);
   }
 }

@@ -17,14 +17,13 @@ import java.util.function.Function;
 /**
  * A {@link Reader}. Its cursors belong to its process, and it fetches through that node's relays.
  */
-final class ProcessReader implements Reader<Object>, PageWaiter {
+final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter {
   /** Otherwise the pages of a thousand topics could overflow a mailbox together. */
   private static final int MOST_OPEN_FETCHES = 8;
 
   private final RelayKind kind;
   private final AnyPid<Object> process;
   private final Function<Update<Object>, ?> toMessage;
-  private final Cursors cursors = new Cursors();
   private int openFetches;
 
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
@@ -43,26 +42,26 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
   @Override
   public void add(String topic, From from) {
     if (!contains(topic)) {
-      cursors.add(new Cursor(topic, from));
+      addCursor(new Cursor(topic, from));
     }
   }
 
   @Override
   public Optional<Position> remove(String topic) {
-    Optional<Position> reached = Optional.ofNullable(cursors.get(topic)).flatMap(Cursor::reached);
-    cursors.remove(topic);
+    Optional<Position> reached = Optional.ofNullable(cursorOf(topic)).flatMap(Cursor::reached);
+    removeCursor(topic);
     fetchForAll();
     return reached;
   }
 
   @Override
   public boolean contains(String topic) {
-    return cursors.get(topic) != null;
+    return cursorOf(topic) != null;
   }
 
   @Override
   public List<String> topics() {
-    return cursors.all().stream().map(Cursor::topic).toList();
+    return cursors().stream().map(Cursor::topic).toList();
   }
 
   @Override
@@ -70,10 +69,10 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
       throws Exception {
     // Nearly every update is the next message of a live topic.
     if (update instanceof Event.Published<Object> published
-        && cursors.get(published.topic(), published.position()) instanceof Cursor live
+        && cursorAt(published.topic(), published.position()) instanceof Cursor live
         && live.advanceIfLive(published.position())) {
       then.accept(published);
-    } else if (cursors.get(update.topic()) instanceof Cursor cursor) {
+    } else if (cursorOf(update.topic()) instanceof Cursor cursor) {
       apply(cursor, update, then);
       tellEvents(cursor, then);
       if (update instanceof Update.Page || update instanceof Update.Delayed) {
@@ -86,7 +85,7 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
 
   @Override
   public void suspendAll(Reason reason, Context.Callback<Event<Object>> then) throws Exception {
-    for (Cursor cursor : cursors.all()) {
+    for (Cursor cursor : cursors()) {
       onUpdate(new Event.Suspended<>(cursor.topic(), reason), then);
     }
   }
@@ -135,7 +134,7 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
   }
 
   private void fetchForAll() {
-    List<Cursor> all = cursors.all();
+    List<Cursor> all = cursors();
     openFetches = (int) all.stream().filter(Cursor::expectsPage).count();
     all.forEach(this::fetchFor);
   }
@@ -163,7 +162,7 @@ final class ProcessReader implements Reader<Object>, PageWaiter {
 
   /** The application may remove a topic while it is being told of it. */
   private boolean isRead(Cursor cursor) {
-    return cursors.get(cursor.topic()) == cursor;
+    return cursorOf(cursor.topic()) == cursor;
   }
 
   private static Position positionOf(Update<Object> message) {

@@ -1,2 +1,2 @@
 /** Finds objects of which a node has one for each process, at a few bytes for each. */
-package dev.troupe.state.index;
+package dev.troupe.process.index;

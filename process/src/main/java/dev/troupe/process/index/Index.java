@@ -1,4 +1,4 @@
-package dev.troupe.state.index;
+package dev.troupe.process.index;
 
 import java.util.Arrays;
 import java.util.HashMap;
