@@ -44,8 +44,8 @@ final class Call<R> extends Phantom<R> {
   private volatile @Nullable Alarm timeout;
   private volatile boolean tied;
 
-  private final Watch watch =
-      new Watch() {
+  private final Tie watch =
+      new Tie() {
         @Override
         public void fire(Pid<?> pid, Reason reason) {
           settle(new Outcome.Failed<>(reason));

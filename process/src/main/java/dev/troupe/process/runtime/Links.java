@@ -1,87 +1,49 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.index.Index;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The processes that one is linked to. Most have one link, to their supervisor. */
-sealed interface Links {
-  Links NONE = new None();
+/**
+ * The processes that one is linked to. Most have one link, to their supervisor, and it should cost
+ * no object. So a set of links is null if it is empty, the pid if there is one, and else a {@link
+ * Many}.
+ */
+final class Links {
+  private record Many(Index<AnyPid<?>, AnyPid<?>> pids) {}
 
-  boolean contains(AnyPid<?> pid);
+  private Links() {}
 
-  /** Adds a pid that is absent. This instance may change or be replaced. */
-  Links with(AnyPid<?> pid);
-
-  /** Removes a pid that is present. This instance may change or be replaced. */
-  Links without(AnyPid<?> pid);
-
-  void forEach(Consumer<AnyPid<?>> action);
-
-  record None() implements Links {
-    @Override
-    public boolean contains(AnyPid<?> pid) {
-      return false;
-    }
-
-    @Override
-    public Links with(AnyPid<?> pid) {
-      return new One(pid);
-    }
-
-    @Override
-    public Links without(AnyPid<?> pid) {
-      return this;
-    }
-
-    @Override
-    public void forEach(Consumer<AnyPid<?>> action) {}
+  static boolean contains(@Nullable Object links, AnyPid<?> pid) {
+    return links instanceof Many(var pids) ? pids.get(pid) != null : pid.equals(links);
   }
 
-  record One(AnyPid<?> only) implements Links {
-    @Override
-    public boolean contains(AnyPid<?> pid) {
-      return only.equals(pid);
+  /** Adds a pid that is absent. The set may change or be replaced. */
+  static Object with(@Nullable Object links, AnyPid<?> pid) {
+    if (links == null) {
+      return pid;
     }
-
-    @Override
-    public Links with(AnyPid<?> pid) {
-      return new Many(new Index<>(each -> each)).with(only).with(pid);
-    }
-
-    @Override
-    public Links without(AnyPid<?> pid) {
-      return NONE;
-    }
-
-    @Override
-    public void forEach(Consumer<AnyPid<?>> action) {
-      action.accept(only);
-    }
-  }
-
-  record Many(Index<AnyPid<?>, AnyPid<?>> pids) implements Links {
-    @Override
-    public boolean contains(AnyPid<?> pid) {
-      return pids.get(pid) != null;
-    }
-
-    @Override
-    public Links with(AnyPid<?> pid) {
+    if (links instanceof Many(var pids)) {
       pids.put(pid);
-      return this;
+      return links;
     }
+    return with(with(new Many(new Index<>(each -> each)), (AnyPid<?>) links), pid);
+  }
 
-    @Override
-    public Links without(AnyPid<?> pid) {
+  /** Removes a pid that is present. The set may change or be replaced. */
+  static @Nullable Object without(@Nullable Object links, AnyPid<?> pid) {
+    if (links instanceof Many(var pids)) {
       pids.remove(pid);
-      return pids.size() == 1 ? new One(pids.values().findAny().orElseThrow()) : this;
+      return pids.size() == 1 ? pids.values().findAny().orElseThrow() : links;
     }
+    return null;
+  }
 
-    @Override
-    public void forEach(Consumer<AnyPid<?>> action) {
+  static void forEach(@Nullable Object links, Consumer<AnyPid<?>> action) {
+    if (links instanceof Many(var pids)) {
       pids.values().forEach(action);
+    } else if (links != null) {
+      action.accept((AnyPid<?>) links);
     }
   }
 }

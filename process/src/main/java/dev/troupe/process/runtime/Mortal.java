@@ -32,7 +32,10 @@ abstract class Mortal<M> extends Mailbox<M> {
   private volatile int runner;
 
   private volatile @Nullable Attachment attached;
-  private Links links = Links.NONE;
+
+  /** See {@link Links}. */
+  private @Nullable Object links;
+
   private @Nullable Tie ties;
   private boolean trapping;
 
@@ -163,7 +166,7 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   final synchronized List<Pid<?>> links() {
     List<Pid<?>> copy = new ArrayList<>();
-    links.forEach(copy::add);
+    Links.forEach(links, copy::add);
     return copy;
   }
 
@@ -301,9 +304,9 @@ abstract class Mortal<M> extends Mailbox<M> {
       tie = next;
     }
     ties = null;
-    Links linked = links;
-    links = Links.NONE;
-    linked.forEach(other -> other.linkBroken(this, reason));
+    Object linked = links;
+    links = null;
+    Links.forEach(linked, other -> other.linkBroken(this, reason));
     Watch.fireAll(watchers, this, reason);
   }
 
@@ -327,18 +330,18 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   private synchronized boolean addLink(AnyPid<?> other) {
-    if (isBuried() || links.contains(other)) {
+    if (isBuried() || Links.contains(links, other)) {
       return false;
     }
-    links = links.with(other);
+    links = Links.with(links, other);
     return true;
   }
 
   private synchronized boolean removeLink(AnyPid<?> other) {
-    if (isBuried() || !links.contains(other)) {
+    if (isBuried() || !Links.contains(links, other)) {
       return false;
     }
-    links = links.without(other);
+    links = Links.without(links, other);
     return true;
   }
 }

@@ -10,7 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /** A monitor: one object, in the target's list of watches and in the watcher's list of ties. */
-final class ProcessMonitor extends Watch implements Monitor, Opaque {
+final class ProcessMonitor extends Tie implements Monitor, Opaque {
   private static final int ACTIVE = 0;
   private static final int FIRED = 1;
   private static final int CANCELLED = 2;

@@ -1,16 +1,23 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Something that a process has set up elsewhere and that must end with it: a monitor, a timer or a
- * call. A process's ties form a list, guarded by its lock.
+ * call. A process's ties form a list, guarded by its lock. It is a {@link Watch}, so that a monitor
+ * is one object.
  */
-abstract class Tie {
+abstract class Tie extends Watch {
   @Nullable Tie previousTie;
   @Nullable Tie nextTie;
 
   Tie() {}
+
+  /** A tie that watches nobody, such as a timer, is never fired. */
+  @Override
+  public void fire(Pid<?> pid, Reason reason) {}
 
   /** The owner has died. */
   void cut() {}

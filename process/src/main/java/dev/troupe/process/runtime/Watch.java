@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A watch is its own list node, so that keeping it costs the target nothing more. It is in at
  * most one list, which is known by its first watch and guarded by whoever keeps it.
  */
-public abstract class Watch extends Tie {
+public abstract class Watch {
   private @Nullable Watch previous;
   private @Nullable Watch next;
 

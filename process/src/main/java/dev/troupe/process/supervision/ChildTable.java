@@ -1,11 +1,8 @@
 package dev.troupe.process.supervision;
 
-import java.util.List;
-import dev.troupe.process.index.Index;
 import dev.troupe.process.Pid;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
+import dev.troupe.process.index.Index;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class IndexTest {
@@ -46,9 +46,9 @@ class IndexTest {
     assertThat(comparisons.get() / keys.size()).isLessThan(500);
   }
 
-  @Property(tries = 50)
-  void itAgreesWithAMapAsItGrowsAndShrinks(@ForAll long seed) {
-    var random = new Random(seed);
+  @RepeatedTest(50)
+  void itAgreesWithAMapAsItGrowsAndShrinks(RepetitionInfo info) {
+    var random = new Random(info.getCurrentRepetition() * 7919L);
     int hashes = List.of(1, 2, 5, 300).get(random.nextInt(4));
     var index = new Index<>(Value::key);
     var model = new HashMap<Key, Value>();

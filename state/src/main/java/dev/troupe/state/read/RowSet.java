@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of one key, in order of position. A node may hold one of these for each of its processes, so
- * a row is packed into a single array, without the subject's scope with which all places begin, and a few rows are kept without a tree.
+ * a row is packed into a single array, without the subject's scope with which all places begin, and
+ * a few rows are kept without a tree.
  */
 final class RowSet {
   private static final int FEW = 16;
@@ -89,7 +90,8 @@ final class RowSet {
       return all().filter(row -> Places.isWithin(row.place(), scope));
     }
     return many.tailMap(probe(scope)).values().stream()
-        .map(this::unpack).takeWhile(row -> Places.isWithin(row.place(), scope));
+        .map(this::unpack)
+        .takeWhile(row -> Places.isWithin(row.place(), scope));
   }
 
   private byte[] probe(Bytes position) {

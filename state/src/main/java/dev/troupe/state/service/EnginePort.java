@@ -17,16 +17,24 @@ import org.jspecify.annotations.Nullable;
 /** The processes of a real node. */
 record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
   /** One of these is kept for every process that is present, so it is as small as can be. */
-  private static final class Death extends Watch {
+  private static final class Death extends Watch implements Runnable {
+    private final AnyPid<?> target;
     private final Consumer<Pid<?>> then;
 
-    Death(Consumer<Pid<?>> then) {
+    Death(AnyPid<?> target, Consumer<Pid<?>> then) {
+      this.target = target;
       this.then = then;
     }
 
     @Override
     public void fire(Pid<?> pid, Reason reason) {
       then.accept(pid);
+    }
+
+    /** Takes the watch back. */
+    @Override
+    public void run() {
+      target.unwatch(this);
     }
   }
 
@@ -43,9 +51,9 @@ record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
   @Override
   public Runnable watch(Pid<?> process, Consumer<Pid<?>> then) {
     AnyPid<?> target = AnyPid.of(process);
-    var death = new Death(then);
+    var death = new Death(target, then);
     target.watch(death);
-    return () -> target.unwatch(death);
+    return death;
   }
 
   @Override

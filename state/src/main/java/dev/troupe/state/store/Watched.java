@@ -1,10 +1,10 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.index.Index;
 import dev.troupe.state.fact.Baseline;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
-import dev.troupe.process.index.Index;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -58,9 +58,6 @@ public final class Chat {
   /** About as fast as other nodes can sign clients in, beside their other work. */
   private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
-  /** Of no epoch, so a member who has joined here may read all that is retained. */
-  private static final Position LONG_AGO = new Position(0, 0);
-
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
@@ -171,7 +168,7 @@ public final class Chat {
 
   /** Imports a membership, in one write and without asking the room or the hooks. */
   public Write enroll(String user, String room) {
-    return roomsOf(user).at(room).add(LONG_AGO);
+    return roomsOf(user).at(room).add(Membership.LONG_AGO);
   }
 
   /** The sessions that a user has. */

@@ -1,7 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import dev.troupe.state.SharedSet;
-import dev.troupe.state.SharedMap;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toUnmodifiableList;
 
@@ -10,6 +8,8 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
@@ -63,8 +63,7 @@ final class User implements Behavior<UserMessage> {
   @Override
   public void onStart(Context<UserMessage> self) {
     joins.subscribe(
-            self.pid(),
-            change -> new Stored(Membership.listOf(change.updated()), change.removed()));
+        self.pid(), change -> new Stored(Membership.listOf(change.updated()), change.removed()));
   }
 
   @Override

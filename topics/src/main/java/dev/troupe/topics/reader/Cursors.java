@@ -1,10 +1,10 @@
 package dev.troupe.topics.reader;
 
-import java.util.stream.Stream;
 import dev.troupe.topics.Position;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
