@@ -91,7 +91,7 @@ public final class Chat {
     this.node = node;
     this.hooks = hooks;
     strays = new Strays(beforeAMove, node.nanoTime());
-    stored = new StoredRooms(node.state(), node.cluster());
+    stored = new StoredRooms(node);
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)

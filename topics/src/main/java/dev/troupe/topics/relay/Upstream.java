@@ -26,6 +26,9 @@ abstract class Upstream extends Serial {
   /** A move takes far less. P2 allows 5 s, and a busy node may need the rest to tell everybody. */
   private static final long SUSPEND_AFTER = Duration.ofSeconds(2).toNanos();
 
+  /** Nobody is live before the first attachment, and that may have to wait behind a recovery. */
+  private static final long SUSPEND_NEW_AFTER = Duration.ofMillis(4500).toNanos();
+
   private static final long FIRST_RETRY = Duration.ofMillis(2).toNanos();
   private static final int MOST_DOUBLINGS = 8;
 
@@ -159,8 +162,9 @@ abstract class Upstream extends Serial {
   }
 
   private void beginAttaching() {
+    long patience = phase == Phase.NEW ? SUSPEND_NEW_AFTER : SUSPEND_AFTER;
     phase = Phase.ATTACHING;
-    suspendLater = after(SUSPEND_AFTER, () -> suspend(Reason.NO_CONNECTION));
+    suspendLater = after(patience, () -> suspend(Reason.NO_CONNECTION));
   }
 
   private void suspend(Reason reason) {
