@@ -227,7 +227,7 @@ public final class Keeper {
       ward.doubtIfDormant();
     } else {
       ward.summon(summons);
-      if (summons.purpose() == Purpose.USE) {
+      if (summons.purpose() == Purpose.USE || summons.purpose() == Purpose.LOCATE) {
         directory.hurry(ward);
       }
     }

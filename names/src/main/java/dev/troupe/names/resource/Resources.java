@@ -31,4 +31,10 @@ public interface Resources {
    *     this node is closed. It completes on a worker.
    */
   CompletableFuture<Optional<NodeId>> locate(String kind, String id, @Nullable NodeId likely);
+
+  /**
+   * The same for a name that a crowd is waiting for. It goes ahead of the others, and gives up
+   * after 10 s. Callers keep these few.
+   */
+  CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
 }

@@ -153,6 +153,16 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         .exceptionally(_ -> Optional.empty());
   }
 
+  @Override
+  public CompletableFuture<Optional<NodeId>> locateFirst(
+      String kind, String id, @Nullable NodeId likely) {
+    String name = Keys.kept(kind, Handle.checked("An id", id));
+    Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
+    return desk.<Optional<NodeId>>request(
+            request -> protocol.seeker.locate(name, placement, likely, request::succeed))
+        .exceptionally(_ -> Optional.empty());
+  }
+
   private <M> KeepAlive<M> declare(
       String kind,
       KeptRun.Behaviors<M> factory,

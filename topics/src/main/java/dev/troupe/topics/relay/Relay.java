@@ -28,6 +28,9 @@ final class Relay extends Upstream {
   /** So many subscribers get a frame before the node's other work gets a turn. */
   private static final int SLICE = 256;
 
+  /** A suspension has a deadline, and comes just when a recovery makes every slice wait long. */
+  private static final int URGENT_SLICE = 64 * SLICE;
+
   /** Queued frames are measured in deliveries. This is about a quarter of a second of them. */
   private static final long MOST_QUEUED = 1_000_000;
 
@@ -171,6 +174,11 @@ final class Relay extends Upstream {
   }
 
   @Override
+  boolean hasCrowd() {
+    return size >= SLICE;
+  }
+
+  @Override
   void onDetached() {
     if (fetches != null) {
       fetches.reopen();
@@ -181,7 +189,10 @@ final class Relay extends Upstream {
   void onSuspended(Reason reason) {
     headIsOwed = true;
     var suspended = new Event.Suspended<>(id, reason);
-    tellAll((subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
+    inSlices(
+        subscriberList(),
+        URGENT_SLICE,
+        (subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
     if (fetches != null) {
       var delayed = new Update.Delayed<>(id);
       inSlices(fetches.waiters(), (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
@@ -204,7 +215,7 @@ final class Relay extends Upstream {
     offset = head.offset();
     if (news) {
       var update = new Update.Head<>(id, head);
-      tellAll((subscriber, delivery) -> subscriber.onHead(update, delivery));
+      inSlices(subscriberList(), (subscriber, delivery) -> subscriber.onHead(update, delivery));
     }
     sendFetch();
   }
@@ -270,20 +281,27 @@ final class Relay extends Upstream {
     }
   }
 
-  private void tellAll(BiConsumer<Subscriber, Delivery> action) {
-    inSlices(Arrays.asList(subscribers).subList(0, size), action);
+  private List<Subscriber> subscriberList() {
+    return Arrays.asList(subscribers).subList(0, size);
+  }
+
+  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
+    inSlices(all, SLICE, action);
   }
 
   /** Acts on each of a list, before any other step runs. */
-  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
+  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, Delivery> action) {
     var delivery = new Delivery(kind.engine);
     Iterator<T> rest = all.iterator();
     var step =
         new Step() {
           @Override
           boolean run() {
-            for (int count = 0; count < SLICE && rest.hasNext(); count++) {
+            for (int count = 0; count < slice && rest.hasNext(); count++) {
               action.accept(rest.next(), delivery);
+              if (count % SLICE == SLICE - 1) {
+                delivery.finish();
+              }
             }
             delivery.finish();
             return !rest.hasNext();

@@ -59,6 +59,9 @@ abstract class Upstream extends Serial {
 
   abstract void onSuspended(Reason reason);
 
+  /** Whether so many wait here that this topic must not stand in line behind the small ones. */
+  abstract boolean hasCrowd();
+
   /** The owner has not been found for a long time, and the search goes on. */
   abstract void onStillSearching();
 
@@ -183,12 +186,14 @@ abstract class Upstream extends Serial {
   }
 
   private void locate(@Nullable NodeId likely) {
+    var found =
+        hasCrowd()
+            ? kind.names.locateFirst(kind.name, id, likely)
+            : kind.names.locate(kind.name, id, likely);
     var _ =
-        kind.names
-            .locate(kind.name, id, likely)
-            .whenComplete(
-                (owner, failure) ->
-                    execute(() -> attachTo(failure == null ? owner.orElse(null) : null)));
+        found.whenComplete(
+            (owner, failure) ->
+                execute(() -> attachTo(failure == null ? owner.orElse(null) : null)));
   }
 
   private void attachTo(@Nullable NodeId owner) {
