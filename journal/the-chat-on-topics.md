@@ -48,6 +48,11 @@ The benchmark's audit found three wrong answers in the first version, all within
   Asking them about every change would have been simpler, but costs three reads for each session and join. Storing leaves would make the question needless, but they could never be deleted.
 - **A repeated join stored the first one's position again**, so as not to move it. After an unconfirmed leave that did take effect, the user thus joined in the past, and got old posts again.
   Now every join stores its own position, and those between the first and the last are removed afterwards.
+- **A draining node still signed clients in**, since a drained node stays ready as a replica. Dismissed clients came straight back, and 595 in four drains died with the node. The chat now turns clients away from the drain's first moment,
+  and the drain ends only when the sessions have gone.
+- **`members` was silently short** in 39 of 646 answers around faults: a node out of reach counted as having nobody. Refusing every list for 10 s after any node is lost would have refused most lists of a rolling restart, and refusing
+  until the node is back would let one dead node end all lists. So a list is refused only for a node that had subscribers of this topic, and otherwise says `"complete":false` while any node is away.
+  The scenario `topics` then failed in a rolling restart (seed 8), since a drained node was waited for like a dead one. A node now announces its drain.
 
 ## What it costs
 Three nodes of 75,000 processes on three shared cores of a busy machine, at 40,000 messages a second each, measured 45 s after the load began. The runs took turns.

@@ -83,6 +83,7 @@ final class Assembly {
             new TopicsService(
                 engine,
                 streams,
+                remote::view,
                 remote.codec(),
                 names,
                 settings.retention(),

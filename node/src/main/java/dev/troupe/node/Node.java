@@ -105,8 +105,9 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
 
   /**
    * Adds a task of the application's to every drain, such as sending its clients elsewhere. It is
-   * begun once the node is no longer ready, and must not block. Kept-alive processes are handed
-   * over meanwhile, and the drain ends when both are done.
+   * begun at once, and must not block. Kept-alive processes are handed over meanwhile, and the
+   * drain ends when both are done. {@link #isReady} stays true, since the node is still a replica,
+   * so it is the task that must turn new clients away.
    */
   void onDrain(Supplier<? extends CompletableFuture<?>> task);
 

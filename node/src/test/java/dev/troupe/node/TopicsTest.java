@@ -204,7 +204,8 @@ class TopicsTest {
 
     for (int move = 1; move <= 6; move++) {
       fan.moveTo("n" + move % 3).join();
-      assertThat(club.subscribers(10).join()).isEqualTo(new Subscribers(1, List.of("fan/ada")));
+      assertThat(club.subscribers(10).join())
+          .isEqualTo(new Subscribers(1, List.of("fan/ada"), true));
       fan.start().join();
     }
   }

@@ -42,7 +42,7 @@ public interface Subscribable<E> {
    *
    * @param limit the most names to list, up to 10,000
    * @return fails with {@link TopicUnavailableException} if the owner or one of those nodes is out
-   *     of reach
+   *     of reach. A node that the owner has lost as well is given up after 10 s.
    */
   CompletableFuture<Subscribers> subscribers(int limit);
 }

@@ -3,12 +3,13 @@ package dev.troupe.topics;
 import java.util.List;
 
 /**
- * Who subscribes to a topic, on the nodes that both its owner and the asking node can reach. A
- * process with a name that has moved or crashed in the last 2 s still counts, since its successor
- * is about to subscribe.
+ * Who subscribes to a topic. A process with a name that has moved or crashed in the last 2 s still
+ * counts, since its successor is about to subscribe.
  *
  * @param total how many subscriptions and feeds there are
  * @param names of some of those processes, such as {@code user/ada} for a kept process. One without
  *     a name is only counted.
+ * @param complete false if some may be missing: a member of the cluster is out of reach or has been
+ *     in the last 10 s, and its subscribers may be waiting to be restarted
  */
-public record Subscribers(int total, List<String> names) {}
+public record Subscribers(int total, List<String> names, boolean complete) {}

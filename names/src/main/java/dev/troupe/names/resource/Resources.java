@@ -37,4 +37,7 @@ public interface Resources {
    * after 10 s. Callers keep these few.
    */
   CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
+
+  /** Runs a brief task, on any thread, when this node begins to drain. */
+  void onDrain(Runnable task);
 }

@@ -69,6 +69,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    */
   public record GivenUp(String kind, int count, String example, String reason) {}
 
+  private final CompletableFuture<Boolean> drainHasBegun = new CompletableFuture<>();
   private final Desk desk;
   private final Finder finder;
   private final Router router;
@@ -254,8 +255,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * gone, but for those that no other node will host, and no message is waiting for a holder.
    */
   public CompletableFuture<Boolean> drain() {
+    drainHasBegun.complete(true);
     return desk.request(
         request -> protocol.keeper.drain(() -> when(router::isIdle, () -> request.succeed(true))));
+  }
+
+  @Override
+  public void onDrain(Runnable task) {
+    var _ = drainHasBegun.thenRun(task);
   }
 
   /** Figures for metrics. */

@@ -12,7 +12,6 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
-import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
@@ -29,7 +28,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
@@ -55,8 +53,6 @@ public final class Chat {
   /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
   public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
 
-  /** About as fast as other nodes can sign clients in, beside their other work. */
-  private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
 
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
@@ -75,6 +71,7 @@ public final class Chat {
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
+  private volatile boolean isDraining;
 
   /** Starts the service without hooks, and with a {@code limit} for each room, user and session. */
   public Chat(Node node, RestartLimit limit) {
@@ -108,7 +105,7 @@ public final class Chat {
     users = node.keepAlive(USER, name -> new User(this, name), options.withoutRebalancing());
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Porter(node.cluster(), users, admission, strays));
-    node.onDrain(() -> dismissAll(TO_DISMISS_ALL));
+    node.onDrain(this::drain);
   }
 
   /**
@@ -124,28 +121,15 @@ public final class Chat {
     return sessions.startChild(client);
   }
 
-  /**
-   * Tells one client after another to {@linkplain Client#onDismissed go elsewhere}, a thousand a
-   * second, or faster if that would take longer than {@code within}. A drain does this by itself.
-   */
-  public CompletableFuture<Void> dismissAll(Duration within) {
-    return sessions
-        .children(MAX_SESSIONS)
-        .thenAcceptAsync(all -> dismiss(all.listed(), within), Thread::startVirtualThread);
+  /** Whether clients may sign in here: the node is ready, and is not being drained. */
+  public boolean takesClients() {
+    return node.isReady() && !isDraining;
   }
 
-  @SuppressWarnings("unchecked") // A listed pid has lost its type.
-  private void dismiss(List<Children.Entry> all, Duration within) {
-    long between =
-        Math.min(BETWEEN_DISMISSALS.toNanos(), within.toNanos() / Math.max(1, all.size()));
-    long due = node.nanoTime();
-    for (Children.Entry session : all) {
-      if (session.pid() instanceof Pid<?> pid) {
-        ((Pid<SessionMessage>) pid).send(new Session.Local.Dismiss());
-      }
-      due += between;
-      LockSupport.parkNanos(due - node.nanoTime());
-    }
+  private CompletableFuture<Void> drain() {
+    isDraining = true;
+    return CompletableFuture.runAsync(
+        new Dismissal(sessions, TO_DISMISS_ALL), Thread::startVirtualThread);
   }
 
   /** The process of a room, for placing or inspecting it. */
@@ -198,7 +182,7 @@ public final class Chat {
         .thenApply(
             found -> {
               var names = found.names().stream().map(name -> name.substring(USER.length() + 1));
-              return new Notice.Members(tag, names.distinct().toList(), found.total());
+              return new Notice.Members(tag, names.distinct().toList(), found.total(), found.complete());
             });
   }
 

@@ -34,8 +34,12 @@ public sealed interface Notice {
   /** A join or a leave has taken effect. */
   record Done(long tag) implements Answer {}
 
-  /** The first {@link Chat#MAX_LISTED} members of {@code total}. */
-  record Members(long tag, List<String> users, int total) implements Answer {}
+  /**
+   * The first {@link Chat#MAX_LISTED} members of {@code total}.
+   *
+   * @param complete false if some may be missing from both, since a node is or has just been away
+   */
+  record Members(long tag, List<String> users, int total, boolean complete) implements Answer {}
 
   /** The request had no effect. */
   record Refused(long tag, Refusal why) implements Answer {}

@@ -96,7 +96,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       outbox.close(Farewell.BAD_TOKEN);
     } else if (message.hasMore()) {
       positionsSoFar = positions;
-    } else if (!service.node().isReady()) {
+    } else if (!service.chat().takesClients()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
     } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
       outbox.close(refusal);

@@ -51,7 +51,7 @@ public final class Gateway implements AutoCloseable {
   private final URI uri;
 
   /**
-   * Starts listening. Clients are sent elsewhere until the node is ready.
+   * Starts listening. Clients are sent elsewhere until the node is ready, and once it drains.
    *
    * @param address port 0 stands for any
    * @throws IllegalStateException if it cannot listen there
@@ -142,7 +142,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private boolean takesClients() {
-    return service.node().isReady() && !service.roster().isFull();
+    return service.chat().takesClients() && !service.roster().isFull();
   }
 
   private void dismissStranger(Channel channel) {

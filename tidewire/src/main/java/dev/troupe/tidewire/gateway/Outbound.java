@@ -70,8 +70,8 @@ final class Outbound {
               .put("position", position.toString())
               .put("repeat", repeat);
       case Notice.Done _ -> typed("done");
-      case Notice.Members(_, var users, int total) ->
-          typed("members").putPOJO("users", users).put("total", total);
+      case Notice.Members(_, var users, int total, boolean complete) ->
+          typed("members").putPOJO("users", users).put("total", total).put("complete", complete);
       case Notice.Refused(_, var why) -> typed("refused").put("reason", lowerCase(why));
       case Notice.Unconfirmed(_, var reason) -> typed("unconfirmed").put("reason", word(reason));
     };

@@ -54,7 +54,7 @@ final class Requests {
     ask(member, tag -> new Request.ListMembers(tag, Ids.room(room)))
         .thenAccept(
             notice -> {
-              if (notice instanceof Notice.Members(long _, var names, int total)) {
+              if (notice instanceof Notice.Members(long _, var names, int total, _)) {
                 hasHadAListing = true;
                 List<Integer> users = names.stream().map(Ids::number).toList();
                 long now = stage.clock().micros();

@@ -361,6 +361,25 @@ class ChatTest {
     }
   }
 
+  @Test
+  void aDrainDismissesALatecomerTooAndEndsWhenTheLastClientHasGone() {
+    try (Node leaving = startNode()) {
+      var service = new Chat(leaving, LIMIT);
+      var early = new Person(service, "early");
+      Person late = person("latecomer");
+
+      CompletableFuture<Void> drained = leaving.drain();
+
+      assertThat(service.takesClients()).isFalse();
+      await().until(early.dismissedAt::isDone);
+      var _ = service.open(late); // As if its sign-in had been under way.
+      await().until(late.dismissedAt::isDone);
+      assertThat(drained).isNotDone();
+      List.of(early, late).forEach(person -> person.send(new Request.Close()));
+      assertThat(drained).succeedsWithin(Duration.ofSeconds(1));
+    }
+  }
+
   private static Node startNode() {
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     return Node.builder().unsafeSingleCopy().messages(messages).start().awaitReady(PATIENCE);

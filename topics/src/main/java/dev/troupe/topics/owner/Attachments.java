@@ -80,7 +80,7 @@ final class Attachments {
   boolean areMostlyPaused() {
     int paused = 0;
     for (Attachment attachment : all) {
-      paused += attachment.paused ? 1 : 0;
+      paused += attachment.paused && attachment.link.isOpen() ? 1 : 0;
     }
     return 2 * paused > all.length;
   }

@@ -18,7 +18,6 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -111,8 +110,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   public Answer attachedNodes(String id) {
     return byId.get(id) instanceof OwnedTopic topic
-            && topic.attachedNodes() instanceof List<NodeId> nodes
-        ? new Answer.Nodes(nodes)
+        ? topic.attachedNodes(parts.links().areSettled())
         : new Answer.Unknown();
   }
 

@@ -11,6 +11,7 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.owner.Attachments.Attachment;
+import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicMessage;
@@ -148,25 +149,26 @@ public final class OwnedTopic implements Resource {
     lock.run(() -> handle(from, message));
   }
 
-  /** Null unless it is likely that every subscribing node is attached. */
-  @Nullable List<NodeId> attachedNodes() {
+  Answer.Nodes attachedNodes(boolean linksAreSettled) {
     return lock.get(
         () ->
-            isSealed || surroundings.clock().now() - heldSince < SETTLES_WITHIN
-                ? null
-                : Arrays.stream(attachments.all())
+            new Answer.Nodes(
+                Arrays.stream(attachments.all())
                     .map(each -> each.link)
-                    .filter(Link::isOpen)
+                    .filter(link -> !link.isGivenUp())
                     .map(Link::node)
-                    .toList());
+                    .toList(),
+                linksAreSettled
+                    && !isSealed
+                    && surroundings.clock().now() - heldSince >= SETTLES_WITHIN));
   }
 
-  /** Forgets the nodes that are out of reach and the messages that have gone. */
+  /** Forgets the nodes that have long been out of reach and the messages that have gone. */
   void sweep() {
     boolean unused =
         lock.get(
             () -> {
-              detachIf(attachment -> !attachment.link.isOpen());
+              detachIf(attachment -> attachment.link.isGivenUp());
               if (log != null) {
                 log.trim();
               }

@@ -145,7 +145,8 @@ final class Relay extends Upstream {
         size,
         read.stream().limit(question.limit()).toList(),
         read.stream().filter(question.sought()::contains).toList(),
-        anyAbsent ? Objects.requireNonNull(absentees).names(MOST_ABSENTEES_LISTED) : List.of());
+        anyAbsent ? Objects.requireNonNull(absentees).names(MOST_ABSENTEES_LISTED) : List.of(),
+        kind.links.areSettled());
   }
 
   /**

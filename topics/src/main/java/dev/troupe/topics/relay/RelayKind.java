@@ -77,7 +77,7 @@ public final class RelayKind {
     if (byId.get(question.topic().id()) instanceof Relay relay) {
       relay.execute(() -> then.accept(relay.listSubscribers(question)));
     } else {
-      then.accept(Answer.Listed.NOBODY);
+      then.accept(Answer.Listed.nobody(links.areSettled()));
     }
   }
 

@@ -5,13 +5,15 @@ import dev.troupe.topics.submit.Submissions;
 import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /** Passes what the links bring to the part that it is for. A kind may not be declared here yet. */
-record Dispatcher(Map<String, LocalKind> kinds, RelayTable relays, Submissions submissions)
+record Dispatcher(
+    Map<String, LocalKind> kinds, RelayTable relays, Submissions submissions, Links links)
     implements Link.Listener {
   @Override
   public void onFrame(long attachment, Entry entry) {
@@ -49,7 +51,7 @@ record Dispatcher(Map<String, LocalKind> kinds, RelayTable relays, Submissions s
     String id = question.topic().id();
     if (kind == null) {
       boolean counts = question instanceof Question.ListSubscribers;
-      reply.accept(counts ? Answer.Listed.NOBODY : new Answer.Unknown());
+      reply.accept(counts ? Answer.Listed.nobody(links.areSettled()) : new Answer.Unknown());
       return;
     }
     switch (question) {

@@ -17,8 +17,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Finds out who subscribes to a topic. The owner says which nodes to ask. If it has only just
- * become the owner, some may not have attached again yet, and so all nodes are asked.
+ * Finds out who subscribes to a topic. A list is whole, or says that it may not be.
+ *
+ * <p>The owner says which nodes to ask, and each of them must answer. If it has only just become
+ * the owner, or has lost touch with some node, not all may be attached, and so all in reach are
+ * asked. It goes on naming a subscribing node for 10 s after losing it without a drain, so there is
+ * no list while that node's subscribers are being restarted. After that there is one, since the
+ * node may be gone for good, but it is not called complete.
  *
  * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
  * as absent, and it is counted unless a second round finds that it has arrived somewhere.
@@ -34,9 +39,17 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
 
   CompletableFuture<Subscribers> askThrough(NodeId owner) {
     return ask(owner, new Question.ListNodes(topic))
-        .thenCompose(
-            answer ->
-                survey(answer instanceof Answer.Nodes(List<NodeId> nodes) ? nodes : links.nodes()));
+        .thenApply(this::whomToAsk)
+        .thenCompose(this::survey);
+  }
+
+  private List<NodeId> whomToAsk(Answer ofOwner) {
+    if (!(ofOwner instanceof Answer.Nodes(List<NodeId> attached, boolean areAll))) {
+      return links.nodes();
+    }
+    return Stream.concat(attached.stream(), areAll ? Stream.empty() : links.nodes().stream())
+        .distinct()
+        .toList();
   }
 
   private CompletableFuture<Subscribers> survey(List<NodeId> nodes) {
@@ -75,11 +88,6 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     if (answer instanceof Answer.Listed listed) {
       return listed;
     }
-    Link link = links.to(node);
-    if (link == null || !link.isOpen()) {
-      // Most likely it has died, which must not make every topic's list unavailable.
-      return Answer.Listed.NOBODY;
-    }
     throw new TopicUnavailableException(
         "Node %s has not said who subscribes to topic %s; try again".formatted(node.name(), topic));
   }
@@ -91,7 +99,9 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     all(answers, Answer.Listed::found).forEach(absent::remove);
     int total = absent.size() + answers.stream().mapToInt(Answer.Listed::total).sum();
     return new Subscribers(
-        total, Stream.concat(names.stream(), absent.stream()).limit(limit).toList());
+        total,
+        Stream.concat(names.stream(), absent.stream()).limit(limit).toList(),
+        links.areSettled() && answers.stream().allMatch(Answer.Listed::settled));
   }
 
   private static List<String> all(

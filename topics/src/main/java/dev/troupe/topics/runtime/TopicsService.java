@@ -2,6 +2,7 @@ package dev.troupe.topics.runtime;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resources;
@@ -23,9 +24,11 @@ import dev.troupe.topics.wire.Links;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** One node's topics. Thread-safe. */
 public final class TopicsService implements PubSub, AutoCloseable {
@@ -66,18 +69,20 @@ public final class TopicsService implements PubSub, AutoCloseable {
   public TopicsService(
       Engine engine,
       Streams streams,
+      Supplier<Optional<View>> view,
       Codec codec,
       Resources names,
       Retention retention,
       LongSupplier random) {
     this.names = names;
-    var links = new Links(engine, codec.register(PlainEntity.Publish.class));
+    var links = new Links(engine, codec.register(PlainEntity.Publish.class), view);
     var submissions = new Submissions(engine, links);
     parts =
         new OwnedKind.Parts(
             engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
     relays = new RelayTable(engine);
-    links.serve(streams, new Dispatcher(kinds, relays, submissions));
+    links.serve(streams, new Dispatcher(kinds, relays, submissions, links));
+    names.onDrain(links::announceDrain);
   }
 
   @Override

@@ -15,17 +15,25 @@ public sealed interface Answer {
 
   record Messages(List<Bytes> newestFirst) implements Answer {}
 
-  /** The nodes that are attached. */
-  record Nodes(List<NodeId> nodes) implements Answer {}
+  /**
+   * The nodes that are attached, or were until the owner lost them a moment ago.
+   *
+   * @param areAll false if others may have subscribers, and have not been able to attach
+   */
+  record Nodes(List<NodeId> nodes, boolean areAll) implements Answer {}
 
   /**
    * The subscribers on one node.
    *
    * @param found those of them that were sought
    * @param absent those that have just moved or crashed, and are not counted
+   * @param settled see {@link Links#areSettled}
    */
-  record Listed(int total, List<String> names, List<String> found, List<String> absent)
+  record Listed(
+      int total, List<String> names, List<String> found, List<String> absent, boolean settled)
       implements Answer {
-    public static final Listed NOBODY = new Listed(0, List.of(), List.of(), List.of());
+    public static Listed nobody(boolean settled) {
+      return new Listed(0, List.of(), List.of(), List.of(), settled);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.troupe.topics.wire;
 
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -8,6 +9,12 @@ import java.util.function.Consumer;
  * No method blocks. Thread-safe.
  */
 public interface Link {
+  /**
+   * So many nanoseconds after a link has ended or come back, the other node's subscribers should
+   * have been restarted or attached again.
+   */
+  long TO_RECOVER = Duration.ofSeconds(10).toNanos();
+
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
     void onFrame(long attachment, Entry entry);
@@ -38,6 +45,12 @@ public interface Link {
   void ask(Question question, Consumer<Answer> then);
 
   boolean isOpen();
+
+  /**
+   * Whether it has ended, and the other node's subscribers are not waited for: {@link #TO_RECOVER}
+   * has passed, or that node was draining, and so has handed them over.
+   */
+  boolean isGivenUp();
 
   /** Whether so much waits to be sent that what can be left out should be. */
   boolean isCongested();

@@ -3,6 +3,7 @@ package dev.troupe.topics.wire;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Streams;
+import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.Key;
@@ -10,7 +11,11 @@ import dev.troupe.topics.Update;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's open links. Thread-safe. */
@@ -18,8 +23,17 @@ public final class Links {
   private final Engine engine;
   private final Codec codec;
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
+  private final Supplier<Optional<View>> view;
 
-  public Links(Engine engine, Codec codec) {
+  /** Until then this node has not recovered from a member's link that has ended or come back. */
+  private volatile long recoversAt;
+
+  /** The members whose links have ended, and have not come back. */
+  private final Set<String> lost = ConcurrentHashMap.newKeySet();
+
+  public Links(Engine engine, Codec codec, Supplier<Optional<View>> view) {
+    this.view = view;
+    recoversAt = engine.nanoTime();
     this.engine = engine;
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
   }
@@ -30,12 +44,39 @@ public final class Links {
     streams.serve(
         Channel.TOPICS,
         stream -> {
-          var link =
-              new StreamLink(
-                  stream, engine, codec, listener, ended -> byNode.remove(ended.node(), ended));
+          var link = new StreamLink(stream, engine, codec, listener, this::onEnded);
+          if (lost.remove(link.node().name())) {
+            recoversAt = engine.nanoTime() + Link.TO_RECOVER;
+          }
           byNode.put(link.node(), link);
           return link;
         });
+  }
+
+  private void onEnded(Link link) {
+    if (view.get().filter(it -> it.members().containsKey(link.node().name())).isPresent()) {
+      lost.add(link.node().name());
+      recoversAt = engine.nanoTime() + Link.TO_RECOVER;
+    }
+    byNode.remove(link.node(), link);
+  }
+
+  /** Whether all members are within reach, and none has been away for {@link Link#TO_RECOVER}. */
+  public boolean areSettled() {
+    return view.get().filter(this::reachesAll).isPresent() && engine.nanoTime() - recoversAt >= 0;
+  }
+
+  private boolean reachesAll(View current) {
+    return current.members().values().stream()
+        .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());
+  }
+
+  /** Tells the nodes within reach that this one has begun to drain. */
+  public void announceDrain() {
+    nodes().stream()
+        .map(this::to)
+        .filter(Objects::nonNull)
+        .forEach(link -> link.send(new TopicMessage.Draining()));
   }
 
   /** Null if that start of the node is out of reach. */

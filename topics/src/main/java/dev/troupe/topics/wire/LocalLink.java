@@ -35,6 +35,7 @@ final class LocalLink implements Link {
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.ToOwner toOwner -> later.add(() -> listener.onToOwner(this, toOwner));
       case TopicMessage.Copied copied -> listener.onCopied(copied);
+      case TopicMessage.Draining _ -> {}
       case TopicMessage.Asked _, TopicMessage.Answered _ ->
           throw new IllegalArgumentException("Questions go through ask()");
     }
@@ -54,6 +55,11 @@ final class LocalLink implements Link {
   @Override
   public boolean isOpen() {
     return true;
+  }
+
+  @Override
+  public boolean isGivenUp() {
+    return false;
   }
 
   @Override

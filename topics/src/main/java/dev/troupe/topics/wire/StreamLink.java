@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A link to another node. It lasts as long as one stream. */
 final class StreamLink implements Link, Receiver {
@@ -35,6 +36,8 @@ final class StreamLink implements Link, Receiver {
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
+  private volatile @Nullable Long endedAt;
+  private volatile boolean peerIsDraining;
 
   StreamLink(
       Stream stream, Engine engine, Codec codec, Listener listener, Consumer<StreamLink> onEnd) {
@@ -82,6 +85,12 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
+  public boolean isGivenUp() {
+    return endedAt instanceof Long since
+        && (peerIsDraining || engine.nanoTime() - since >= TO_RECOVER);
+  }
+
+  @Override
   public boolean isCongested() {
     return stream.isCongested(Lane.LIVE);
   }
@@ -109,6 +118,7 @@ final class StreamLink implements Link, Receiver {
 
   @Override
   public void onEnded(Ending ending) {
+    endedAt = engine.nanoTime();
     onEnd.accept(this);
     listener.onEnded(this);
     open.keySet().forEach(number -> engine.execute(() -> onAnswer(number, new Answer.Unknown())));
@@ -120,6 +130,7 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.ToOwner toOwner -> listener.onToOwner(this, toOwner);
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.Copied copied -> listener.onCopied(copied);
+      case TopicMessage.Draining _ -> peerIsDraining = true;
       case TopicMessage.Asked(long number, Question question) ->
           listener.onQuestion(question, answer -> send(new TopicMessage.Answered(number, answer)));
       case TopicMessage.Answered(long number, Answer answer) -> onAnswer(number, answer);

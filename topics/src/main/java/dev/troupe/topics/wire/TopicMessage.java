@@ -56,6 +56,9 @@ public sealed interface TopicMessage {
   /** A topic's next owner needs nothing more of this epoch. */
   record Copied(TopicName topic, long epoch) implements TopicMessage {}
 
+  /** The sender has begun to drain. See {@link Link#isGivenUp}. */
+  record Draining() implements TopicMessage {}
+
   /** See {@link Link#ask}. */
   record Asked(long number, Question question) implements TopicMessage {}
 

@@ -145,17 +145,6 @@ class SubscribingTest {
   }
 
   @Test
-  void theSubscribersOfANodeThatHasJustDiedAreLeftOutOfTheList() {
-    cluster.place(LOBBY, 1);
-    cluster.subscribe(2, LOBBY, From.now());
-    cluster.subscribe(3, LOBBY, From.now());
-
-    cluster.machine(3).crash();
-
-    assertThat(cluster.await(cluster.topic(0, LOBBY).subscribers(10)).total()).isOne();
-  }
-
-  @Test
   void subscribersDoNotStartTheEntity() {
     cluster.subscribe(2, LOBBY, From.now());
     cluster.await(cluster.topic(3, LOBBY).head());

@@ -40,6 +40,7 @@ final class TopicsNode {
         new TopicsService(
             processes.engine(),
             node.streams(),
+            node::view,
             processes.remote().codec(),
             whole.resources(),
             cluster.retention,

@@ -1,0 +1,214 @@
+package dev.troupe.topics.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.process.time.Clock;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Retention;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a log retains, within its store's budget and age, and what it hands to the next owner. */
+class TopicLogTest {
+  private static final int BUDGET = 1 << 20;
+  private static final Position START = new Position(7, 0);
+
+  private long now;
+  private final LogStore store = newStore();
+  private final TopicLog log = new TopicLog(store, START, 42);
+
+  @Test
+  void itGivesBackWhatFollowsAPosition() {
+    List<String> said = append(log, 1_000, 10);
+
+    assertThat(readAfter(log, START)).isEqualTo(said);
+    assertThat(readAfter(log, at(990))).isEqualTo(said.subList(990, 1_000));
+    assertThat(readAfter(log, log.head())).isEmpty();
+  }
+
+  @Test
+  void aPositionOfAnotherEpochOrBeyondTheHeadGetsNoMessages() {
+    append(log, 3, 10);
+
+    assertThat(log.readAfter(new Position(8, 1))).isEqualTo(new TopicLog.Slice(0, List.of()));
+    assertThat(log.readAfter(at(4))).isEqualTo(new TopicLog.Slice(0, List.of()));
+  }
+
+  @Test
+  void aMessageAndItsKeyGoWhenTheyAreTooOld() {
+    append(log, 2, 10);
+    pass(ofSeconds(30));
+    List<String> newer = append(log, 2, 10);
+
+    pass(ofSeconds(30));
+
+    assertThat(log.find(key(2), now)).isNull();
+    assertThat(log.find(key(3), now)).isEqualTo(at(3));
+    assertThat(requireNonNull(log.readAfter(START)).after()).isEqualTo(2);
+    assertThat(readAfter(log, START)).isEqualTo(newer);
+  }
+
+  @Test
+  void beyondTheBudgetTheOldestGoAndTheRestHasNoHoles() {
+    List<String> said = append(log, 5_000, 1_000);
+
+    log.trim();
+
+    List<String> retained = readAfter(log, START);
+    assertThat(retained).hasSizeBetween(900, BUDGET / 1_000);
+    assertThat(retained).isEqualTo(said.subList(said.size() - retained.size(), said.size()));
+    assertThat(log.find(key(3_000), now)).isNull();
+    assertThat(store.allocatedBytes()).isLessThanOrEqualTo(BUDGET);
+  }
+
+  @Test
+  void aHeavyTopicDoesNotEvictLightOnes() {
+    var light = IntStream.range(0, 500).mapToObj(_ -> new TopicLog(store, START, 1)).toList();
+    light.forEach(each -> append(each, 3, 50));
+
+    append(log, 20_000, 1_000);
+
+    assertThat(light).allSatisfy(each -> assertThat(readAfter(each, START)).hasSize(3));
+  }
+
+  @Test
+  void expiredMemoryIsUsedAgainBeforeMoreIsTaken() {
+    append(log, 200, 1_000);
+    long taken = store.allocatedBytes();
+
+    pass(ofSeconds(60));
+    append(log, 150, 1_000);
+
+    assertThat(store.allocatedBytes()).isEqualTo(taken);
+  }
+
+  @Test
+  void aMessageOfOverAQuarterOfTheBudgetTakesAnOffsetButIsNotRetained() {
+    append(log, 1, BUDGET / 4 + 1);
+    List<String> next = append(log, 1, 10);
+
+    assertThat(requireNonNull(log.readAfter(START)).after()).isOne();
+    assertThat(readAfter(log, START)).isEqualTo(next);
+  }
+
+  @Test
+  void keysAreFoundWhileTheIndexGrowsAndAfterItHasShrunk() {
+    append(log, 3_000, 10);
+    assertFindsKeys(log, 1, 3_000);
+    pass(ofSeconds(59));
+    append(log, 5, 10);
+
+    pass(ofSeconds(1));
+    log.trim();
+
+    assertFindsKeys(log, 3_001, 3_005);
+    assertThat(log.find(key(3_000), now)).isNull();
+    assertThat(log.find(key(3_006), now)).isNull();
+  }
+
+  @Test
+  void theNextOwnerKnowsTheKeysAtOnceAndHasTheMessagesOnceTheyAreCopied() {
+    var said = new ArrayList<>(append(log, 600, 10));
+
+    var next = new TopicLog(newStore(), log.header());
+    said.addAll(append(next, 1, 10));
+
+    assertThat(next.head()).isEqualTo(at(601));
+    assertFindsKeys(next, 1, 601);
+    assertThat(next.readAfter(START)).isNull();
+    assertThat(readAfter(next, at(600))).containsExactly(said.getLast());
+    copy(next);
+    assertThat(readAfter(next, START)).isEqualTo(said);
+  }
+
+  @Test
+  void aMoveDoesNotMakeMessagesYounger() {
+    append(log, 3, 10);
+    pass(ofSeconds(59));
+    var next = new TopicLog(newStore(), log.header());
+    copy(next);
+    assertThat(readAfter(next, START)).hasSize(3);
+
+    pass(ofSeconds(1));
+
+    assertThat(readAfter(next, START)).isEmpty();
+  }
+
+  @Test
+  void whatACopyHasNotReachedWhenItBreaksOffIsLost() {
+    List<String> said = append(log, 600, 10);
+    var next = new TopicLog(newStore(), log.header());
+    next.addCopied(log.readBackFrom(next.nextToCopy()));
+    int uncopied = (int) next.nextToCopy();
+
+    next.addCopied(List.of());
+
+    assertThat(uncopied).isBetween(1, 599);
+    assertThat(next.nextToCopy()).isZero();
+    assertThat(requireNonNull(next.readAfter(START)).after()).isEqualTo(uncopied);
+    assertThat(readAfter(next, START)).isEqualTo(said.subList(uncopied, 600));
+  }
+
+  private void copy(TopicLog next) {
+    while (next.nextToCopy() > 0) {
+      next.addCopied(log.readBackFrom(next.nextToCopy()));
+    }
+  }
+
+  private void assertFindsKeys(TopicLog in, int first, int last) {
+    for (int offset = first; offset <= last; offset++) {
+      assertThat(in.find(key(offset), now)).isEqualTo(at(offset));
+    }
+  }
+
+  /** Each message, and its key, is made from its offset. */
+  private List<String> append(TopicLog to, int count, int length) {
+    var texts = new ArrayList<String>();
+    for (int i = 0; i < count; i++) {
+      long offset = to.head().offset() + 1;
+      texts.add((offset + ".".repeat(length)).substring(0, length));
+      to.append(key(offset), texts.getLast().getBytes(UTF_8), 0, length, now);
+    }
+    return texts;
+  }
+
+  private static List<String> readAfter(TopicLog from, Position position) {
+    var texts = new ArrayList<String>();
+    for (Position last = position; !last.equals(from.head()); ) {
+      TopicLog.Slice slice = requireNonNull(from.readAfter(last));
+      slice.messages().forEach(message -> texts.add(new String(message.toArray(), UTF_8)));
+      last = at(slice.after() + slice.messages().size());
+    }
+    return texts;
+  }
+
+  private static Position at(long offset) {
+    return new Position(START.epoch(), offset);
+  }
+
+  private static Key key(long offset) {
+    return new Key("ada", Long.toString(offset));
+  }
+
+  private void pass(Duration time) {
+    now += time.toNanos();
+  }
+
+  private LogStore newStore() {
+    Clock clock =
+        new Clock(1) {
+          @Override
+          public long now() {
+            return now;
+          }
+        };
+    return new LogStore(new Retention(BUDGET, ofSeconds(60)), clock);
+  }
+}
