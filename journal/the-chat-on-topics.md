@@ -53,6 +53,8 @@ The benchmark's audit found three wrong answers in the first version, all within
 - **`members` was silently short** in 39 of 646 answers around faults: a node out of reach counted as having nobody. Refusing every list for 10 s after any node is lost would have refused most lists of a rolling restart, and refusing
   until the node is back would let one dead node end all lists. So a list is refused only for a node that had subscribers of this topic, and otherwise says `"complete":false` while any node is away.
   The scenario `topics` then failed in a rolling restart (seed 8), since a drained node was waited for like a dead one. A node now announces its drain.
+- **Two waits of 3 s added up.** With the room's node cut off, and the user's node 2.6 s later, a client on a third node was told after 5.6 s. A node that loses a peer now asks all others to answer within 1.5 s (`PeerCheck`),
+  and interrupts the sessions whose users are on one that does not. Shortening the streams' patience after a loss would also do, but would turn one death and one pause of the collector into two deaths.
 
 ## What it costs
 Three nodes of 75,000 processes on three shared cores of a busy machine, at 40,000 messages a second each, measured 45 s after the load began. The runs took turns.
@@ -71,4 +73,5 @@ About half of the extra CPU was the compiler, still at work on so few cores. The
 The package went from 1,852 lines to about 1,600, or from 1,170 to 970 without comments, imports and blank lines. We had aimed at 900 in all. The hand-over is gone, but joins, hooks and the drain took much of its place.
 
 ## Left as it is
+- If only the link from a room to a user is cut, and within 3 s the link from that user to its session, the client may be told after up to 6 s: its own node has seen nothing of the first cut.
 - A client that signs in across a cut from where it joined a room is not told of that room until the heal.

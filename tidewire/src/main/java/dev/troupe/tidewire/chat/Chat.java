@@ -6,12 +6,14 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
+import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
@@ -26,6 +28,7 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,7 +55,6 @@ public final class Chat {
 
   /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
   public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
-
 
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
@@ -105,6 +107,7 @@ public final class Chat {
     users = node.keepAlive(USER, name -> new User(this, name), options.withoutRebalancing());
     sessions = node.supervise(sessionSupervisor(limit));
     node.spawn(new Porter(node.cluster(), users, admission, strays));
+    node.spawn(new PeerCheck(node.cluster(), this::onSilent));
     node.onDrain(this::drain);
   }
 
@@ -130,6 +133,21 @@ public final class Chat {
     isDraining = true;
     return CompletableFuture.runAsync(
         new Dismissal(sessions, TO_DISMISS_ALL), Thread::startVirtualThread);
+  }
+
+  @SuppressWarnings("unchecked") // A listed pid has lost its type.
+  private void onSilent(NodeId peer) {
+    var news = new Session.Local.Silent(peer);
+    var _ =
+        sessions
+            .children(MAX_SESSIONS)
+            .thenAcceptAsync(
+                all ->
+                    all.listed().stream()
+                        .map(Children.Entry::pid)
+                        .filter(Objects::nonNull)
+                        .forEach(pid -> ((Pid<SessionMessage>) pid).send(news)),
+                Thread::startVirtualThread);
   }
 
   /** The process of a room, for placing or inspecting it. */
@@ -182,7 +200,8 @@ public final class Chat {
         .thenApply(
             found -> {
               var names = found.names().stream().map(name -> name.substring(USER.length() + 1));
-              return new Notice.Members(tag, names.distinct().toList(), found.total(), found.complete());
+              return new Notice.Members(
+                  tag, names.distinct().toList(), found.total(), found.complete());
             });
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.FromUser.Memberships;
@@ -35,6 +36,9 @@ final class Session implements Behavior<SessionMessage> {
     record Receipted(long tag, Receipt receipt) implements Local {}
 
     record Dismiss() implements Local {}
+
+    /** See {@link PeerCheck}. */
+    record Silent(NodeId node) implements Local {}
   }
 
   private final Chat chat;
@@ -85,6 +89,12 @@ final class Session implements Behavior<SessionMessage> {
       case Local.FindUser _ -> findUser(self);
       case Local.Reopen _ -> open(self);
       case Local.GraceOver(var reason) -> interrupt(reason);
+      case Local.Silent(var node) -> {
+        if (user != null && user.node().equals(node)) {
+          interrupt(Reason.TIMEOUT);
+          open(self); // If that node is only slow, its answer signs the session in again.
+        }
+      }
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         client.onClose();

@@ -1,0 +1,41 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static dev.troupe.tidewire.gateway.Talker.type;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The times that it takes to notice two faults must not add up. */
+class TwoFaultsTest {
+  private static final Duration JUST_BEFORE_IT_IS_NOTICED = Duration.ofMillis(2600);
+
+  @Test
+  void aClientIsToldWithinFiveSecondsThoughItsUsersNodeFailsJustAfterItsRooms(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    try (var servers = new Servers(folder, 5)) {
+      // A room and a user start on the node that first needs them, here 1 and 2.
+      servers.signIn(1, "founder", "hall").say("hall", "open");
+      servers.signIn(2, "ada", "hall");
+      Talker ada = servers.signIn(0, "ada");
+      ada.first("live");
+
+      servers.node(1).pause();
+      long pausedAt = System.nanoTime();
+      Thread.sleep(JUST_BEFORE_IT_IS_NOTICED);
+      servers.node(2).pause();
+
+      ada.first(message -> Set.of("gap", "interrupted").contains(type(message)));
+      assertThat(Duration.ofNanos(System.nanoTime() - pausedAt)).isLessThan(Duration.ofSeconds(5));
+      servers.node(2).resume();
+      servers.node(1).resume();
+      await().atMost(PATIENCE).until(() -> ada.heard("live").size() > 1);
+    }
+  }
+}
