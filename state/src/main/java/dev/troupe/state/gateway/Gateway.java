@@ -3,6 +3,7 @@ package dev.troupe.state.gateway;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.process.Pid;
+import dev.troupe.process.index.Index;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
@@ -57,7 +58,10 @@ public final class Gateway {
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger pausing = new AtomicInteger();
   private final AtomicInteger reads = new AtomicInteger();
-  private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
+
+  /** Guarded by its own lock. */
+  private final Index<Follower, Follower> followers = new Index<>(each -> each);
+
   private final LongAdder acknowledged = new LongAdder();
   private final LongAdder refused = new LongAdder();
   private final LongAdder unknown = new LongAdder();
@@ -212,11 +216,13 @@ public final class Gateway {
 
   /** Has a follower told about its subject, until {@link #unfollow}. */
   public void follow(Follower follower) {
-    if (followers.size() >= MAX_FOLLOWERS) {
-      throw new IllegalStateException(
-          "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
+    synchronized (followers) {
+      if (followers.size() >= MAX_FOLLOWERS) {
+        throw new IllegalStateException(
+            "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
+      }
+      followers.put(follower);
     }
-    followers.add(follower);
     if (closed) {
       follower.onStopped();
     } else {
@@ -226,7 +232,11 @@ public final class Gateway {
 
   /** Undoes {@link #follow}, if that is still to be done. */
   public void unfollow(Follower follower) {
-    if (followers.remove(follower)) {
+    boolean followed;
+    synchronized (followers) {
+      followed = followers.remove(follower) != null;
+    }
+    if (followed) {
       intake.add(() -> protocol.mirrors().unfollow(follower));
     }
   }
@@ -285,7 +295,11 @@ public final class Gateway {
   public void close() {
     closed = true;
     onClose.forEach(this::abort);
-    followers.forEach(Follower::onStopped);
+    List<Follower> all;
+    synchronized (followers) {
+      all = followers.values().toList();
+    }
+    all.forEach(Follower::onStopped);
   }
 
   private void enter(Runnable abort, Runnable step) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * a few rows are kept without a tree.
  */
 final class RowSet {
-  private static final int FEW = 16;
+  private static final int FEW = 64;
   private static final int HEADER = Character.BYTES;
   private static final byte[][] NONE = {};
   private static final Comparator<byte[]> BY_POSITION =

@@ -20,16 +20,23 @@ final class Index {
   /** So few keys are quicker to scan than to hash. */
   private static final int FEW = 16;
 
+  /** The bits of a cell of {@link #byKey} that name its row. A topic has far fewer rows. */
+  private static final int ROW_BITS = (1 << 20) - 1;
+
   private final long first;
   private final long[] rows;
 
-  /** A hash table with open addressing. Each cell is empty, or the number of a row plus one. */
+  /**
+   * A hash table with open addressing. Each cell is empty, or the number of a row plus one. Its
+   * other bits are those of the key, so a search for a new key hardly ever has to read a row.
+   */
   private int @Nullable [] byKey;
 
   private int count;
 
   /** With room for {@code capacity} offsets from {@code first} on. */
   Index(long first, int capacity) {
+    assert capacity <= ROW_BITS : "a cell can name every row";
     this.first = first;
     rows = new long[capacity * COLUMNS];
   }
@@ -49,7 +56,7 @@ final class Index {
     rows[row * COLUMNS + EXPIRY] = expiresAt;
     if (key != NO_KEY && capacity() > FEW) {
       byKey = byKey != null ? byKey : new int[Integer.highestOneBit(capacity() * 3)];
-      byKey[cellOf(key, byKey)] = row + 1;
+      byKey[cellOf(key, byKey)] = ((int) key & ~ROW_BITS) | (row + 1);
     }
   }
 
@@ -57,7 +64,7 @@ final class Index {
   long find(long key) {
     int rowPlusOne = count;
     if (byKey != null) {
-      rowPlusOne = byKey[cellOf(key, byKey)];
+      rowPlusOne = byKey[cellOf(key, byKey)] & ROW_BITS;
     } else if (capacity() > FEW) {
       return 0;
     }
@@ -91,9 +98,14 @@ final class Index {
   private int cellOf(long key, int[] table) {
     int mask = table.length - 1;
     int cell = (int) (key >>> Integer.SIZE) & mask;
-    while (table[cell] != 0 && rows[(table[cell] - 1) * COLUMNS + KEY] != key) {
+    while (table[cell] != 0 && !holds(table[cell], key)) {
       cell = (cell + 1) & mask;
     }
     return cell;
+  }
+
+  private boolean holds(int cell, long key) {
+    return ((cell ^ (int) key) & ~ROW_BITS) == 0
+        && rows[((cell & ROW_BITS) - 1) * COLUMNS + KEY] == key;
   }
 }
