@@ -57,6 +57,8 @@ The benchmark's audit found three wrong answers in the first version, all within
   and interrupts the sessions whose users are on one that does not. Shortening the streams' patience after a loss would also do, but would turn one death and one pause of the collector into two deaths.
 
 ## What it costs
+These were the first figures. [What topics cost](what-topics-cost.md) has what we did about them, and the present ones.
+
 Three nodes of 75,000 processes on three shared cores of a busy machine, at 40,000 messages a second each, measured 45 s after the load began. The runs took turns.
 The load generator changed too: it now gives every post a key, and keeps positions.
 
