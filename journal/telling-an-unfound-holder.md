@@ -26,6 +26,10 @@ A message that comes back no longer excuses the holder's watches, and these must
 We first demanded that order of every holder. Seed 2000087 showed why not: a new holder had had the name for 29 ms, and the sender's node still had the old one cached.
 That message was lost on its way to the old holder, and the sender's monitor of the name fired. So the order is demanded once the holder is 5 s old.
 
+Random seeds seldom reach the case. With the signal taken out again, 510 seeds of `node` passed. So did 40 of a scenario that left one node at a time with a single link,
+which was not kept: the holder must also watch a sender that has not cached its name. So there is no planted bug for this. `UnfoundHolderTest` fails without the signal, and
+`DeliveryCheckTest` shows that the check would object.
+
 A holder on the sender's own node is not told. It is found without any other node, so it misses a message only if it takes more than 10 s to finish its work before a move.
 
 ## A late signal that was none
