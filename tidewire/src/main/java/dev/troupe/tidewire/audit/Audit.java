@@ -120,7 +120,8 @@ public final class Audit {
     var members =
         new MembershipAudit(world, hosting, circumstances, explanations, findings, room, history);
     var deliveries = new DeliveryAudit(skew, posts, explanations, findings);
-    var signals = new SignalAudit(world, hosting, skew, explanations, findings);
+    var joins = new JoinAudit(skew, posts, explanations, findings);
+    var signals = new SignalAudit(world, hosting, skew, posts, explanations, findings);
     new PostAudit(impact, explanations, members, findings).check(history, posts);
     for (int user : members.users()) {
       Membership membership = members.membership(user);
@@ -128,6 +129,9 @@ public final class Audit {
         List<Stretch> timeline = history.timeline(user, device);
         deliveries.check(timeline, membership, members.recordedFrom(user, timeline));
         signals.check(timeline);
+        if (members.hasAllChanges(user)) {
+          joins.check(timeline, membership);
+        }
       }
     }
     history.lates.forEach(deliveries::check);

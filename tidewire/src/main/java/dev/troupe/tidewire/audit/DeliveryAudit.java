@@ -48,9 +48,6 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
         checkSignalIsInTime(stretch);
         checkHadCaughtUp(i == 0 ? stretch : timeline.get(i - 1), stretch);
       }
-      if (i == 0 || timeline.get(i - 1).ended() == Cause.LEFT) {
-        checkNothingPrecedesJoin(timeline.subList(i, timeline.size()), membership);
-      }
     }
   }
 
@@ -69,30 +66,60 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
       return Count.UNAUDITED;
     }
     boolean promised = false;
-    for (Stretch stretch : timeline) {
-      promised |= stretch.isLive() && stretch.from() + skew < post.due();
+    boolean overdue = false;
+    for (int i = 0; i < timeline.size(); i++) {
+      Stretch stretch = timeline.get(i);
+      boolean promises = stretch.isLive() && stretch.from() + skew < post.due();
+      promised |= promises;
+      overdue |= promises && hadTimeFor(post, stretch);
       if (stretch.to() + skew < post.due()) {
         promised &= stretch.ended() != Cause.LEFT;
-      } else if (stretch.ended().isGap()
-          && (stretch.epoch() != post.epoch() || stretch.last() < post.offset())) {
-        return Count.SIGNALLED;
+      } else if (stretch.ended().isGap() && i + 1 < timeline.size()) {
+        if (isInHole(post, stretch, timeline.get(i + 1))) {
+          return Count.SIGNALLED;
+        }
       } else if (stretch.ended() == Cause.LEFT || stretch.ended() == Cause.FINISHED) {
-        return promised ? judgeAtEnd(stretch, post) : Count.UNPROMISED;
+        if (overdue || (promised && hadCaughtUp(stretch))) {
+          findings.violation(
+              "P1: posts were neither delivered nor signalled", List.of(post, stretch));
+          return Count.LOST;
+        }
+        break;
       }
     }
     return Count.UNPROMISED;
   }
 
-  /** A client that leaves while it is cut off, or before it has caught up, knows what it risks. */
-  private Count judgeAtEnd(Stretch last, Known post) {
+  /** A gap covers only what lies between the client's positions before and after it. */
+  private boolean isInHole(Known post, Stretch before, Stretch after) {
+    boolean isInOldEpoch = post.epoch() == before.epoch();
+    boolean isInNewEpoch = post.epoch() == after.epoch();
+    if (isInOldEpoch || isInNewEpoch) {
+      return (!isInOldEpoch || post.offset() > before.last())
+          && (!isInNewEpoch || post.offset() <= after.after());
+    }
+    // A whole epoch may have come and gone between the two.
+    return before.epoch() != after.epoch()
+        && posts.first(before.epoch()).stream().allMatch(old -> mayPrecede(old, post))
+        && posts.first(after.epoch()).stream().allMatch(next -> mayPrecede(post, next));
+  }
+
+  private boolean mayPrecede(Known one, Known other) {
+    return one.due() <= other.answered() + skew;
+  }
+
+  /** Whether the client went on being live for over 5 s after the post was accepted. */
+  private boolean hadTimeFor(Known post, Stretch live) {
+    return !live.seat().slow()
+        && post.answered() + FIVE_SECONDS + skew < lastAwake(live.seat(), live.to());
+  }
+
+  /** A client that leaves while it is cut off, slow or just woken is not owed the rest. */
+  private boolean hadCaughtUp(Stretch last) {
     boolean hadNoTime =
         last.ended() == Cause.LEFT
             && (last.seat().slow() || lastAwake(last.seat(), last.to()) < last.to());
-    if (!last.isLive() || hadNoTime) {
-      return Count.SIGNALLED;
-    }
-    findings.violation("P1: posts were neither delivered nor signalled", List.of(post, last));
-    return Count.LOST;
+    return last.isLive() && !hadNoTime;
   }
 
   /** A client cannot see a repeat in an epoch that it has left, so it must never go back to one. */
@@ -145,29 +172,6 @@ record DeliveryAudit(long skew, KnownPosts posts, Explanations explanations, Fin
     if (answered + skew < oldest) {
       findings.violation("A room was called live before the client had caught up", live);
     }
-  }
-
-  private void checkNothingPrecedesJoin(List<Stretch> sinceJoin, Membership membership) {
-    long heard = sinceJoin.getFirst().from();
-    for (Stretch stretch : sinceJoin) {
-      if (stretch.last() > stretch.after()) {
-        posts
-            .at(stretch.epoch(), stretch.after() + 1)
-            .filter(post -> post.answered() < heard && !stretch.seat().slow())
-            .filter(post -> membership.isSurelyOutside(post.due() - lag(post), post.answered()))
-            .ifPresent(
-                _ -> findings.violation("A member got a post from before its join", stretch));
-        return;
-      }
-      if (stretch.ended() == Cause.LEFT) {
-        return;
-      }
-    }
-  }
-
-  /** While an event is felt, a client may hear of one membership only when the next has begun. */
-  private long lag(Known post) {
-    return explanations.isCalm(post.answered() / 1e6) ? 0 : Integer.MAX_VALUE;
   }
 
   private long lastAwake(Seat seat, long time) {

@@ -67,7 +67,8 @@ public final class Explanations {
               || isDisrupted(entry, seat, time);
       case NEW_EPOCH -> isDisrupted(entry, seat, time) && mayHaveLostState(seat, time);
       case EVICTED -> seat.slow() || isOverloaded(time) || mayHaveLostState(seat, time);
-      // The user has left and joined again without this client hearing of it.
+      // The user has left and joined again without this client hearing of it. JoinAudit checks
+      // that.
       case INVALID_POSITION -> world.workload().membershipChurn() > 0 && !isCalm(time);
       case LIVE, JOINED, FORGOTTEN, DISPLACED, SIGNING_IN, FINISHED, LEFT -> false;
       case UNEXPECTED, UNREADABLE -> false;
@@ -163,6 +164,13 @@ public final class Explanations {
     return circumstances.recorded().size() == world.workload().nodesEver()
         && circumstances.finished().containsAll(world.workload().survivors())
         && (skew == 0 || disruptions.stream().noneMatch(Event.Kill.class::isInstance));
+  }
+
+  /** Whether an event that can end an epoch was felt at some moment between the two times. */
+  boolean mayHaveEndedAnEpoch(double from, double to) {
+    return disruptions.stream()
+        .filter(fault -> losesState(fault) && fault.at() <= to + skew)
+        .anyMatch(fault -> isFelt(fault, Math.max(from, fault.at())));
   }
 
   private boolean mayHaveLostState(Seat seat, double time) {

@@ -17,7 +17,7 @@ public final class Findings {
     LOST,
     /** Deliveries that were signalled instead of made. */
     SIGNALLED,
-    /** Deliveries that a member missed since its room was not live for the client yet. */
+    /** Deliveries that a member missed with no gap, since its room was not live for the client. */
     UNPROMISED,
     /** Deliveries of which nothing is known, since the record was lost with a machine. */
     UNAUDITED,

@@ -63,6 +63,19 @@ final class KnownPosts {
         : Optional.empty();
   }
 
+  /** The first post of an epoch. */
+  Optional<Known> first(long epoch) {
+    return firstAfter(epoch, Long.MIN_VALUE);
+  }
+
+  /** The last post of an epoch. */
+  Optional<Known> last(long epoch) {
+    int index = indexAfter(epoch, Long.MAX_VALUE) - 1;
+    return index >= 0 && posts.get(index).epoch == epoch
+        ? Optional.of(posts.get(index))
+        : Optional.empty();
+  }
+
   /** The first post of each epoch. */
   List<Known> beginnings() {
     List<Known> firsts = new ArrayList<>();

@@ -67,6 +67,23 @@ final class Membership {
         .min();
   }
 
+  /** When the first leave from that time on was asked for. */
+  OptionalLong nextLeave(long from) {
+    return next(false, from);
+  }
+
+  /** When the first join from that time on was asked for. */
+  OptionalLong nextJoin(long from) {
+    return next(true, from);
+  }
+
+  private OptionalLong next(boolean join, long from) {
+    return changes.stream()
+        .filter(change -> change.join() == join && change.asked() >= from)
+        .mapToLong(Change::asked)
+        .min();
+  }
+
   /** Whether the user is a member in the end, unless an unconfirmed change leaves that open. */
   Optional<Boolean> inTheEnd() {
     long end = Long.MAX_VALUE - skew;

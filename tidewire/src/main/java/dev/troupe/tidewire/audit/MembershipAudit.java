@@ -190,7 +190,7 @@ final class MembershipAudit {
   }
 
   /** A node whose ledger is missing may have asked for anything. */
-  private boolean hasAllChanges(int user) {
+  boolean hasAllChanges(int user) {
     boolean mayHaveChanged = world.isHot(room) || world.workload().membershipChurn() > 0;
     return !mayHaveChanged
         || IntStream.range(0, hosting.moves().size())

@@ -9,10 +9,12 @@ import dev.troupe.tidewire.workload.Event.Fault;
 import dev.troupe.tidewire.workload.Hosting;
 import dev.troupe.tidewire.workload.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +27,7 @@ final class SignalAudit {
   private final World world;
   private final Hosting hosting;
   private final double skew;
+  private final KnownPosts posts;
   private final Explanations explanations;
   private final Findings findings;
 
@@ -34,22 +37,32 @@ final class SignalAudit {
   private final Map<Integer, Boolean> takesAllMembers = new HashMap<>();
 
   SignalAudit(
-      World world, Hosting hosting, long skew, Explanations explanations, Findings findings) {
+      World world,
+      Hosting hosting,
+      long skew,
+      KnownPosts posts,
+      Explanations explanations,
+      Findings findings) {
     this.world = world;
     this.hosting = hosting;
     this.skew = skew / 1e6;
+    this.posts = posts;
     this.explanations = explanations;
     this.findings = findings;
   }
 
   /** Checks one client's stretches. */
   void check(List<Stretch> timeline) {
-    int lastLive = -1;
+    int outage = 0;
     for (int i = 0; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
-      lastLive = stretch.isLive() ? i : lastLive;
+      outage =
+          stretch.isLive() || (i > 0 && timeline.get(i - 1).ended() == Cause.LEFT) ? i : outage;
       if (stretch.ended().isSignal()) {
-        demandExplanation(stretch, lastLive < 0 ? stretch : timeline.get(lastLive));
+        if (demandExplanation(stretch, timeline.get(outage))
+            && stretch.ended() == Cause.NEW_EPOCH) {
+          demandLostEpoch(timeline, i);
+        }
         if (stretch.isLive()) {
           timeSignal(stretch, nextLive(timeline, i));
         }
@@ -66,13 +79,48 @@ final class SignalAudit {
     firstBack.forEach((kill, seconds) -> findings.atLeast(kill, Timing.RECOVERY, seconds));
   }
 
-  /** What began an outage explains the later signals in it, however long it lasts. */
-  private void demandExplanation(Stretch stretch, Stretch lastLive) {
+  /**
+   * What began an outage explains the later signals in it, until the client is live again or has
+   * left. How long that takes is a matter for the time of recovery.
+   *
+   * @param outage the client's last live stretch, or else its first since it joined
+   * @return whether the signal is explained
+   */
+  private boolean demandExplanation(Stretch stretch, Stretch outage) {
     Cause cause = stretch.ended();
     findings.add(cause.isGap() ? Count.GAPS : Count.SUSPENSIONS, 1);
-    if (!explanations.explains(stretch, stretch.seat(), stretch.to() / 1e6, cause)
-        && !explanations.explains(lastLive, lastLive.seat(), lastLive.to() / 1e6, cause)) {
+    long began = outage.isLive() ? outage.to() : outage.from();
+    boolean isExplained =
+        explanations.explains(stretch, stretch.seat(), stretch.to() / 1e6, cause)
+            || explanations.explains(outage, outage.seat(), began / 1e6, cause);
+    if (!isExplained) {
       findings.violation("No event or overload explains the signal " + cause, stretch);
+    }
+    return isExplained;
+  }
+
+  /**
+   * Each gap to a new epoch needs an old one of its own, which an event could have ended. No event
+   * has ended an epoch that took a post, or that the client entered, after the event was over.
+   */
+  private void demandLostEpoch(List<Stretch> timeline, int index) {
+    Stretch gap = timeline.get(index);
+    double lastAlive =
+        posts.last(gap.epoch()).map(post -> post.due() / 1e6).orElse(Double.NEGATIVE_INFINITY);
+    Set<Long> ended = new HashSet<>(Set.of(gap.epoch()));
+    for (Stretch earlier : timeline.subList(0, index).reversed()) {
+      if (earlier.ended() == Cause.LEFT) {
+        break;
+      }
+      if (earlier.ended() == Cause.NEW_EPOCH && earlier.epoch() != gap.epoch()) {
+        ended.add(earlier.epoch());
+        lastAlive = gap.seat().slow() ? lastAlive : Math.max(lastAlive, earlier.to() / 1e6);
+      }
+    }
+    boolean isNew =
+        index + 1 == timeline.size() || !ended.contains(timeline.get(index + 1).epoch());
+    if (!isNew || !explanations.mayHaveEndedAnEpoch(lastAlive, gap.to() / 1e6)) {
+      findings.violation("A gap to a new epoch has no lost epoch behind it", gap);
     }
   }
 

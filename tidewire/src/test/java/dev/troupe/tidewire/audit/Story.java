@@ -70,12 +70,16 @@ final class Story {
   }
 
   Story(String events, int devices, boolean separateClocks) {
+    this(events, devices, separateClocks, 0);
+  }
+
+  private Story(String events, int devices, boolean separateClocks, int membershipChurn) {
     String json =
         """
         {'seed': 1, 'nodes': 3, 'users_per_node': 1, 'rooms_per_node': 1, 'sessions_per_user': [%d, %d],
-         'remote_member_share': 0, 'duration_s': 100, 'events': [%s]}
+         'remote_member_share': 0, 'membership_churn_per_node_s': %d, 'duration_s': 100, 'events': [%s]}
         """;
-    workload = json.formatted(devices, devices, events).replace('\'', '"');
+    workload = json.formatted(devices, devices, membershipChurn, events).replace('\'', '"');
     world = new World(WorkloadFile.of(workload).workload());
     witness = new Witness(world, 0, separateClocks, () -> now, ledger::add);
     client = signIn(witness, 0, 0);
@@ -86,6 +90,11 @@ final class Story {
       }
     }
     now = 0;
+  }
+
+  /** One whose workload has users leave and join. */
+  static Story withMembershipChurn(String events) {
+    return new Story(events, 1, false, 1);
   }
 
   /** User 0's second client, if it has two. */
