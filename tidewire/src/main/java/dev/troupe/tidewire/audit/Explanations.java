@@ -173,6 +173,13 @@ public final class Explanations {
         .anyMatch(fault -> isFelt(fault, Math.max(from, fault.at())));
   }
 
+  /** How many events have begun that can end an epoch. */
+  long epochEndingEventsBy(double time) {
+    return disruptions.stream()
+        .filter(fault -> losesState(fault) && fault.at() <= time + skew)
+        .count();
+  }
+
   private boolean mayHaveLostState(Seat seat, double time) {
     return disruptions.stream()
         .filter(Explanations::losesState)

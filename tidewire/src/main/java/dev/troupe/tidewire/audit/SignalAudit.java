@@ -53,16 +53,10 @@ final class SignalAudit {
 
   /** Checks one client's stretches. */
   void check(List<Stretch> timeline) {
-    int outage = 0;
     for (int i = 0; i < timeline.size(); i++) {
       Stretch stretch = timeline.get(i);
-      outage =
-          stretch.isLive() || (i > 0 && timeline.get(i - 1).ended() == Cause.LEFT) ? i : outage;
       if (stretch.ended().isSignal()) {
-        if (demandExplanation(stretch, timeline.get(outage))
-            && stretch.ended() == Cause.NEW_EPOCH) {
-          demandLostEpoch(timeline, i);
-        }
+        demandExplanation(timeline, i);
         if (stretch.isLive()) {
           timeSignal(stretch, nextLive(timeline, i));
         }
@@ -79,29 +73,42 @@ final class SignalAudit {
     firstBack.forEach((kill, seconds) -> findings.atLeast(kill, Timing.RECOVERY, seconds));
   }
 
-  /**
-   * What began an outage explains the later signals in it, until the client is live again or has
-   * left. How long that takes is a matter for the time of recovery.
-   *
-   * @param outage the client's last live stretch, or else its first since it joined
-   * @return whether the signal is explained
-   */
-  private boolean demandExplanation(Stretch stretch, Stretch outage) {
+  private void demandExplanation(List<Stretch> timeline, int index) {
+    Stretch stretch = timeline.get(index);
     Cause cause = stretch.ended();
     findings.add(cause.isGap() ? Count.GAPS : Count.SUSPENSIONS, 1);
-    long began = outage.isLive() ? outage.to() : outage.from();
-    boolean isExplained =
-        explanations.explains(stretch, stretch.seat(), stretch.to() / 1e6, cause)
-            || explanations.explains(outage, outage.seat(), began / 1e6, cause);
-    if (!isExplained) {
+    if (!explains(stretch, stretch.to(), cause) && !outageExplains(timeline, index)) {
       findings.violation("No event or overload explains the signal " + cause, stretch);
+    } else if (cause == Cause.NEW_EPOCH) {
+      demandLostEpoch(timeline, index);
     }
-    return isExplained;
   }
 
   /**
-   * Each gap to a new epoch needs an old one of its own, which an event could have ended. No event
-   * has ended an epoch that took a post, or that the client entered, after the event was over.
+   * What began an outage explains the later signals in it, until the client is live again, or joins
+   * again once the event is over. How long that takes is a matter for the time of recovery.
+   */
+  private boolean outageExplains(List<Stretch> timeline, int index) {
+    Cause cause = timeline.get(index).ended();
+    for (int i = index; i >= 0; i--) {
+      Stretch stretch = timeline.get(i);
+      if (stretch.isLive()) {
+        return explains(stretch, stretch.to(), cause);
+      }
+      if (stretch.began() == Cause.JOINED && !explains(stretch, stretch.from(), cause)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  private boolean explains(Stretch stretch, long time, Cause cause) {
+    return explanations.explains(stretch, stretch.seat(), time / 1e6, cause);
+  }
+
+  /**
+   * Each gap to a new epoch needs an old one of its own, and an event to end that. No event has
+   * ended an epoch that took a post, or that the client entered, after the event was over.
    */
   private void demandLostEpoch(List<Stretch> timeline, int index) {
     Stretch gap = timeline.get(index);
@@ -119,7 +126,9 @@ final class SignalAudit {
     }
     boolean isNew =
         index + 1 == timeline.size() || !ended.contains(timeline.get(index + 1).epoch());
-    if (!isNew || !explanations.mayHaveEndedAnEpoch(lastAlive, gap.to() / 1e6)) {
+    if (!isNew
+        || ended.size() > explanations.epochEndingEventsBy(gap.to() / 1e6)
+        || !explanations.mayHaveEndedAnEpoch(lastAlive, gap.to() / 1e6)) {
       findings.violation("A gap to a new epoch has no lost epoch behind it", gap);
     }
   }

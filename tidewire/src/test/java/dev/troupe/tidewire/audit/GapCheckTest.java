@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gap needs a loss behind it, and covers only that. The cut is felt from 10 s to 40 s. */
 class GapCheckTest {
@@ -67,13 +68,14 @@ class GapCheckTest {
     assertThat(complaints()).singleElement().asString().contains("explains the signal NEW_EPOCH");
   }
 
-  @Test
-  void aSecondLateGapHasNoEventToEndItsEpoch() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {31, 60})
+  void oneEventEndsOnlyOneEpoch(int seconds) throws IOException {
     suspend();
     story.newEpoch();
-    gapAt(60);
+    gapAt(seconds);
     story.newEpoch();
-    gapAt(61);
+    gapAt(seconds + 1);
     story.live();
 
     assertThat(complaints()).singleElement().asString().contains("no lost epoch behind it (1 ");

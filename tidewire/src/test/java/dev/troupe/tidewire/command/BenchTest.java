@@ -66,7 +66,8 @@ class BenchTest {
   void aPartitionIsSignalledAndMended() {
     Invocation run = bench("partition");
     assertThat(run.number("/suspensions")).isPositive();
-    assertThat(run.number("/replayed")).isGreaterThan(run.number("/missed"));
+    assertThat(run.number("/missed")).isLessThan(run.number("/replayed") / 10);
+    assertThat(run.number("/failed")).isLessThan(run.number("/posts") / 100);
     assertThat(run.number("/names_won")).isPositive();
     assertThat(run.number("/converged_s")).isPositive().isLessThanOrEqualTo(3);
     assertThat(folder.resolve("report.html")).content().contains(">partition<", ">name_race<");
