@@ -51,3 +51,14 @@ price: a room on the poster's own side whose name is held by the other side is a
 
 In the scaled-down `partition`, a user that lost its name kept its clients waiting for 6.5 s without a word, and an acknowledged join was taken back
 for a moment after the heal, which repeated posts. Both were invisible to an audit that began afresh with each session.
+
+## Excuses that were too wide
+
+A review found four. `GapCheckTest` and `JoinCheckTest` plant each fault, and the earlier audit lets those stories pass.
+
+- Reading from before a join was not checked while an event was felt, nor in a replay. A fixed allowance for hearing late cannot work, since a cut may last any time.
+  So the audit follows what the client must know: each leave that it was told of, and each one before its last sign-in.
+- Any later gap covered a missed post, and a client that left while it was not live counted as signalled. In one overloaded run that was 199 of 95,108 deliveries.
+- One fault explained any number of `NEW_EPOCH` gaps. Forbidding late gaps would fail a slow but true recovery, so each event now explains one, however late.
+  In small runs with one fault no client got a second. In the overloaded run 49,524 did, after nodes had lost each other with no event behind it.
+- `INVALID_POSITION` was excused by anyone's churn. It now needs that user's own leave and join.

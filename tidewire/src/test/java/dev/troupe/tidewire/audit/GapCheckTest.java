@@ -140,7 +140,9 @@ class GapCheckTest {
     leave();
     story.change(true, Answer.ACCEPTED);
     story.post();
+    story.newEpoch();
     story.live();
+    story.deliver(story.post());
     suspend();
     story.newEpoch();
     gapAt(31);
