@@ -98,7 +98,13 @@ final class Recorder extends Tally implements Client {
   }
 
   @Override
+  public void onClose() {
+    crowd.requests().onSessionEnded(this);
+  }
+
+  @Override
   public void onFailure(Reason reason, boolean restarting) {
+    crowd.requests().onSessionEnded(this);
     ifRecording(() -> interrupted(Causes.of(reason)));
     if (!restarting) {
       crowd.reconnectLater(this);

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Joins, leaves and asks for members, and enters each in the ledger with its answer. */
 final class Requests {
@@ -20,6 +21,7 @@ final class Requests {
 
   private final Stage stage;
   private final Map<Long, CompletableFuture<Notice.Answer>> open = new ConcurrentHashMap<>();
+  private final Map<Recorder, List<Long>> tagsByClient = new ConcurrentHashMap<>();
   private final AtomicLong tags = new AtomicLong();
   private final AtomicLong listingsAsked = new AtomicLong();
   private volatile boolean hasHadAListing;
@@ -77,6 +79,13 @@ final class Requests {
     }
   }
 
+  /** A real client sees its connection close, and then waits for no more answers on it. */
+  void onSessionEnded(Recorder member) {
+    for (long tag : tagsByClient.getOrDefault(member, List.of())) {
+      onAnswer(new Notice.Unconfirmed(tag, Reason.NO_PROCESS));
+    }
+  }
+
   boolean areAllAnswered() {
     return open.isEmpty();
   }
@@ -85,10 +94,19 @@ final class Requests {
     long tag = tags.incrementAndGet();
     CompletableFuture<Notice.Answer> answered = new CompletableFuture<>();
     open.put(tag, answered);
+    tagsByClient.merge(
+        member, List.of(tag), (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
     member.send(request.apply(tag));
     return answered
         .completeOnTimeout(
             new Notice.Unconfirmed(tag, Reason.TIMEOUT), TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .whenComplete((_, _) -> open.remove(tag));
+        .whenComplete((_, _) -> forget(member, tag));
+  }
+
+  private void forget(Recorder member, long tag) {
+    open.remove(tag);
+    tagsByClient.computeIfPresent(
+        member,
+        (_, all) -> all.size() == 1 ? null : all.stream().filter(other -> other != tag).toList());
   }
 }
