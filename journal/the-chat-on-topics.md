@@ -55,6 +55,8 @@ The benchmark's audit found three wrong answers in the first version, all within
   The scenario `topics` then failed in a rolling restart (seed 8), since a drained node was waited for like a dead one. A node now announces its drain.
 - **Two waits of 3 s added up.** With the room's node cut off, and the user's node 2.6 s later, a client on a third node was told after 5.6 s. A node that loses a peer now asks all others to answer within 1.5 s (`PeerCheck`),
   and interrupts the sessions whose users are on one that does not. Shortening the streams' patience after a loss would also do, but would turn one death and one pause of the collector into two deaths.
+- **Just after a heal, `signed_in` listed a room that the user had left** (2 of 26,804), since a first list has nothing to differ from. A session that starts within 3 s of a heal now waits for the rest of that time, in which replicas converge.
+  Having the replicas confirm it would wait anew after every heal, so one flapping node could hold up all sign-ins.
 
 ## What it costs
 These were the first figures. [What topics cost](what-topics-cost.md) has what we did about them, and the present ones.

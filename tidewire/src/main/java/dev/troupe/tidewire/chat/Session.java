@@ -62,7 +62,13 @@ final class Session implements Behavior<SessionMessage> {
   public void onStart(Context<SessionMessage> self) {
     reading = new Reading(client, chat.reader(self.pid()));
     client.onStart(self.pid());
-    findUser(self);
+    // A new session has nothing to compare its first list of rooms with, so that must be current.
+    Duration wait = chat.stored().untilSettled();
+    if (wait.isPositive()) {
+      self.sendAfter(wait, new Local.FindUser());
+    } else {
+      findUser(self);
+    }
   }
 
   @Override

@@ -95,8 +95,13 @@ final class StoredRooms {
     }
   }
 
+  /** Positive while the last heal is so recent that any list of rooms may be out of date. */
+  Duration untilSettled() {
+    return Duration.ofNanos(unsettledUntil - node.nanoTime());
+  }
+
   private boolean isUnsettled() {
-    return node.nanoTime() - unsettledUntil < 0;
+    return untilSettled().isPositive();
   }
 
   private boolean isInReach(String name) {
