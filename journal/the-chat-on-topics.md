@@ -57,6 +57,7 @@ The benchmark's audit found three wrong answers in the first version, all within
   and interrupts the sessions whose users are on one that does not. Shortening the streams' patience after a loss would also do, but would turn one death and one pause of the collector into two deaths.
 - **Just after a heal, `signed_in` listed a room that the user had left** (2 of 26,804), since a first list has nothing to differ from. A session that starts within 3 s of a heal now waits for the rest of that time, in which replicas converge.
   Having the replicas confirm it would wait anew after every heal, so one flapping node could hold up all sign-ins.
+- **An interrupted client got posts from after its user's leave**, since a fetch that had been open through the cut was answered before the list of rooms came. Pages now wait until the session is signed in.
 
 ## What it costs
 These were the first figures. [What topics cost](what-topics-cost.md) has what we did about them, and the present ones.

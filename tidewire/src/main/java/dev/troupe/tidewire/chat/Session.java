@@ -74,8 +74,10 @@ final class Session implements Behavior<SessionMessage> {
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
+      // The user may have left that room meanwhile.
+      case FromUser.Forwarded(Update.Page<Post> _) when !signedIn -> self.postpone();
       case FromUser.Forwarded(var update) -> {
-        if (signedIn || update instanceof Update.Page) { // No room may turn live before that.
+        if (signedIn) { // No room may turn live before that.
           reading.onUpdate(update);
         }
         if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
@@ -169,6 +171,7 @@ final class Session implements Behavior<SessionMessage> {
     if (!signedIn) {
       signedIn = true;
       client.onNotice(new Notice.SignedIn(all.stream().map(Membership::room).toList()));
+      self.become(this); // Takes up the pages that have come meanwhile.
     }
     for (Change change : List.copyOf(changes.values())) {
       change.review();
