@@ -88,6 +88,9 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     if (answer instanceof Answer.Listed listed) {
       return listed;
     }
+    if (links.hasDrained(node)) {
+      return Answer.Listed.nobody(false);
+    }
     throw new TopicUnavailableException(
         "Node %s has not said who subscribes to topic %s; try again".formatted(node.name(), topic));
   }

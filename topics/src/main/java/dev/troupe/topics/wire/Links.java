@@ -31,6 +31,11 @@ public final class Links {
   /** The members whose links have ended, and have not come back. */
   private final Set<String> lost = ConcurrentHashMap.newKeySet();
 
+  /** By name, the last start of each node whose link has ended during or after its drain. */
+  private final Map<String, NodeId> drained = new ConcurrentHashMap<>();
+
+  private volatile boolean isDraining;
+
   public Links(Engine engine, Codec codec, Supplier<Optional<View>> view) {
     this.view = view;
     recoversAt = engine.nanoTime();
@@ -49,11 +54,17 @@ public final class Links {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }
           byNode.put(link.node(), link);
+          if (isDraining) {
+            engine.execute(() -> link.send(new TopicMessage.Draining()));
+          }
           return link;
         });
   }
 
   private void onEnded(Link link) {
+    if (link.isGivenUp()) {
+      drained.put(link.node().name(), link.node());
+    }
     if (view.get().filter(it -> it.members().containsKey(link.node().name())).isPresent()) {
       lost.add(link.node().name());
       recoversAt = engine.nanoTime() + Link.TO_RECOVER;
@@ -71,8 +82,14 @@ public final class Links {
         .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());
   }
 
-  /** Tells the nodes within reach that this one has begun to drain. */
+  /** Whether that start of a node had begun to drain when a link to it ended. */
+  public boolean hasDrained(NodeId node) {
+    return node.equals(drained.get(node.name()));
+  }
+
+  /** Tells all nodes, now or once they are in reach, that this one has begun to drain. */
   public void announceDrain() {
+    isDraining = true;
     nodes().stream()
         .map(this::to)
         .filter(Objects::nonNull)

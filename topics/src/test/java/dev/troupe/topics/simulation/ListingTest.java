@@ -55,6 +55,16 @@ class ListingTest {
   }
 
   @Test
+  void aDrainedNodeThatVanishesWhileItIsAskedDoesNotFailTheList() {
+    cluster.await(cluster.nodes.node(3).drain());
+    cluster.simulation().runFor(ofMillis(100));
+
+    cluster.machine(3).crash();
+
+    assertThat(list()).isEqualTo(new Subscribers(1, List.of(), false));
+  }
+
+  @Test
   void theDeathOfANodeWithoutSubscribersLeavesTheListAvailable() {
     cluster.machine(4).crash();
     cluster.simulation().runFor(ofSeconds(4));
