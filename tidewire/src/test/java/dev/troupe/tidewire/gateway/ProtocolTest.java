@@ -406,7 +406,9 @@ class ProtocolTest {
               while (!stopped.isDone()) {
                 said.add(poster.say("ferry", "post " + said.size()));
               }
-            });
+            },
+            Thread::startVirtualThread); // On two cores, connecting needs the common pool's one
+    // thread.
     guest.hear("post 20");
     servers.node(3).jvm().terminate();
 
