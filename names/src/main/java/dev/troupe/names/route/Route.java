@@ -60,7 +60,7 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   /** The holder, if it is known without asking. */
-  protected final @Nullable Pid<M> cachedHolder() {
+  public final @Nullable Pid<M> cachedHolder() {
     Binding binding = binding();
     return binding == null ? null : typed(binding.holder);
   }

@@ -4,6 +4,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 import static java.util.Objects.requireNonNull;
 
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,8 +59,7 @@ final class DeliveryCheck {
   /** Call this just before the send. */
   Send onSend(Participant sender, Target target) {
     Send send = add(sender, target, watchesBetween(sender, target));
-    if (receiverOf(target) instanceof Participant receiver
-        && (target instanceof Target.ByPid || !mayKnowEarlierHolder(sender, receiver))) {
+    if (receiverOf(sender, target) instanceof Participant receiver) {
       channel(sender, new Target.ByPid(receiver)).notYetArrived.add(send);
     }
     young.add(send);
@@ -262,7 +262,7 @@ final class DeliveryCheck {
   private List<Watch> watchesBetween(Participant sender, Target target) {
     List<Watch> found = new ArrayList<>(2);
     addWatches(sender, target, found);
-    Participant receiver = receiverOf(target);
+    Participant receiver = receiverOf(sender, target);
     if (receiver != null && receiver != sender) {
       addWatches(receiver, new Target.ByPid(sender), found);
       if (target instanceof Target.ByName) {
@@ -272,16 +272,18 @@ final class DeliveryCheck {
     return found;
   }
 
-  /** Until its node learns that one is gone, a send by name goes there, and is no gap here. */
-  private boolean mayKnowEarlierHolder(Participant sender, Participant holder) {
-    long from = Math.max(holder.namedAt, sender.node.awakeSince());
-    return simulation.now() - from <= SignalCheck.WITHIN;
-  }
-
-  private @Nullable Participant receiverOf(Target target) {
+  /** A send by name goes to the holder that its node has cached, which may have just been lost. */
+  private @Nullable Participant receiverOf(Participant sender, Target target) {
     return switch (target) {
       case Target.ByPid(Participant process) -> process;
-      case Target.ByName(String name) -> history.holder(name);
+      case Target.ByName(String name) -> {
+        Pid<?> cached = history.world.cachedHolder(sender.node, name);
+        yield history.recentHolders(name).stream()
+            .filter(it -> cached != null && cached.node().equals(it.node.id()))
+            .filter(it -> cached != null && cached.number() == it.pid.number())
+            .findFirst()
+            .orElse(history.holder(name));
+      }
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.simulation.processes;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Recipient;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,11 @@ public interface World {
   /** A name as the processes of a node use it. */
   default Recipient<Message> named(SimulatedNode user, String name) {
     throw new IllegalArgumentException("There is no name " + name);
+  }
+
+  /** Where a send by this name would go from that node at once, or null if it would wait. */
+  default @Nullable Pid<?> cachedHolder(SimulatedNode user, String name) {
+    return null;
   }
 
   /** Whether nothing excuses the loss of a message that was sent by this name at that time. */

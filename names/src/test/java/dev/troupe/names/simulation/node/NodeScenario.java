@@ -14,7 +14,9 @@ import dev.troupe.cluster.simulation.processes.Population;
 import dev.troupe.cluster.simulation.processes.World;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Named;
+import dev.troupe.names.route.Route;
 import dev.troupe.names.wire.Keys;
+import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -187,6 +189,11 @@ public final class NodeScenario implements Scenario, World {
     return KEPT.contains(name)
         ? node.kept(Keys.kind(name), Keys.id(name))
         : node.names().name(name, Message.class);
+  }
+
+  @Override
+  public @Nullable Pid<?> cachedHolder(SimulatedNode user, String name) {
+    return ((Route<?>) named(user, name)).cachedHolder();
   }
 
   @Override
