@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -25,6 +26,7 @@ final class WaitingList {
   private static final Duration ROUND = Duration.ofMillis(200);
   private static final int ROUNDS_BETWEEN_EXPIRIES = 10;
   private static final int BATCH = 128;
+  private static final int WAITERS_AN_ENTRY = 8;
 
   /** Replicas must agree within 3 s of a heal, so until then only a few return in each round. */
   private static final long FOR_REPAIR = Duration.ofSeconds(3).toNanos();
@@ -38,7 +40,8 @@ final class WaitingList {
     void giveUp();
   }
 
-  private record Entry(Waiter waiter, String name, long deadline) {}
+  /** Those who wait for one name. They share a look-up, and so take one place in the window. */
+  private record Entry(List<Waiter> waiters, String name, long deadline) {}
 
   private final Desk desk;
   private final Site site;
@@ -47,6 +50,9 @@ final class WaitingList {
   private final ArrayDeque<Entry> due = new ArrayDeque<>();
   private final ArrayDeque<Entry> returning = new ArrayDeque<>();
   private final Map<Integer, List<Entry>> restingByShard = new HashMap<>();
+
+  /** The entries that rest, while they have room for more waiters. */
+  private final Map<String, Entry> restingByName = new HashMap<>();
 
   private final Window window = new Window();
   private boolean roundDue;
@@ -59,7 +65,7 @@ final class WaitingList {
   }
 
   void add(String name, Waiter waiter) {
-    enqueue(new Entry(waiter, name, site.now() + PATIENCE.toNanos()));
+    enqueue(new Entry(List.of(waiter), name, site.now() + PATIENCE.toNanos()));
   }
 
   private void enqueue(Entry entry) {
@@ -80,8 +86,11 @@ final class WaitingList {
       while (batch.size() < BATCH && !due.isEmpty()) {
         Entry entry = due.remove();
         int shard = site.view().shardOf(entry.name());
-        (isCutOff(shard) ? restingByShard.computeIfAbsent(shard, _ -> new ArrayList<>()) : batch)
-            .add(entry);
+        if (isCutOff(shard)) {
+          rest(entry, shard);
+        } else {
+          batch.add(entry);
+        }
       }
       free.addAndGet(-batch.size());
       long queued = site.now();
@@ -93,18 +102,37 @@ final class WaitingList {
     }
   }
 
+  private void rest(Entry entry, int shard) {
+    Entry earlier = restingByName.get(entry.name());
+    if (earlier != null
+        && earlier.waiters().size() + entry.waiters().size() <= WAITERS_AN_ENTRY
+        && isAsOld(earlier, entry)) {
+      earlier.waiters().addAll(entry.waiters());
+    } else {
+      var resting = new Entry(new ArrayList<>(entry.waiters()), entry.name(), entry.deadline());
+      restingByName.put(entry.name(), resting);
+      restingByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(resting);
+    }
+  }
+
+  /** So that nobody gives up much too early, or too late. */
+  private static boolean isAsOld(Entry one, Entry other) {
+    return Math.abs(one.deadline() - other.deadline()) < PATIENCE.toNanos() / 10;
+  }
+
   private void seek(Entry entry, AtomicInteger free) {
-    entry
-        .waiter()
-        .seek(
-            stillWaiting -> {
-              if (stillWaiting) {
-                desk.post(() -> retry(entry));
-              }
-              if (free.incrementAndGet() == BATCH) {
-                desk.post(this::serve);
-              }
-            });
+    var seeking = new AtomicInteger(entry.waiters().size());
+    for (Waiter waiter : entry.waiters()) {
+      waiter.seek(
+          stillWaiting -> {
+            if (stillWaiting) {
+              desk.post(() -> retry(new Entry(List.of(waiter), entry.name(), entry.deadline())));
+            }
+            if (seeking.decrementAndGet() == 0 && free.incrementAndGet() == BATCH) {
+              desk.post(this::serve);
+            }
+          });
+    }
   }
 
   private void retry(Entry entry) {
@@ -138,7 +166,10 @@ final class WaitingList {
         if (returning.isEmpty()) {
           repairEnds = site.now() + FOR_REPAIR;
         }
-        returning.addAll(restingByShard.remove(shard));
+        for (Entry entry : Objects.requireNonNull(restingByShard.remove(shard))) {
+          restingByName.remove(entry.name());
+          returning.add(entry);
+        }
       }
     }
   }
@@ -146,7 +177,8 @@ final class WaitingList {
   private boolean expires(Entry entry) {
     boolean late = site.now() > entry.deadline();
     if (late) {
-      entry.waiter().giveUp();
+      restingByName.remove(entry.name(), entry);
+      entry.waiters().forEach(Waiter::giveUp);
     }
     return late;
   }
