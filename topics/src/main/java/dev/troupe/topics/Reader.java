@@ -35,4 +35,15 @@ public interface Reader<E> {
 
   /** The forwarder has been lost. Each topic is suspended until the next forwarder speaks of it. */
   void suspendAll(Reason reason, Context.Callback<Event<E>> then) throws Exception;
+
+  /**
+   * The forwarder has moved or crashed, and its successor is expected in a moment. This tells
+   * nobody, so call {@link #suspendBehind} when that moment is over.
+   *
+   * @return false if a live topic was behind already, so that its time is not to begin anew
+   */
+  boolean awaitForwarder();
+
+  /** Suspends the topics that were live, and have not caught up since {@link #awaitForwarder}. */
+  void suspendBehind(Reason reason, Context.Callback<Event<E>> then) throws Exception;
 }

@@ -2,6 +2,8 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Timer;
+import dev.troupe.tidewire.chat.Session.Local;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
@@ -31,6 +33,8 @@ final class Reading implements Context.Callback<Event<Post>> {
 
   /** The rooms that it has left last, each with the position that it had reached there. */
   private List<Membership> left = List.of();
+
+  private @Nullable Timer roomsDue;
 
   Reading(Client client, Reader<Post> reader) {
     this.client = client;
@@ -95,6 +99,24 @@ final class Reading implements Context.Callback<Event<Post>> {
   /** The client is told once, by {@link Notice.Interrupted}, and not for each room. */
   void suspendAll(Reason reason) throws Exception {
     reader.suspendAll(reason, event -> setLive(event.topic(), false));
+  }
+
+  /**
+   * The user is being replaced. Rooms that have not caught up within the grace will be suspended.
+   */
+  void awaitUser(Context<SessionMessage> self, Reason reason) {
+    if (reader.awaitForwarder() && roomsDue != null) {
+      roomsDue.cancel();
+      roomsDue = null;
+    }
+    if (roomsDue == null) {
+      roomsDue = self.sendAfter(Recovery.GRACE, new Local.RoomsDue(reason));
+    }
+  }
+
+  void suspendBehind(Reason reason) throws Exception {
+    roomsDue = null;
+    reader.suspendBehind(reason, this);
   }
 
   @Override

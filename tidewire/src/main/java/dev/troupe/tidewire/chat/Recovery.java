@@ -15,7 +15,7 @@ final class Recovery {
    * The client hears nothing of a recovery that ends in this time, since nothing is lost. With the
    * 3 s that it takes to notice a cut, it stays within P2's 5 s.
    */
-  private static final Duration GRACE = Duration.ofMillis(1500);
+  static final Duration GRACE = Duration.ofMillis(1500);
 
   private static final int LONGEST_RETRY_MILLIS = 300;
 

@@ -33,6 +33,9 @@ final class Session implements Behavior<SessionMessage> {
 
     record GraceOver(Reason reason) implements Local {}
 
+    /** The user's successor may be there, and yet have no word of some room. */
+    record RoomsDue(Reason reason) implements Local {}
+
     record Receipted(long tag, Receipt receipt) implements Local {}
 
     record Dismiss() implements Local {}
@@ -97,6 +100,7 @@ final class Session implements Behavior<SessionMessage> {
       case Local.FindUser _ -> findUser(self);
       case Local.Reopen _ -> open(self);
       case Local.GraceOver(var reason) -> interrupt(reason);
+      case Local.RoomsDue(var reason) -> reading.suspendBehind(reason);
       case Local.Silent(var node) -> {
         if (user != null && user.node().equals(node)) {
           interrupt(Reason.TIMEOUT);
@@ -118,6 +122,7 @@ final class Session implements Behavior<SessionMessage> {
       interrupt(down.reason()); // Noticing a cut has taken 3 of the promised 5 s.
     } else {
       recovery(self).beginGrace(down.reason());
+      reading.awaitUser(self, down.reason());
     }
     recovery(self).retry(new Local.FindUser());
   }

@@ -135,6 +135,21 @@ public final class Cursor {
     return suspend();
   }
 
+  /** The feed is being replaced, so it is not known where the topic stands. Nobody is told yet. */
+  public void onFeedLost() {
+    attached = false;
+    caughtUp = false;
+  }
+
+  /** Returns whether the reader believes that it is live although it is not, and must be told. */
+  public boolean suspendIfBehind() {
+    return isBehindUntold() && suspend();
+  }
+
+  public boolean isBehindUntold() {
+    return toldLive && !caughtUp;
+  }
+
   /** The open fetch cannot reach the owner, though the feed may. */
   public void onDelayed() {
     delayed = fetching;

@@ -91,6 +91,22 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   }
 
   @Override
+  public boolean awaitForwarder() {
+    boolean wasUpToDate = cursors().stream().noneMatch(Cursor::isBehindUntold);
+    cursors().forEach(Cursor::onFeedLost);
+    return wasUpToDate;
+  }
+
+  @Override
+  public void suspendBehind(Reason reason, Context.Callback<Event<Object>> then) throws Exception {
+    for (Cursor cursor : cursors()) {
+      if (isRead(cursor) && cursor.suspendIfBehind()) {
+        then.accept(new Event.Suspended<>(cursor.topic(), reason));
+      }
+    }
+  }
+
+  @Override
   public void onPage(Position asked, FetchedPage page, Delivery delivery) {
     // What a reader gets depends on what it asked, so each has its own message.
     new Delivery(kind.engine).send(process, page, page.weight(), () -> page.open(asked), toMessage);
