@@ -52,7 +52,7 @@ The benchmark's audit found three wrong answers in the first version, all within
   and the drain ends only when the sessions have gone.
 - **`members` was silently short** in 39 of 646 answers around faults: a node out of reach counted as having nobody. Refusing every list for 10 s after any node is lost would have refused most lists of a rolling restart, and refusing
   until the node is back would let one dead node end all lists. So a list is refused only for a node that had subscribers of this topic, and otherwise says `"complete":false` while any node is away.
-  The scenario `topics` then failed in a rolling restart (seed 8), since a drained node was waited for like a dead one. A node now announces its drain. Seed 6 then showed that it may also vanish while it is being asked.
+  The scenario `topics` then failed in a rolling restart (seed 8), since a drained node was waited for like a dead one. A node now announces its drain. Seed 6 then showed that it may also vanish while it is being asked, and seed 57 that a node which has left the view must not be waited for either.
 - **Two waits of 3 s added up.** With the room's node cut off, and the user's node 2.6 s later, a client on a third node was told after 5.6 s. A node that loses a peer now asks all others to answer within 1.5 s (`PeerCheck`),
   and interrupts the sessions whose users are on one that does not. Shortening the streams' patience after a loss would also do, but would turn one death and one pause of the collector into two deaths.
 - **Just after a heal, `signed_in` listed a room that the user had left** (2 of 26,804), since a first list has nothing to differ from. A session that starts within 3 s of a heal now waits for the rest of that time, in which replicas converge.

@@ -82,9 +82,10 @@ public final class Links {
         .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());
   }
 
-  /** Whether that start of a node had begun to drain when a link to it ended. */
+  /** Whether that start of a node has left the cluster, or was draining when a link to it ended. */
   public boolean hasDrained(NodeId node) {
-    return node.equals(drained.get(node.name()));
+    return node.equals(drained.get(node.name()))
+        || view.get().filter(it -> !it.members().containsKey(node.name())).isPresent();
   }
 
   /** Tells all nodes, now or once they are in reach, that this one has begun to drain. */
