@@ -18,8 +18,11 @@ import java.util.Map;
  * it is retained. {@link SubscriberCheck} judges what each subscriber got.
  */
 final class TopicCheck {
-  /** The API says "about 3 s". As for a write, a want of cores does not move this. */
-  private static final long RECEIPT_WITHIN = 5 * SECOND;
+  /** The API says "about 3 s". */
+  private static final long RECEIPT_WITHIN = 4 * SECOND;
+
+  /** A want of cores moves that deadline by as long as it lasted, but no further than to this. */
+  private static final long STARVED_RECEIPT_WITHIN = 5 * SECOND;
 
   private record KeyInEpoch(long key, long epoch) {}
 
@@ -59,10 +62,13 @@ final class TopicCheck {
 
   private void checkReceipts(Entry<Fact.Submitting> request, List<Entry<Fact.Receipted>> receipts) {
     verdict.demand(receipts.size() <= 1, "a request got two receipts", request, receipts);
-    long deadline = request.life().after(request.time(), RECEIPT_WITHIN);
     long answeredAt = receipts.isEmpty() ? request.life().ended() : receipts.getFirst().time();
-    verdict.demand(
-        answeredAt <= deadline, "a request got no receipt within 5 s", request, receipts);
+    long starved = request.life().starved(new Span(request.time(), answeredAt));
+    long deadline =
+        Math.min(
+            request.life().after(request.time(), RECEIPT_WITHIN) + starved,
+            request.life().after(request.time(), STARVED_RECEIPT_WITHIN));
+    verdict.demand(answeredAt <= deadline, "a request got no receipt in time", request, receipts);
     receipts.forEach(receipt -> checkIsTrue(request, receipt));
   }
 
