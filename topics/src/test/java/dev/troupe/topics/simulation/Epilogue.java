@@ -51,6 +51,12 @@ final class Epilogue {
     audience.addMissingForwarders(anyNode(), 1);
     check(simulation.now() > cluster.excuses.recoveredAt(), "the cluster is still recovering");
     cluster.checkAtRest();
+    for (TopicName topic : topics) {
+      check(
+          cluster.forwarders(topic).stream().allMatch(Forwarder::hasBeenFed),
+          "a new forwarder of %s has yet to subscribe",
+          topic);
+    }
     check(pending.stream().allMatch(CompletableFuture::isDone), "the step %s is not done", step);
     pending.forEach(done -> simulation.guard(done::join));
     step = Step.values()[step.ordinal() + 1];

@@ -3,6 +3,8 @@ package dev.troupe.topics.simulation;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.Group;
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.topics.Retention;
 import java.time.Duration;
@@ -90,6 +92,13 @@ final class Excuses {
     }
     var view = machine.node().view().orElseThrow();
     return view.members().size() == simulation.machines().size()
-        && simulation.nodes().stream().map(SimulatedNode::id).allMatch(view::holds);
+        && simulation.nodes().stream().map(SimulatedNode::id).allMatch(view::holds)
+        && view.groups().stream().noneMatch(group -> awaitsOperator(view, group));
+  }
+
+  /** With most of its seats replaced and unconfirmed, a group must grant no names. */
+  private static boolean awaitsOperator(View view, Group group) {
+    return group.seats().stream().filter(seat -> !view.unconfirmed().containsKey(seat)).count()
+        < group.majority();
   }
 }

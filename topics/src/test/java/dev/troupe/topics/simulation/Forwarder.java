@@ -26,6 +26,7 @@ public final class Forwarder {
   final SimulatedNode node;
   final Pid<Request> pid;
   private boolean gone;
+  private boolean fed;
 
   Forwarder(TopicName topic, SimulatedNode node) {
     this.topic = topic;
@@ -37,6 +38,11 @@ public final class Forwarder {
   public void kill() {
     gone = true;
     node.execute(() -> TopicsNode.of(node).processes().kill(pid));
+  }
+
+  /** Whether it has subscribed, and its feed has said anything at all. */
+  boolean hasBeenFed() {
+    return fed;
   }
 
   boolean isGone() {
@@ -61,7 +67,10 @@ public final class Forwarder {
           }
           Objects.requireNonNull(feed).repeatHead();
         }
-        case Fed(var update) -> self.sendAll(readers, new ForwardedReader.Updated(update));
+        case Fed(var update) -> {
+          fed = true;
+          self.sendAll(readers, new ForwardedReader.Updated(update));
+        }
       }
     }
   }
