@@ -23,4 +23,14 @@ With 8 seeds each, the first scenario missed four of the model's 19 bugs. It was
 - **A race.** The test for overload reads a topic's attachments without the lock, and could see an array whose last cell was not yet filled. Also found by reading.
 - **`subscribers()` failed for seconds after any node's death or restart**, since the dead node did not answer. The scenario found that. A node whose stream has ended is now left out.
 
+## What 3,500 seeds found
+Seven failed, for three reasons.
+- **Late receipts** (four seeds). `submit` was an ordinary send, so a process that filled a congested connection was held back for up to 10 s, and could not read its receipts. It is now refused
+  as `Overloaded` just where it would have been held back. Refusing at any congestion would have let one heavy publisher shut out all the others on its node.
+- **The check counted a forwarder that it had spawned in the same instant** (two). It now waits until that has heard from its feed.
+- **The check demanded names of a cluster that awaited its operator** (one): two of three seats had new disks. A group without a majority of confirmed seats now counts as a fault.
+
+Also found, by reading: a reader's delayed fetches do not count towards its eight, so after a heal their pages could overflow its mailbox. Counting them would let eight unreachable topics block
+all others. Instead a reader whose mailbox is half full gets a page without its messages, and fetches again.
+
 One guess was wrong: that a reset connection during a move would begin a new epoch. A stream outlives its connections, and a story now shows that.

@@ -93,6 +93,12 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public boolean holdsCallerBack() {
+    Session session = session();
+    return session != null && session.throttle.holdsCallerBack();
+  }
+
+  @Override
   public boolean isCongested() {
     Session session = session();
     return session != null && (session.throttle.isCongested() || session.credits.isFull(number));

@@ -57,9 +57,14 @@ final class Throttle {
     }
   }
 
+  /** Whether the stream is congested, and the calling thread has used up its allowance. */
+  boolean holdsCallerBack() {
+    return isCongested() && isOverdrawn(sender());
+  }
+
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
   void holdBack() {
-    if (isCongested() && isOverdrawn(sender()) && OwnThreads.mayHoldCaller()) {
+    if (holdsCallerBack() && OwnThreads.mayHoldCaller()) {
       Wait wait = new Wait();
       stream.whenClear(Lane.LIVE, wait::open);
       wait.await(LONGEST_WAIT_NANOS);

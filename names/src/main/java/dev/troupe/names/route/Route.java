@@ -81,6 +81,14 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   @Override
+  public final boolean holdsCallerBack() {
+    Binding binding = binding();
+    return binding != null
+        ? binding.holder.holdsCallerBack()
+        : routes.slot(id) instanceof Lobby lobby && lobby.isCongested();
+  }
+
+  @Override
   public final boolean isCongested() {
     Binding binding = binding();
     return binding != null

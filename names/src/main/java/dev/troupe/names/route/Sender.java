@@ -108,13 +108,18 @@ final class Sender implements Attachment, Sequencer {
   public void pace() {
     Wait emptied;
     synchronized (this) {
-      if (queued() == 0 || (queued() < Lobby.HIGH_MARK && !router.isCongested())) {
+      if (!holdsCallerBack()) {
         return;
       }
       emptied = new Wait();
       heldBack = emptied;
     }
     router.engine.await(emptied, HOLD_BACK);
+  }
+
+  @Override
+  public synchronized boolean holdsCallerBack() {
+    return queued() >= Lobby.HIGH_MARK || (queued() > 0 && router.isCongested());
   }
 
   @Override

@@ -75,6 +75,19 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
   public void pace() {}
 
+  /** Whether the caller has sent so much that {@link #pace} would make it wait for room. */
+  public boolean holdsCallerBack() {
+    return false;
+  }
+
+  /**
+   * Sends without ever blocking. Where {@link #send} would hold the caller back, this sends nothing
+   * and returns false.
+   */
+  public final boolean trySend(M message) {
+    return Turn.ofCaller().trySend(this, message);
+  }
+
   @Override
   public final void send(M message) {
     Turn.ofCaller().send(this, message);

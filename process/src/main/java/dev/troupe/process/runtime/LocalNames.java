@@ -111,6 +111,11 @@ final class LocalNames {
     }
 
     @Override
+    public boolean holdsCallerBack() {
+      return bind().holdsCallerBack();
+    }
+
+    @Override
     public boolean isCongested() {
       return bind().isCongested();
     }

@@ -134,9 +134,14 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   @Override
   public final void pace() {
-    if (engine.budget.isFull() && !MailboxBudget.ignores(backlogBytes())) {
+    if (holdsCallerBack()) {
       engine.budget.holdBack();
     }
+  }
+
+  @Override
+  public final boolean holdsCallerBack() {
+    return engine.budget.isFull() && !MailboxBudget.ignores(backlogBytes());
   }
 
   /** The bytes leave out what the letters themselves will weigh, so a sender need not know it. */

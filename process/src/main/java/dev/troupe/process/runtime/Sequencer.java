@@ -19,6 +19,9 @@ public interface Sequencer {
   /** Runs after a send, and holds the sender back if much is queued. */
   void pace();
 
+  /** Whether so much is queued that {@link #pace} would wait. */
+  boolean holdsCallerBack();
+
   /** Whether a message is queued here for this target, of which its mailbox knows nothing yet. */
   boolean hasQueuedFor(Destination<?> target);
 

@@ -152,8 +152,25 @@ final class Turn {
   }
 
   <M> void send(Destination<M> target, M message) {
-    int bytes = weigh(message);
     Sequencer sequencer = sequencer(target);
+    deliver(target, message, sequencer);
+    if (sequencer != null) {
+      sequencer.pace();
+    }
+    target.pace();
+  }
+
+  <M> boolean trySend(Destination<M> target, M message) {
+    Sequencer sequencer = sequencer(target);
+    if (target.holdsCallerBack() || (sequencer != null && sequencer.holdsCallerBack())) {
+      return false;
+    }
+    deliver(target, message, sequencer);
+    return true;
+  }
+
+  private <M> void deliver(Destination<M> target, M message, @Nullable Sequencer sequencer) {
+    int bytes = weigh(message);
     enter();
     try {
       if (sequencer == null || !sequencer.takes(target, message, bytes)) {
@@ -162,10 +179,6 @@ final class Turn {
     } finally {
       leave();
     }
-    if (sequencer != null) {
-      sequencer.pace();
-    }
-    target.pace();
   }
 
   @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.

@@ -36,19 +36,24 @@ final class FetchedPage {
     weight = Delivery.NOTICE_BYTES + entries.stream().mapToInt(Entry::weight).sum();
   }
 
-  private FetchedPage(FetchedPage page, long head) {
+  private FetchedPage(FetchedPage page, long head, List<Entry> entries, int weight) {
     kind = page.kind;
     topic = page.topic;
     owner = page.owner;
     after = page.after;
     this.head = head;
-    entries = page.entries;
-    weight = page.weight;
+    this.entries = entries;
+    this.weight = weight;
   }
 
   /** The same messages, with a head that no reader reaches. */
   FetchedPage withoutHead() {
-    return new FetchedPage(this, Long.MAX_VALUE);
+    return new FetchedPage(this, Long.MAX_VALUE, entries, weight);
+  }
+
+  /** Only where the topic stands, from which a reader sees that it must fetch again. */
+  FetchedPage withoutMessages() {
+    return new FetchedPage(this, head, List.of(), Delivery.NOTICE_BYTES);
   }
 
   NodeId owner() {

@@ -107,7 +107,9 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   }
 
   @Override
-  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
+  public void onPage(Position asked, FetchedPage fetched, Delivery delivery) {
+    // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
+    FetchedPage page = process.isCongested() ? fetched.withoutMessages() : fetched;
     // What a reader gets depends on what it asked, so each has its own message.
     new Delivery(kind.engine).send(process, page, page.weight(), () -> page.open(asked), toMessage);
   }

@@ -3,6 +3,7 @@ package dev.troupe.topics.submit;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Receipt;
@@ -57,8 +58,9 @@ public final class Submissions {
   }
 
   /**
-   * Sends a request, unless too many are open. {@code then} runs once, on any thread, and must be
-   * brief.
+   * Sends a request, unless too many are open or the caller has filled the way to the entity. It
+   * never blocks, since a process that is held back cannot read its receipts. {@code then} runs
+   * once, on any thread, and must be brief.
    */
   public <M> void submit(
       Recipient<M> entity,
@@ -77,7 +79,9 @@ public final class Submissions {
     open.put(number, new Open(engine.nanoTime(), places, then));
     sweepLater();
     try {
-      entity.send(message);
+      if (!Destination.of(entity).trySend(message)) {
+        onReceipt(number, new Receipt.Overloaded());
+      }
     } catch (NameUnavailableException tooManyWait) {
       onReceipt(number, new Receipt.Overloaded());
     } catch (RuntimeException notSent) {

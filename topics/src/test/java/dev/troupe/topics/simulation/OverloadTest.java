@@ -69,6 +69,27 @@ class OverloadTest {
   }
 
   @Test
+  void aPublisherThatFillsTheWayToTheOwnerIsRefusedAndNotHeldBack() {
+    SimulatedNode publisher = cluster.machine(0).node();
+    TopicName other = TopicName.room("other");
+    cluster.place(other, OWNER);
+    cluster.post(0, other, "hello");
+    cluster
+        .simulation()
+        .network()
+        .cutOneWay(List.of(cluster.machine(0)), List.of(cluster.machine(OWNER)));
+
+    var receipts =
+        IntStream.range(0, 20)
+            .mapToObj(_ -> cluster.submit(publisher, other, null, LARGE))
+            .toList();
+    cluster.simulation().runFor(ofMillis(200));
+
+    assertThat(receipts.getFirst()).isNotDone();
+    assertThat(receipts.getLast()).isCompletedWithValue(new Receipt.Overloaded());
+  }
+
+  @Test
   void onAStrainedNodeATopicIsRefusedOnceItHasSpentItsCredit() {
     strainTheOwner();
 
