@@ -64,6 +64,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Users follow their sessions](users-follow-their-sessions.md): why traffic stayed high after a heal, and a move that no client notices.
 - [The chat on topics](the-chat-on-topics.md): who holds a position, what a join stores, and how old clients go on working.
 - [What topics cost](what-topics-cost.md): where the heap went, and where CPU still misses its target.
+- [Topics at full size](topics-at-full-size.md): what the large runs showed, and why recovery is slower than before.
 
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.
@@ -78,6 +79,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Simulating the cluster](simulating-the-cluster.md): where to cut between real and simulated.
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
+- [Why the checks missed them](why-the-checks-missed-them.md): five reasons why wrong answers passed every test.
 - [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.
 - [Fuzzing the ports](fuzzing-the-ports.md): four findings, and a report of coverage that was wrong.
 - [Checking every delivery](checking-every-delivery.md) without slowing it.
