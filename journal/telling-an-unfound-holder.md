@@ -42,5 +42,5 @@ takes the time of a waking from the node (`SignalCheckTest`).
 Three of 5,500 seeds at 93de915 (2001159, 2002354, 2005006) left a call without a signal for 15 s. Each call had waited behind a send by name, and its target had stopped
 meanwhile. But the target's end was waiting for its own last sends by name, and was still unreported 5.5, 10.7 and 12.7 s after its stop hook. The two waits add up.
 
-The check was right, and P2 gives 5 s. So the last sends now wait 4 s (`LastSends`). The price is that a process's last message by name no longer outlasts a cut of 4 to 10 s.
-Delivering it after the news of the death would have broken the order instead.
+The check was right, and P2 gives 5 s. **This is not mended.** We let the last sends wait only 4 s and then dropped them. That passed 240 seeds, but a sweep of 5,600 then failed 20 times,
+mostly with messages that were lost although no fault excused it. So we took it back. Delivering the last sends after the news of the death would break the order instead.

@@ -17,9 +17,6 @@ final class SendByName implements Send, Parcel {
   /** Whether a lobby has it, or has failed it and {@link LossSignals} is not done with it yet. */
   boolean inLobby;
 
-  /** A lobby may still have it then, if its sender's end has not waited for that. */
-  boolean dropped;
-
   private final Sender sender;
   private final long number;
   private final Object message;
@@ -91,7 +88,6 @@ final class SendByName implements Send, Parcel {
 
   /** Tells whoever must know. Returns true unless the send has an outcome of its own for that. */
   boolean drop(Reason reason) {
-    dropped = true;
     route.routes.router.onDropped(route, reason);
     if (mail.fail(reason)) {
       return false;

@@ -135,11 +135,11 @@ final class Sender implements Attachment, Sequencer {
   }
 
   @Override
-  public synchronized boolean takesEnd(Reason reason, Consumer<Reason> finish) {
+  public synchronized boolean takesEnd(Runnable finish) {
     if (retired) {
       return false;
     }
-    step(() -> ending = new LastSends(router, this, order, reason, finish));
+    step(() -> ending = new LastSends(router, this, order, finish));
     return true;
   }
 
@@ -182,9 +182,6 @@ final class Sender implements Attachment, Sequencer {
   void onHolderFound(SendByName send, Binding binding) {
     step(
         () -> {
-          if (send.dropped) {
-            return;
-          }
           leaveLobby(send);
           SendQueue queue = order.queueOf(send);
           if (dead && !(ending instanceof LastSends last && last.isNotAwaited(send.name))) {
@@ -201,9 +198,6 @@ final class Sender implements Attachment, Sequencer {
   void onNoHolder(SendByName send, Reason reason) {
     step(
         () -> {
-          if (send.dropped) {
-            return;
-          }
           if (send.drop(reason)
               && reason != Reason.NO_PROCESS
               && author instanceof Author.AProcess(Pid<?> pid)) {
@@ -212,24 +206,6 @@ final class Sender implements Attachment, Sequencer {
             forgetDropped(send);
           }
         });
-  }
-
-  /** Drops the sends that the end of the process is waiting for in lobbies. Hold the lock. */
-  void dropOverdueLastSends() {
-    for (Send send : order.all()) {
-      if (!dead && send instanceof SendByName byName && byName.inLobby) {
-        dropIfOverdue(byName);
-      }
-    }
-  }
-
-  private boolean dropIfOverdue(SendByName send) {
-    if (!(ending instanceof LastSends last) || !last.isOverdue(send.name)) {
-      return false;
-    }
-    last.onDropped();
-    onNoHolder(send, Reason.NO_CONNECTION);
-    return true;
   }
 
   /** Every change is made through this, so that whatever it sets free goes on. Steps may nest. */
@@ -289,9 +265,6 @@ final class Sender implements Attachment, Sequencer {
   }
 
   private void advance() {
-    if (ending instanceof LastSends last) {
-      last.begin();
-    }
     for (SendQueue queue; (queue = order.nextDue()) != null; ) {
       if (!isFirstOutOfLobby(queue)) {
         queue.release();
@@ -367,9 +340,6 @@ final class Sender implements Attachment, Sequencer {
   private void enterLobby(SendByName send, Consumer<NameUnavailableException> ifFull) {
     send.inLobby = true;
     inLobbies++;
-    if (dropIfOverdue(send)) {
-      return;
-    }
     try {
       send.route.dispatch(send);
     } catch (NameUnavailableException full) {

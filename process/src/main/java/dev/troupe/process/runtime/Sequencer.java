@@ -1,8 +1,5 @@
 package dev.troupe.process.runtime;
 
-import dev.troupe.process.Reason;
-import java.util.function.Consumer;
-
 /**
  * Keeps the sends of one process or thread in order while an earlier one is still looking for its
  * receiver, as a send by name may be. A sender has one only for so long, through an {@link
@@ -30,9 +27,9 @@ public interface Sequencer {
 
   /**
    * The process has run its last handler. Returns true if its death must wait for its last sends,
-   * in which case {@code finish} is run later, on a worker, and given the reason to report.
+   * in which case {@code finish} is run later, on a worker.
    */
-  boolean takesEnd(Reason reason, Consumer<Reason> finish);
+  boolean takesEnd(Runnable finish);
 
   /** Whether it has taken the end over. */
   boolean isEnding();

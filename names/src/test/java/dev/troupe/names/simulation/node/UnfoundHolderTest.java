@@ -32,13 +32,7 @@ class UnfoundHolderTest {
   private static final int NODES = 8;
 
   private final SimulatedCluster cluster =
-      SimulatedCluster.start(
-          1,
-          NODES,
-          node -> {
-            node.cluster().register(Watch.class);
-            node.names().keepAlive("room", _ -> new Listener());
-          });
+      SimulatedCluster.start(1, NODES, node -> node.cluster().register(Watch.class));
   private final Listener holder = new Listener();
   private final Listener bystander = new Listener();
   private final String desk = nameWithoutReplicasOn("n0", "n1");
@@ -96,28 +90,6 @@ class UnfoundHolderTest {
           self.processes().sleep(ofSeconds(1));
           assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "next");
         });
-  }
-
-  @Test
-  void theEndOfASenderIsReportedWithinFiveSecondsThoughItsLastSendCouldWaitForTen() {
-    cluster.<Object>run(
-        0,
-        self -> {
-          bystanderPid.send(new Watch(Tie.MONITOR, self.pid()));
-          self.processes().sleep(ofSeconds(1));
-          cluster.node(0).kept("room", roomOutOfReach()).send("last words");
-        });
-    cluster.simulation().runFor(ofSeconds(5));
-
-    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
-  }
-
-  private String roomOutOfReach() {
-    return IntStream.range(0, 100)
-        .mapToObj(String::valueOf)
-        .filter(id -> !cluster.node(0).kept("room", id).replicaGroup().contains("n1"))
-        .findFirst()
-        .orElseThrow();
   }
 
   private String nameWithoutReplicasOn(String... nodes) {
