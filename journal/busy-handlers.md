@@ -58,3 +58,7 @@ staying, was the alternative. It needs the very threads that may be stuck, and a
 
 Our first test only looked for the line in the log. A later one waited for the exit, which never came: closing needed the very lock on which the thread was stuck.
 So a node that has broken down closes its parts on another thread, and reports its failure after 5 s whether or not that is done.
+
+`FullHeapTest` once failed, and in a loop its program did so in 5 of 107 runs. The watchdog had run out of memory while it replaced the guilty worker, so that seat stayed
+empty and a monitor's signal waited for ever. Trying the replacement again left 5 failures in 329. A watchdog that survives and refills empty seats left 5 in 704: the JVM
+remembers for good that a lambda could not be linked, and the successor's lambda was first linked on the full heap. Now that it is linked at the start, none of 586 runs failed.

@@ -54,40 +54,67 @@ final class Watchdog {
     }
   }
 
+  /**
+   * It outlives a full heap, so that the signals of the process that filled it can still go out.
+   */
   private void run() {
+    while (!scheduler.isClosed()) {
+      try {
+        refillSeats();
+        try (var carriers = new Carriers()) {
+          watch(carriers);
+        }
+      } catch (Error broken) { // A full heap also shows as a class that could not be linked.
+        scheduler.fail(broken);
+        LockSupport.parkNanos(this, DOZE_NANOS);
+      }
+    }
+  }
+
+  private void watch(Carriers carriers) {
     long[] steps = new long[scheduler.seatCount()];
     int[] stuckTicks = new int[steps.length];
-    try (var carriers = new Carriers()) {
-      int quietTicks = 0;
-      while (!scheduler.isClosed()) {
-        LockSupport.parkNanos(this, TICK_NANOS);
-        boolean worked = scheduler.awake() > 0;
-        boolean heldUp = false;
-        for (int seat = 0; seat < steps.length; seat++) {
-          Worker worker = scheduler.workerAt(seat);
-          long step = worker.step();
-          worked |= step != steps[seat];
-          stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
-          steps[seat] = step;
-          heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
-          if (inspect(worker, step, stuckTicks[seat], carriers)) {
-            steps[seat] = 0;
-          }
+    int quietTicks = 0;
+    while (!scheduler.isClosed()) {
+      LockSupport.parkNanos(this, TICK_NANOS);
+      refillSeats();
+      boolean worked = scheduler.awake() > 0;
+      boolean heldUp = false;
+      for (int seat = 0; seat < steps.length; seat++) {
+        Worker worker = scheduler.workerAt(seat);
+        long step = worker.step();
+        worked |= step != steps[seat];
+        stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
+        steps[seat] = step;
+        heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
+        if (inspect(worker, step, stuckTicks[seat], carriers)) {
+          steps[seat] = 0;
         }
-        if (heldUp != scheduler.heldUp) {
-          scheduler.heldUp = heldUp;
-        }
-        if (scheduler.hasUnclaimedTasks()) {
-          scheduler.wakeOne();
-        }
-        if (scheduler.unaccounted() > 0) {
-          scheduler.slowTasks.startMore();
-        }
-        boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
-        quietTicks = worked || starved ? 0 : quietTicks + 1;
-        if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
-          quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
-        }
+      }
+      if (heldUp != scheduler.heldUp) {
+        scheduler.heldUp = heldUp;
+      }
+      if (scheduler.hasUnclaimedTasks()) {
+        scheduler.wakeOne();
+      }
+      if (scheduler.unaccounted() > 0) {
+        scheduler.slowTasks.startMore();
+      }
+      boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
+      quietTicks = worked || starved ? 0 : quietTicks + 1;
+      if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
+        quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
+      }
+    }
+  }
+
+  /** A full heap can leave a seat empty. It would count as awake, so nobody else would be woken. */
+  private void refillSeats() {
+    for (int seat = 0; scheduler.failure() != null && seat < scheduler.seatCount(); seat++) {
+      Worker worker = scheduler.workerAt(seat);
+      if (worker.isTerminated() && scheduler.workerAt(seat) == worker) {
+        worker.wake();
+        scheduler.replace(worker, 0);
       }
     }
   }

@@ -48,7 +48,7 @@ public final class Worker extends TaskThread {
     this.scheduler = scheduler;
     this.seat = seat;
     this.queue = new RunQueue();
-    this.thread = newThread(() -> serve(null, 0));
+    this.thread = newServingThread(null, 0);
   }
 
   /** The successor of a detached worker. It first gives {@code suspects} tasks a thread each. */
@@ -59,7 +59,7 @@ public final class Worker extends TaskThread {
     boolean willing = detached.isCurrent();
     this.queue = willing ? detached.queue : new RunQueue();
     RunQueue inherited = willing ? null : detached.queue;
-    this.thread = newThread(() -> serve(inherited, suspects));
+    this.thread = newServingThread(inherited, suspects);
   }
 
   /** A worker that is detached from the start, for one task. */
@@ -148,6 +148,11 @@ public final class Worker extends TaskThread {
     return !thread.isAlive();
   }
 
+  /** Unlike {@link #hasEnded}, this is false for one that is about to start. */
+  boolean isTerminated() {
+    return thread.getState() == Thread.State.TERMINATED;
+  }
+
   /** Detaches this worker if it is still inside the task that it ran at {@code seen}. */
   void detachAsSlow(long seen, int suspects) {
     Task slow = task;
@@ -189,6 +194,14 @@ public final class Worker extends TaskThread {
   private boolean runs(Object owner) {
     Task running = task;
     return running != null && running.owner() == owner;
+  }
+
+  /**
+   * First workers and successors share this lambda. One that is first linked on a full heap fails
+   * for good, and no seat could then be filled again.
+   */
+  private Thread newServingThread(@Nullable RunQueue inherited, int suspects) {
+    return newThread(() -> serve(inherited, suspects));
   }
 
   private Thread newThread(Runnable body) {
