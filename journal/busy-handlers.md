@@ -40,10 +40,14 @@ the same holder within 1 s. With the confining switched off, its first call time
   thread bears its creator's name for a moment, so many carriers had been filed as "not a carrier" for good.
 - The queue of suspects first had a lock. A lock that is let go can be promised to a virtual thread that has no carrier, and the watchdog, which alone adds carriers,
   waited behind that thread for ever. Our test passed; a program that began with cold code did not, and the new check for a node without turns reported it.
+- `BusyNodeTest` later failed in 6 of 10 runs on six shared cores, always in the crowd's first seconds. In some, the state's thread slept inside the JVM while it loaded a class. We infer that the JVM
+  then waits until every busy thread has had a time slice. Sparing carriers in cold code did not help, and nor did loading those classes early. Starting a crowd's handlers 15 ms apart did: 10 of 10 runs passed.
+  That keeps the crowd small while the code around it is cold. It does not remove the wait.
 - The test found that the cores were never given back: the watchdog went to sleep before the watch had ended.
 
 ## What remains
-- A crowd is found at about 150 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may
+- Code that runs for the first time beside a full crowd can probably still stall for a second or more.
+- A crowd is started at about 60 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may
   wait for that. Others do not.
 - A thousand handlers that allocate and never end do all get started, in a quarter of an hour, and the pauses come with them.
 - On one core, and on other systems than Linux, there is nowhere to confine a carrier.

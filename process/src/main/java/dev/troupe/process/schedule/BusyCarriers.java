@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Busy handlers that allocate are worse. After each collection they all queue for one lock
  * inside the JVM, and every other thread queues behind them, for a time slice each. Nothing helps
- * but to have few of them running, so {@link #hasEnoughOf} tells when to hold the rest back.
+ * but to have few of them running, so {@link #pauseBetweenStartsOf} holds the rest back.
  *
  * <p>It is at work only while there is such a crowd, and only on Linux.
  */
@@ -44,6 +44,8 @@ final class BusyCarriers {
 
   private static final int ALLOCATORS_A_CORE = 8;
   private static final int ENOUGH_A_CORE = 4;
+  private static final long PAUSE_NANOS = 15_000_000;
+  private static final long ALLOCATORS_PAUSE_NANOS = 1_000_000_000;
   private static final String CARRIER_NAME = "ForkJoinPool-";
 
   private static volatile @Nullable BusyCarriers watching;
@@ -86,7 +88,8 @@ final class BusyCarriers {
 
   private final Deque<Carrier> toAsk = new ArrayDeque<>();
   private final Allocators allocators = new Allocators();
-  private volatile Set<Class<?>> enoughOf = Set.of();
+  private volatile Set<Class<?>> crowds = Set.of();
+  private volatile long pause;
   private long lastCrowded = System.nanoTime();
   private long lastLook = lastCrowded;
   private long lastListing = lastCrowded;
@@ -116,10 +119,12 @@ final class BusyCarriers {
     return watching != null;
   }
 
-  /** Whether so many tasks of this kind are busy that more of them would hold up other threads. */
-  static boolean hasEnoughOf(Class<?> kind) {
+  /**
+   * How many nanoseconds to leave between starts of a kind, so that it holds up no other threads.
+   */
+  static long pauseBetweenStartsOf(Class<?> kind) {
     BusyCarriers known = watching;
-    return known != null && known.enoughOf.contains(kind);
+    return known != null && known.crowds.contains(kind) ? known.pause : 0;
   }
 
   /** A worker calls this around a task. It costs nothing unless there is a crowd. */
@@ -221,7 +226,8 @@ final class BusyCarriers {
     for (Carrier carrier : busy) {
       confine(carrier, free-- <= 0);
     }
-    enoughOf = allocators.most(now) > ALLOCATORS_A_CORE * cores ? commonKinds() : Set.of();
+    crowds = commonKinds();
+    pause = allocators.most(now) > ALLOCATORS_A_CORE * cores ? ALLOCATORS_PAUSE_NANOS : PAUSE_NANOS;
   }
 
   private Set<Class<?>> commonKinds() {

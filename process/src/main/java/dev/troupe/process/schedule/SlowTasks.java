@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * carrier, and only the watchdog could give it one.
  */
 final class SlowTasks {
-  private static final long LONGEST_HOLD_NANOS = 1_000_000_000;
-
   /** The tasks of one kind. Only the thread that has taken it out of the line takes from it. */
   private static final class Lane {
     final Class<?> kind;
@@ -45,7 +43,7 @@ final class SlowTasks {
     /** Even if handlers of this kind never end, the rest are not held back for ever. */
     @Nullable Task take() {
       long now = System.nanoTime();
-      if (BusyCarriers.hasEnoughOf(kind) && now - lastTaken < LONGEST_HOLD_NANOS) {
+      if (now - lastTaken < BusyCarriers.pauseBetweenStartsOf(kind)) {
         return null;
       }
       lastTaken = now;
