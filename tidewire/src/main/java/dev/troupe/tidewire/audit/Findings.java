@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What an audit has found. Thread-safe. */
 public final class Findings {
@@ -61,11 +62,29 @@ public final class Findings {
     JOINED
   }
 
+  /** How many posts fell due in some time, and how many of those were accepted in the end. */
+  public record Posts(long made, long accepted) {
+    /** From 0 to 1. */
+    public double acceptedShare() {
+      return (double) accepted / made;
+    }
+
+    private Posts plus(Posts other) {
+      return new Posts(made + other.made, accepted + other.accepted);
+    }
+  }
+
   private record Cases(long count, String example) {}
 
   private final Map<Count, Long> counts = new EnumMap<>(Count.class);
   private final Map<Event, Map<Timing, Double>> timings = new HashMap<>();
   private final Map<String, Cases> violations = new LinkedHashMap<>();
+  private final Map<Integer, Posts> bystandersPosts = new ConcurrentHashMap<>();
+
+  /** The bystanders' posts that fell due in one second. */
+  public Posts bystandersPosts(int second) {
+    return bystandersPosts.getOrDefault(second, new Posts(0, 0));
+  }
 
   /** One of the counts. */
   public synchronized long count(Count what) {
@@ -92,6 +111,10 @@ public final class Findings {
         counts.merge(what, amount, Long::sum);
       }
     }
+  }
+
+  void addBystandersPost(int second, boolean accepted) {
+    bystandersPosts.merge(second, new Posts(1, accepted ? 1 : 0), Posts::plus);
   }
 
   synchronized void atLeast(Event fault, Timing what, double seconds) {

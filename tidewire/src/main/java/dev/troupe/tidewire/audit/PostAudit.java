@@ -24,7 +24,13 @@ record PostAudit(
     findings.add(Count.ACCEPTED, room.accepted().stream().filter(post -> post.due() >= 0).count());
     for (Post post : room.posts) {
       boolean wentWell = post.answer() == Answer.ACCEPTED && post.setback().first() == Answer.NONE;
-      if (!wentWell && !isAStrangers(post)) {
+      if (!wentWell && isAStrangers(post)) {
+        continue;
+      }
+      if (post.due() >= 0 && isABystanders(post)) {
+        findings.addBystandersPost((int) (post.due() / 1e6), post.answer() == Answer.ACCEPTED);
+      }
+      if (!wentWell) {
         count(post);
         demandExplanation(post);
       }
@@ -57,12 +63,17 @@ record PostAudit(
     findings.add(Count.UNCONFIRMED, post.setback().first() == Answer.UNCONFIRMED ? 1 : 0);
     findings.add(Count.FAILED, failed);
     findings.add(Count.SLOW_POSTERS_REFUSED, seat.slow() ? refused : 0);
-    if (!impact.touchesPath(seat.node(), post.room(), seat.node(), post.due(), post.answered())
-        && !impact.touchesReceiver(
-            post.user(), seat.slow(), seat.node(), post.due(), post.answered())) {
+    if (isABystanders(post)) {
       findings.add(Count.BYSTANDERS_REFUSED, refused);
       findings.add(Count.BYSTANDERS_FAILED, failed);
     }
+  }
+
+  private boolean isABystanders(Post post) {
+    Seat seat = post.seat();
+    return !impact.touchesPath(seat.node(), post.room(), seat.node(), post.due(), post.answered())
+        && !impact.touchesReceiver(
+            post.user(), seat.slow(), seat.node(), post.due(), post.answered());
   }
 
   private void demandExplanation(Post post) {

@@ -251,23 +251,18 @@ public final class Report {
     }
   }
 
-  /** The seconds before the first event, which the figures for a whole run would bury. */
   private void addCalm() {
-    double until = run.workload.calmUntil();
-    if (run.workload.events().isEmpty() || until < 2) {
+    if (run.workload.events().isEmpty() || run.workload.calmUntil() < 2) {
       return;
     }
-    Totals calm = new Totals();
-    run.starts.stream()
-        .flatMap(start -> start.all(Result.Sample.class))
-        .filter(sample -> sample.second() >= 0 && sample.second() + 2 <= until)
-        .forEach(calm::add);
+    Totals calm = run.calm;
     ObjectNode entry = json.putObject("calm");
     entry.set("latency_ms", percentiles(calm.latency(Totals.MEASURED)));
     if (run.hasSeparateClocks()) {
       entry.set("round_trip_ms", percentiles(calm.latency(Totals.ROUND_TRIPS)));
     }
     entry
+        .put("write_p99_ms", p99(calm, EnumSet.of(Series.WRITE)))
         .put("cpu_cores_per_node", round(calm.cores()))
         .put("heap_mb_per_node", Math.round(calm.heapMb()));
   }
@@ -292,11 +287,20 @@ public final class Report {
         .mapToDouble(Result.Drained::seconds)
         .max()
         .ifPresent(seconds -> json.put("drain_s", round(seconds)));
+    ArrayNode bySecond = json.putArray("bystander_p99_ms_by_second");
+    for (int second = 0; second < run.workload.duration(); second++) {
+      bySecond.add(worstP99(seconds(second, second + 1), Totals.BYSTANDERS));
+    }
     ArrayNode faults = json.putArray("faults");
     for (Event fault : run.workload.events(Event.Fault.class)) {
       ObjectNode entry = faults.addObject().put("kind", fault.kind()).put("at_s", fault.at());
       Collection<Totals> felt = seconds(fault.at(), Impact.feltUntil(fault));
-      entry.put("worst_second_p99_ms", worstP99(felt, Totals.BYSTANDERS));
+      var aftermath = new Aftermath(run, fault);
+      entry
+          .put("worst_second_p99_ms", worstP99(felt, Totals.BYSTANDERS))
+          .put("bystanders_back_s", aftermath.bystandersBack())
+          .put("later_write_p99_ms", aftermath.writeP99())
+          .put("later_accepted_share", aftermath.leastAcceptedShare());
       for (Timing timing : timings) {
         String field = fields.get(timing);
         run.findings

@@ -34,6 +34,9 @@ final class Run {
   /** Without the warm-up and the wait at the end, for averages of CPU and memory. */
   final Totals measured = new Totals();
 
+  /** The seconds before the first event, which the figures for a whole run would bury. */
+  final Totals calm = new Totals();
+
   final NavigableMap<Integer, Totals> bySecond = new TreeMap<>();
   final SortedMap<Integer, Totals> byNode = new TreeMap<>();
   final Findings findings;
@@ -103,6 +106,9 @@ final class Run {
     whole.add(sample);
     if (sample.second() >= 0 && sample.second() < workload.duration()) {
       measured.add(sample);
+    }
+    if (sample.second() >= 0 && sample.second() + 2 <= workload.calmUntil()) {
+      calm.add(sample);
     }
     bySecond.computeIfAbsent(sample.second(), _ -> new Totals()).add(sample);
     byNode.computeIfAbsent(node, _ -> new Totals()).add(sample);

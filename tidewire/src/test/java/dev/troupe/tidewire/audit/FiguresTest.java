@@ -7,6 +7,7 @@ import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.ledger.Entry.Setback;
 import dev.troupe.tidewire.report.Report;
+import dev.troupe.tidewire.witness.Latencies.Series;
 import dev.troupe.topics.Position;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 class FiguresTest {
   private static final String CUT =
       "{'at_s': 10, 'kind': 'partition', 'sides': [[0], [1, 2]], 'for_s': 20}";
+  private static final String KILL = "{'at_s': 10, 'kind': 'kill', 'nodes': [2]}";
   private static final Setback REFUSED_ONCE =
       new Setback(true, false, Answer.OVERLOADED, Cause.NONE);
 
@@ -195,6 +197,43 @@ class FiguresTest {
 
     assertThat(report.path("bystander_p99_ms").doubleValue()).isBetween(299.0, 303.0);
     assertThat(report.at("/round_trip_ms/max").doubleValue()).isGreaterThan(3999);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0.0", "12, 3.0", "25, 16.0", "39,"})
+  void bystandersAreBackOnlyAfterTheirLastSlowSecond(int slowSecond, Double back)
+      throws IOException {
+    Story story = new Story(KILL + ", {'at_s': 40, 'kind': 'kill', 'nodes': [1]}");
+    for (int second = 0; second < 40; second++) {
+      deliverLate(story, second, second == slowSecond ? 0.3 : 0.001);
+      story.sample(second, 0.1, 0);
+    }
+
+    JsonNode figure = story.report(folder).json().requiredAt("/faults/0/bystanders_back_s");
+
+    assertThat(figure.isNull() ? null : figure.doubleValue()).isEqualTo(back);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"19, 5, 1.0", "20, 300, 1.0", "25, 300, 0.5"})
+  void joinsCountFromTenSecondsAfterAFaultAndPostsFromFifteen(
+      int badSecond, int writeMillis, double accepted) throws IOException {
+    Story story = new Story(KILL);
+    for (int second = 0; second < 30; second++) {
+      deliverLate(story, second, 0.001);
+      story.witness.latencies().record(Series.WRITE, second == badSecond ? 300_000 : 5000);
+      if (second == badSecond) {
+        story.fail(Answer.OVERLOADED, Cause.NONE);
+      }
+      story.sample(second, 0.1, 0);
+    }
+
+    JsonNode report = story.report(folder).json();
+
+    assertThat(report.at("/calm/write_p99_ms").doubleValue()).isBetween(5.0, 5.1);
+    assertThat(report.at("/faults/0/later_write_p99_ms").doubleValue() / writeMillis)
+        .isBetween(1.0, 1.02);
+    assertThat(report.at("/faults/0/later_accepted_share").doubleValue()).isEqualTo(accepted);
   }
 
   @Test
