@@ -1,12 +1,17 @@
 package dev.troupe.verify.faults;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.troupe.testkit.cluster.NeedsPrivateNetwork;
+import dev.troupe.verify.faults.check.Judgement;
+import dev.troupe.verify.faults.check.Verdict;
 import dev.troupe.verify.faults.command.Faults;
+import dev.troupe.verify.faults.history.History;
 import dev.troupe.verify.faults.load.Load;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -39,6 +44,14 @@ class FaultRunTest {
                 "--basic=" + basic,
                 "--keep=" + run);
 
-    assertThat(status).as("see 'bin/verify faults judge %s'", run).isZero();
+    assertThat(status).as(() -> violationsIn(run)).isZero();
+  }
+
+  /** A build server may keep nothing but the failure's message. */
+  private static String violationsIn(Path run) {
+    return Judgement.of(History.read(run), Duration.ZERO).verdicts().stream()
+        .filter(verdict -> !verdict.holds())
+        .map(Verdict::toString)
+        .collect(joining("\n", "", "\nSee 'bin/verify faults judge " + run + "'"));
   }
 }
