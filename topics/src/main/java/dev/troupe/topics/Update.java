@@ -1,6 +1,7 @@
 package dev.troupe.topics;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Feed} brings, and what a {@link Reader} fetches. Updates may be missing or
@@ -17,8 +18,26 @@ public sealed interface Update<E>
   /** The topic's id. */
   String topic();
 
-  /** The owner is within reach, and this is the position of its newest message. */
-  record Head<E>(String topic, Position position) implements Update<E> {}
+  /**
+   * The owner is within reach, and this is the position of its newest message.
+   *
+   * @param succession which epoch came before this one, if that is known
+   */
+  record Head<E>(String topic, Position position, @Nullable Succession succession)
+      implements Update<E> {
+    /** A head that says nothing of earlier epochs. */
+    public Head(String topic, Position position) {
+      this(topic, position, null);
+    }
+  }
+
+  /**
+   * The owner's word that an epoch has ended. It stays true however late it comes, so a reader in
+   * that epoch can go on to the head's without asking.
+   *
+   * @param floor the offset before the first message of the head's epoch that was still retained
+   */
+  record Succession(long endedEpoch, long floor) {}
 
   /** Stands for a message that could not be decoded. */
   record Unreadable<E>(String topic, Position position) implements Update<E> {}

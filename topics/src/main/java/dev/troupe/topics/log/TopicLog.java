@@ -68,6 +68,11 @@ public final class TopicLog {
     return new Position(epoch, head);
   }
 
+  /** The offset before the oldest message that is retained. */
+  public long floor() {
+    return skipEvicted(floor, store.now());
+  }
+
   /** Gives a message the next offset, and retains it. */
   public Position append(@Nullable Key key, byte[] bytes, int offset, int length, long now) {
     if (index.isFull()) {
@@ -88,19 +93,16 @@ public final class TopicLog {
   }
 
   /**
-   * The retained messages that follow a position. If that is not of this log there are none, and
-   * the slice begins at the floor.
+   * The retained messages that follow a position. If that is not of this log, the slice begins at
+   * the floor.
    *
    * @return null if the first has yet to be copied
    */
   public @Nullable Slice readAfter(Position position) {
     long now = store.now();
     boolean valid = position.epoch() == epoch && position.offset() <= head;
-    long after = valid ? Math.max(floor, position.offset()) : floor;
-    while (after < head && !isRetained(after + 1, now)) {
-      floor = ++after;
-    }
-    if (!valid || after == head) {
+    long after = skipEvicted(valid ? Math.max(floor, position.offset()) : floor, now);
+    if (after == head) {
       return new Slice(after, List.of());
     }
     return after < uncopied ? null : new Slice(after, read(after + 1, 1, now));
@@ -167,6 +169,15 @@ public final class TopicLog {
       bytes += message.length();
     }
     return List.copyOf(messages);
+  }
+
+  /** The first offset from this one on whose successor is retained, or else the head. */
+  private long skipEvicted(long from, long now) {
+    long after = from;
+    while (after < head && !isRetained(after + 1, now)) {
+      floor = ++after;
+    }
+    return after;
   }
 
   private boolean isRetained(long offset, long now) {

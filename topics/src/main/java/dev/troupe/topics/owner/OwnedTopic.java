@@ -9,6 +9,7 @@ import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Update;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.owner.Attachments.Attachment;
 import dev.troupe.topics.wire.Answer;
@@ -55,6 +56,10 @@ public final class OwnedTopic implements Resource {
   private final Attachments attachments = new Attachments();
   private final long heldSince;
   private @Nullable TopicLog log;
+
+  /** An epoch that a relay was in before it attached here. Unless it is the log's, it has ended. */
+  private long earlierEpoch = TopicMessage.Attach.NO_EPOCH;
+
   private boolean isSealed;
   private long lastUsed;
   private boolean reportedUnused;
@@ -223,7 +228,10 @@ public final class OwnedTopic implements Resource {
       return;
     }
     switch (message) {
-      case TopicMessage.Attach _ -> {
+      case TopicMessage.Attach attach -> {
+        if (hasEnded(attach.lastEpoch())) {
+          earlierEpoch = attach.lastEpoch();
+        }
         onUsed(surroundings.clock().now());
         resume(attachments.findOrAdd(from, number));
       }
@@ -245,8 +253,15 @@ public final class OwnedTopic implements Resource {
     }
   }
 
-  private static void sendHead(Attachment attachment, TopicLog log) {
-    attachment.link.send(new TopicMessage.Head(attachment.number, log.head()));
+  private void sendHead(Attachment attachment, TopicLog log) {
+    var succession =
+        hasEnded(earlierEpoch) ? new Update.Succession(earlierEpoch, log.floor()) : null;
+    attachment.link.send(new TopicMessage.Head(attachment.number, log.head(), succession));
+  }
+
+  /** For an epoch that a relay has seen. While there is no log yet, any may have ended. */
+  private boolean hasEnded(long epoch) {
+    return epoch != TopicMessage.Attach.NO_EPOCH && (log == null || epoch != log.head().epoch());
   }
 
   /** A fetch waits while its link is congested, or while its first message is being copied. */
@@ -257,13 +272,19 @@ public final class OwnedTopic implements Resource {
     if (attachment.link.isCongested()) {
       attachment.awaitsClearLink = true;
       attachment.link.whenClear(() -> lock.run(() -> onLinkClear(attachment)));
-    } else if (log.readAfter(attachment.fetch) instanceof TopicLog.Slice slice) {
+    } else if (read(log, attachment.fetch) instanceof TopicLog.Slice slice) {
       Position head = log.head();
       var after = new Position(head.epoch(), slice.after());
       attachment.fetch = null;
       attachment.link.send(
           new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
     }
+  }
+
+  private static TopicLog.@Nullable Slice read(TopicLog log, Position after) {
+    return after.equals(TopicMessage.Fetch.HEAD_ONLY)
+        ? new TopicLog.Slice(log.floor(), List.of())
+        : log.readAfter(after);
   }
 
   private void onLinkClear(Attachment attachment) {

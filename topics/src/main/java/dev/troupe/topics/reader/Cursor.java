@@ -4,6 +4,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Update.Succession;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * One reader's position in one topic. It checks all that arrives, and says when to fetch.
  *
  * <p>Invariant: the position moves either to the next offset, when that message is delivered, or
- * with a {@link Event.Gap}. Only a page from the owner causes a gap or changes the epoch, since a
- * feed may be out of date.
+ * with a {@link Event.Gap}. A feed may be out of date, so only the owner's word causes a gap or
+ * changes the epoch: a page, or a {@link Succession} that names the reader's epoch.
  *
  * <p>After each call whose name begins with "on", pass on every {@link #nextEvent}, and fetch if
  * {@link #beginFetch} says so.
@@ -66,7 +67,11 @@ public final class Cursor {
   }
 
   /** The feed stands at this position. */
-  public void onHead(Position head) {
+  public void onHead(Position head, @Nullable Succession succession) {
+    // The page of an open fetch is for the present position, and will bring the same news.
+    if (succession != null && succession.endedEpoch() == epoch && verified && !fetching) {
+      skipTo(new Position(head.epoch(), succession.floor()), Event.Cause.NEW_EPOCH);
+    }
     onFeedAt(head.epoch(), head.offset());
   }
 
@@ -122,7 +127,10 @@ public final class Cursor {
     return true;
   }
 
-  /** The reader has taken as much of a page as it has room for. */
+  /**
+   * The reader has taken as much of a page as it has room for. It also fetches again if a frame was
+   * dropped while the fetch was open, since that may be newer than the page.
+   */
   public void onPageEnd(long head) {
     fetching = false;
     caughtUp = offset >= head;
@@ -207,15 +215,10 @@ public final class Cursor {
     return untold;
   }
 
-  /**
-   * Frames that were dropped under the old position may be newer than the page, so it fetches
-   * again.
-   */
   private void skipTo(Position position, Event.Cause cause) {
     moveTo(position);
     untoldGap = cause;
     caughtUp = false;
-    needsFetch = true;
   }
 
   /** Any epoch but the limit's has begun after it, since an epoch that has ended never returns. */

@@ -1,10 +1,8 @@
 package dev.troupe.topics.reader;
 
 import dev.troupe.topics.Position;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,18 +37,29 @@ public abstract class Cursors {
   /** For a topic that has none. */
   protected final void addCursor(Cursor cursor) {
     link(cursor);
-    if (chainFrom(cursor).count() > LONGEST_CHAIN) {
+    int length = 0;
+    for (Cursor each = cursor; each != null; each = each.next) {
+      length++;
+    }
+    if (length > LONGEST_CHAIN) {
       rebuild(cursors());
     }
   }
 
   protected final void removeCursor(String topic) {
-    rebuild(cursors().stream().filter(cursor -> !cursor.topic().equals(topic)).toList());
+    List<Cursor> rest = cursors();
+    rest.remove(cursorOf(topic));
+    rebuild(rest);
   }
 
+  /** A new list. After a fault every reader asks for it, so it does without streams. */
   protected final List<Cursor> cursors() {
-    Stream<@Nullable Cursor> chains = buckets == null ? Stream.of(first) : Arrays.stream(buckets);
-    return chains.flatMap(Cursors::chainFrom).toList();
+    var all = new ArrayList<Cursor>(LONGEST_CHAIN);
+    addChain(first, all);
+    for (int index = 0; buckets != null && index < buckets.length; index++) {
+      addChain(buckets[index], all);
+    }
+    return all;
   }
 
   private void rebuild(List<Cursor> all) {
@@ -72,7 +81,9 @@ public abstract class Cursors {
     return buckets == null ? first : buckets[topic.hashCode() & (buckets.length - 1)];
   }
 
-  private static Stream<Cursor> chainFrom(@Nullable Cursor start) {
-    return Stream.iterate(start, Objects::nonNull, cursor -> cursor.next);
+  private static void addChain(@Nullable Cursor start, List<Cursor> all) {
+    for (Cursor cursor = start; cursor != null; cursor = cursor.next) {
+      all.add(cursor);
+    }
   }
 }

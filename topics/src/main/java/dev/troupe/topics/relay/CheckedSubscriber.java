@@ -35,7 +35,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   @Override
   void onHead(Update.Head<Object> head, Delivery delivery) {
     if (hasRoom()) {
-      cursor.onHead(head.position());
+      cursor.onHead(head.position(), head.succession());
       tellEvents(delivery);
       fetchIfBehind();
     }
@@ -49,8 +49,8 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   @Override
-  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
-    if (hasLeft() || !cursor.onPage(asked, page.after(), page.head())) {
+  public void onPage(FetchedPage page, Delivery delivery) {
+    if (hasLeft() || !cursor.onPage(page.asked(), page.after(), page.head())) {
       return;
     }
     tellEvents(delivery);

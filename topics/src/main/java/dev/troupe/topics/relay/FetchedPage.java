@@ -8,52 +8,62 @@ import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** A page that has reached a relay. Its messages are decoded once, by the first reader to look. */
+/**
+ * A page that has reached a relay, as it is for the readers that asked after one position. Its
+ * messages are decoded once, by the first reader to look.
+ */
 final class FetchedPage {
   private final RelayKind kind;
   private final String topic;
   private final NodeId owner;
+  private final Position asked;
   private final Position after;
   private final long head;
   private final List<Entry> entries;
   private final int weight;
-  private volatile @Nullable List<Update<Object>> opened;
 
-  FetchedPage(RelayKind kind, String topic, NodeId owner, TopicMessage.Page page) {
+  FetchedPage(RelayKind kind, String topic, NodeId owner, Position asked, TopicMessage.Page page) {
     this.kind = kind;
     this.topic = topic;
     this.owner = owner;
+    this.asked = asked;
     after = page.after();
     head = page.head();
-    entries = new ArrayList<>();
+    entries = new ArrayList<>(page.messages().size());
+    int bytes = Delivery.NOTICE_BYTES;
     for (Bytes message : page.messages()) {
-      entries.add(
-          new Entry(
-              new Position(after.epoch(), after.offset() + 1 + entries.size()), message.toArray()));
+      var position = new Position(after.epoch(), after.offset() + 1 + entries.size());
+      entries.add(new Entry(position, message.toArray()));
+      bytes += entries.getLast().weight();
     }
-    weight = Delivery.NOTICE_BYTES + entries.stream().mapToInt(Entry::weight).sum();
+    weight = bytes;
   }
 
-  private FetchedPage(FetchedPage page, long head, List<Entry> entries, int weight) {
+  private FetchedPage(
+      FetchedPage page, Position asked, long head, List<Entry> entries, int weight) {
     kind = page.kind;
     topic = page.topic;
     owner = page.owner;
     after = page.after;
+    this.asked = asked;
     this.head = head;
     this.entries = entries;
     this.weight = weight;
   }
 
-  /** The same messages, with a head that no reader reaches. */
-  FetchedPage withoutHead() {
-    return new FetchedPage(this, Long.MAX_VALUE, entries, weight);
+  /** The same messages for those who asked later, with a head that no reader reaches. */
+  FetchedPage forLateReaders(Position theyAsked) {
+    return new FetchedPage(this, theyAsked, Long.MAX_VALUE, entries, weight);
   }
 
   /** Only where the topic stands, from which a reader sees that it must fetch again. */
   FetchedPage withoutMessages() {
-    return new FetchedPage(this, head, List.of(), Delivery.NOTICE_BYTES);
+    return new FetchedPage(this, asked, head, List.of(), Delivery.NOTICE_BYTES);
+  }
+
+  Position asked() {
+    return asked;
   }
 
   NodeId owner() {
@@ -77,12 +87,11 @@ final class FetchedPage {
   }
 
   /** For a reader's turn only, since decoding runs the application's constructors. */
-  Update<Object> open(Position asked) {
-    List<Update<Object>> messages = opened;
-    if (messages == null) {
-      messages = entries.stream().map(entry -> kind.open(topic, entry)).toList();
-      opened = messages;
+  Update<Object> open() {
+    var messages = new ArrayList<Update<Object>>(entries.size());
+    for (Entry entry : entries) {
+      messages.add(kind.open(topic, entry));
     }
-    return new Update.Page<>(topic, asked, after, head, messages);
+    return new Update.Page<>(topic, asked, after, head, List.copyOf(messages));
   }
 }

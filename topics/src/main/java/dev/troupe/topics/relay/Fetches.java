@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * holds that reader's next message, and then without the head, so that the reader fetches again.
  */
 final class Fetches {
-  /** One waiter that a page is for. */
-  record Served(Position asked, PageWaiter waiter, FetchedPage page) {}
+  /** Those who have asked after one position, and their page. */
+  record Served(List<PageWaiter> waiters, FetchedPage page) {}
 
   /** The longest wait first. */
   private final SequencedMap<Position, List<PageWaiter>> waiting = new LinkedHashMap<>();
@@ -50,18 +51,19 @@ final class Fetches {
     }
   }
 
-  /** Closes the open fetch. */
-  List<Served> takeServedBy(FetchedPage page) {
-    var served = new ArrayList<Served>();
-    if (open != null) {
-      addAll(open.getKey(), open.getValue(), page, served);
-      open = null;
+  /** Closes the open fetch. {@code answer} makes its page from the position that it was for. */
+  List<Served> takeServedBy(Function<Position, FetchedPage> answer) {
+    var served = new ArrayList<Served>(1);
+    if (open == null) {
+      return served;
     }
-    FetchedPage shared = page.withoutHead();
+    FetchedPage page = answer.apply(open.getKey());
+    served.add(new Served(open.getValue(), page));
+    open = null;
     for (int index = 0; index < page.entries().size() && !waiting.isEmpty(); index++) {
       var before = new Position(page.after().epoch(), page.after().offset() + index);
       if (waiting.remove(before) instanceof List<PageWaiter> waiters) {
-        addAll(before, waiters, shared, served);
+        served.add(new Served(waiters, page.forLateReaders(before)));
       }
     }
     return served;
@@ -75,10 +77,5 @@ final class Fetches {
   void dropThoseGone() {
     waiting.values().forEach(waiters -> waiters.removeIf(PageWaiter::isGone));
     waiting.values().removeIf(List::isEmpty);
-  }
-
-  private static void addAll(
-      Position asked, List<PageWaiter> waiters, FetchedPage page, List<Served> served) {
-    waiters.forEach(waiter -> served.add(new Served(asked, waiter, page)));
   }
 }

@@ -18,8 +18,6 @@ public final class HeadRequest implements PageWaiter {
   /** The head, and who said so. */
   public record Reply(Position head, NodeId owner) {}
 
-  static final Position NO_POSITION = new Position(0, Long.MAX_VALUE);
-
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
 
   private final Engine engine;
@@ -39,7 +37,7 @@ public final class HeadRequest implements PageWaiter {
   }
 
   @Override
-  public void onPage(Position asked, FetchedPage page, Delivery delivery) {
+  public void onPage(FetchedPage page, Delivery delivery) {
     timeout.cancel();
     var result = new Reply(new Position(page.after().epoch(), page.head()), page.owner());
     engine.execute(() -> reply.complete(result));

@@ -86,14 +86,19 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   @Override
   public void suspendAll(Reason reason, Context.Callback<Event<Object>> then) throws Exception {
     for (Cursor cursor : cursors()) {
-      onUpdate(new Event.Suspended<>(cursor.topic(), reason), then);
+      if (isRead(cursor) && cursor.onSuspended()) {
+        then.accept(new Event.Suspended<>(cursor.topic(), reason));
+      }
     }
   }
 
   @Override
   public boolean awaitForwarder() {
-    boolean wasUpToDate = cursors().stream().noneMatch(Cursor::isBehindUntold);
-    cursors().forEach(Cursor::onFeedLost);
+    boolean wasUpToDate = true;
+    for (Cursor cursor : cursors()) {
+      wasUpToDate &= !cursor.isBehindUntold();
+      cursor.onFeedLost();
+    }
     return wasUpToDate;
   }
 
@@ -107,11 +112,10 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   }
 
   @Override
-  public void onPage(Position asked, FetchedPage fetched, Delivery delivery) {
+  public void onPage(FetchedPage fetched, Delivery delivery) {
     // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
     FetchedPage page = process.isCongested() ? fetched.withoutMessages() : fetched;
-    // What a reader gets depends on what it asked, so each has its own message.
-    new Delivery(kind.engine).send(process, page, page.weight(), () -> page.open(asked), toMessage);
+    delivery.send(process, page, page.weight(), page::open, toMessage);
   }
 
   @Override
@@ -132,7 +136,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
         tellEvents(cursor, then);
         deliverIfNext(cursor, update, then);
       }
-      case Update.Head<Object> head -> cursor.onHead(head.position());
+      case Update.Head<Object> head -> cursor.onHead(head.position(), head.succession());
       case Update.Delayed<Object> _ -> cursor.onDelayed();
       case Event.Suspended<Object> suspended -> {
         if (cursor.onSuspended()) {
@@ -153,8 +157,13 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
 
   private void fetchForAll() {
     List<Cursor> all = cursors();
-    openFetches = (int) all.stream().filter(Cursor::expectsPage).count();
-    all.forEach(this::fetchFor);
+    openFetches = 0;
+    for (Cursor cursor : all) {
+      openFetches += cursor.expectsPage() ? 1 : 0;
+    }
+    for (Cursor cursor : all) {
+      fetchFor(cursor);
+    }
   }
 
   private void fetchFor(Cursor cursor) {

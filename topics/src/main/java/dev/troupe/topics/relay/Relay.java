@@ -1,5 +1,6 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
@@ -50,9 +51,10 @@ final class Relay extends Upstream {
   private int size;
 
   /** Where the last frame or head whose fan-out has begun stands. */
-  private long epoch;
+  private long epoch = TopicMessage.Attach.NO_EPOCH;
 
   private long offset;
+  private Update.@Nullable Succession succession;
 
   /** Whether some subscriber must be told the next head, even if that has not moved. */
   private boolean headIsOwed = true;
@@ -100,7 +102,7 @@ final class Relay extends Upstream {
   void tellWhereItStands(Subscriber subscriber) {
     var delivery = new Delivery(kind.engine);
     if (isAttached()) {
-      subscriber.onHead(new Update.Head<>(id, new Position(epoch, offset)), delivery);
+      subscriber.onHead(head(), delivery);
     } else if (suspension() instanceof Reason reason) {
       subscriber.onSuspended(new Event.Suspended<>(id, reason), delivery);
     } else {
@@ -167,7 +169,7 @@ final class Relay extends Upstream {
   void onMessage(TopicMessage.ToRelay message) {
     if (isCurrent(message.attachment())) {
       switch (message) {
-        case TopicMessage.Head head -> onHead(head.position());
+        case TopicMessage.Head head -> onHead(head);
         case TopicMessage.Page page -> onPage(page);
         case TopicMessage.Ended ended -> onEnded(ended);
       }
@@ -177,6 +179,11 @@ final class Relay extends Upstream {
   @Override
   boolean hasCrowd() {
     return size >= SLICE;
+  }
+
+  @Override
+  long lastEpoch() {
+    return epoch;
   }
 
   @Override
@@ -208,14 +215,20 @@ final class Relay extends Upstream {
     }
   }
 
-  private void onHead(Position head) {
+  private Update.Head<Object> head() {
+    return new Update.Head<>(id, new Position(epoch, offset), succession);
+  }
+
+  private void onHead(TopicMessage.Head message) {
+    Position head = message.position();
     boolean news = headIsOwed || head.epoch() != epoch || head.offset() != offset;
     onAttached();
     headIsOwed = false;
     epoch = head.epoch();
     offset = head.offset();
-    if (news) {
-      var update = new Update.Head<>(id, head);
+    succession = message.succession();
+    if (news && size > 0) {
+      Update.Head<Object> update = head();
       inSlices(subscriberList(), (subscriber, delivery) -> subscriber.onHead(update, delivery));
     }
     sendFetch();
@@ -223,10 +236,11 @@ final class Relay extends Upstream {
 
   private void onPage(TopicMessage.Page answer) {
     if (fetches != null) {
-      var page = new FetchedPage(kind, id, Objects.requireNonNull(link()).node(), answer);
-      List<Fetches.Served> served = fetches.takeServedBy(page);
-      inSlices(
-          served, (each, delivery) -> each.waiter().onPage(each.asked(), each.page(), delivery));
+      NodeId owner = Objects.requireNonNull(link()).node();
+      for (Fetches.Served served :
+          fetches.takeServedBy(asked -> new FetchedPage(kind, id, owner, asked, answer))) {
+        inSlices(served.waiters(), (waiter, delivery) -> waiter.onPage(served.page(), delivery));
+      }
       sendFetch();
     }
   }
@@ -243,7 +257,7 @@ final class Relay extends Upstream {
   /** The frames that were queued have been handed out. */
   private void resume(long number) {
     if (isCurrent(number)) {
-      Objects.requireNonNull(link()).send(new TopicMessage.Attach(name(), number));
+      Objects.requireNonNull(link()).send(new TopicMessage.Attach(name(), number, epoch));
     }
     paused = false;
   }

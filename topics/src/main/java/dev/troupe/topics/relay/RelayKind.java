@@ -17,6 +17,7 @@ import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Entry;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
+import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicName;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,7 @@ public final class RelayKind {
   /** Asks the owner for its head. */
   public CompletableFuture<HeadRequest.Reply> head(String id) {
     var request = new HeadRequest(engine, new TopicName(name, id));
-    fetch(id, HeadRequest.NO_POSITION, request);
+    fetch(id, TopicMessage.Fetch.HEAD_ONLY, request);
     return request.reply();
   }
 

@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,13 @@ public final class RelayTable {
 
   /** Tells the relays that used this link, on a worker. */
   public void onEnded(Link link) {
-    engine.execute(() -> tellOfEnd(link, 0));
+    engine.execute(() -> tell(relay -> relay.link() == link, relay -> relay.onEnded(link), 0));
+  }
+
+  /** Tells the relays that have lost their owner on that node, on a worker. */
+  public void onOpened(Link link) {
+    engine.execute(
+        () -> tell(relay -> relay.isCutOffFrom(link.node()), relay -> relay.onOpened(link), 0));
   }
 
   public int relayCount() {
@@ -88,15 +96,15 @@ public final class RelayTable {
     return slot >= 0 && slot < all.length ? all[slot] : null;
   }
 
-  private void tellOfEnd(Link link, int from) {
+  private void tell(Predicate<Relay> concerned, Consumer<Relay> step, int from) {
     @Nullable Relay[] all = slots;
     int to = Math.min(all.length, from + SLOTS_A_STEP);
     if (to < all.length) {
-      engine.execute(() -> tellOfEnd(link, to));
+      engine.execute(() -> tell(concerned, step, to));
     }
     for (int slot = from; slot < to; slot++) {
-      if (all[slot] instanceof Relay relay && relay.link() == link) {
-        relay.execute(() -> relay.onEnded(link));
+      if (all[slot] instanceof Relay relay && concerned.test(relay)) {
+        relay.execute(() -> step.accept(relay));
       }
     }
   }

@@ -7,6 +7,8 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +50,20 @@ abstract class Upstream extends Serial {
 
   private @Nullable Alarm suspendLater;
 
+  /** The open request for the owner. */
+  private @Nullable CompletableFuture<Optional<NodeId>> search;
+
+  /** The node whose link has ended under the last attachment. Any thread may read it. */
+  private volatile @Nullable NodeId cutOffFrom;
+
   Upstream(RelayKind kind, String id, int slot) {
     this.kind = kind;
     this.id = id;
     this.slot = slot;
   }
+
+  /** For {@link TopicMessage.Attach#lastEpoch}. */
+  abstract long lastEpoch();
 
   /** Nothing more will come through the last attachment. */
   abstract void onDetached();
@@ -102,7 +113,8 @@ abstract class Upstream extends Serial {
   /** Begins to attach, unless it has begun. */
   final void start() {
     if (phase == Phase.NEW) {
-      beginAttaching();
+      phase = Phase.ATTACHING;
+      suspendAfter(SUSPEND_NEW_AFTER);
       locate(null);
     }
   }
@@ -114,6 +126,7 @@ abstract class Upstream extends Serial {
     phase = Phase.RETIRED;
     link = null;
     cancelSuspension();
+    cancelSearch();
   }
 
   /** The owner has sent its head. */
@@ -121,7 +134,9 @@ abstract class Upstream extends Serial {
     phase = Phase.ATTACHED;
     failures = 0;
     suspension = null;
+    cutOffFrom = null;
     cancelSuspension();
+    cancelSearch();
   }
 
   final void onEnded(TopicMessage.Ended ended) {
@@ -130,7 +145,23 @@ abstract class Upstream extends Serial {
 
   final void onEnded(Link ended) {
     if (link == ended) {
+      cutOffFrom = ended.node();
       detach(Reason.NO_CONNECTION, null);
+    }
+  }
+
+  final boolean isCutOffFrom(NodeId node) {
+    return node.equals(cutOffFrom);
+  }
+
+  /**
+   * A node is within reach again. If it has owned the topic it probably still does, so it is asked
+   * at once. The search goes on, in case it does not.
+   */
+  final void onOpened(Link opened) {
+    if (isCutOffFrom(opened.node())) {
+      cutOffFrom = null;
+      attachTo(opened.node());
     }
   }
 
@@ -152,21 +183,21 @@ abstract class Upstream extends Serial {
     boolean wasAttached = isAttached();
     link = null;
     if (wasAttached) {
-      beginAttaching();
+      phase = Phase.ATTACHING;
       onDetached();
+      if (failure != null) {
+        suspend(failure);
+      } else {
+        suspendAfter(SUSPEND_AFTER);
+      }
       locate(heir);
-    } else {
+    } else if (search == null) {
       after(FIRST_RETRY << failures, () -> locate(heir));
       failures = (byte) Math.min(MOST_DOUBLINGS, failures + 1);
     }
-    if (failure != null && wasAttached) {
-      suspend(failure);
-    }
   }
 
-  private void beginAttaching() {
-    long patience = phase == Phase.NEW ? SUSPEND_NEW_AFTER : SUSPEND_AFTER;
-    phase = Phase.ATTACHING;
+  private void suspendAfter(long patience) {
     suspendLater = after(patience, () -> suspend(Reason.NO_CONNECTION));
   }
 
@@ -186,24 +217,40 @@ abstract class Upstream extends Serial {
   }
 
   private void locate(@Nullable NodeId likely) {
-    var found =
+    if (link != null || search != null) {
+      return;
+    }
+    CompletableFuture<Optional<NodeId>> begun =
         hasCrowd()
             ? kind.names.locateFirst(kind.name, id, likely)
             : kind.names.locate(kind.name, id, likely);
-    var _ =
-        found.whenComplete(
-            (owner, failure) ->
-                execute(() -> attachTo(failure == null ? owner.orElse(null) : null)));
+    search = begun;
+    var _ = begun.thenAccept(owner -> execute(() -> onLocated(begun, owner.orElse(null))));
   }
 
+  private void onLocated(CompletableFuture<?> ended, @Nullable NodeId owner) {
+    if (search == ended) {
+      search = null;
+      attachTo(owner);
+    }
+  }
+
+  private void cancelSearch() {
+    if (search != null) {
+      search.cancel(false);
+      search = null;
+    }
+  }
+
+  /** Unless another attempt is open. If that fails, the search begins again. */
   private void attachTo(@Nullable NodeId owner) {
-    if (isRetired() || kind.engine.isClosed()) {
+    if (link != null || isRetired() || kind.engine.isClosed()) {
       return;
     }
     Link next = owner == null ? null : kind.links.to(owner);
     attachment = kind.table.newAttachment(slot);
     link = next;
-    if (next == null || !next.send(new TopicMessage.Attach(name(), attachment))) {
+    if (next == null || !next.send(new TopicMessage.Attach(name(), attachment, lastEpoch()))) {
       detach(null, null);
       onStillSearching();
     }

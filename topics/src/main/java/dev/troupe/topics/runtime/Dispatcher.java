@@ -63,6 +63,11 @@ record Dispatcher(
   }
 
   @Override
+  public void onOpened(Link link) {
+    relays.onOpened(link);
+  }
+
+  @Override
   public void onEnded(Link link) {
     relays.onEnded(link);
   }

@@ -30,6 +30,9 @@ public interface Link {
     /** {@code reply} is to be called once, on any thread. */
     void onQuestion(Question question, Consumer<Answer> reply);
 
+    /** A link to another node has opened. */
+    void onOpened(Link link);
+
     /** Comes after the link has begun to refuse sends. */
     void onEnded(Link link);
   }

@@ -57,6 +57,7 @@ public final class Links {
           if (isDraining) {
             engine.execute(() -> link.send(new TopicMessage.Draining()));
           }
+          listener.onOpened(link);
           return link;
         });
   }

@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Update;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,14 @@ public sealed interface TopicMessage {
     long attachment();
   }
 
-  /** Asks for {@link Head} and then every frame. It also ends a {@link Pause}. */
-  record Attach(TopicName topic, long attachment) implements ToOwner {}
+  /**
+   * Asks for {@link Head} and then every frame. It also ends a {@link Pause}.
+   *
+   * @param lastEpoch the last that the relay has heard of, or {@link #NO_EPOCH}
+   */
+  record Attach(TopicName topic, long attachment, long lastEpoch) implements ToOwner {
+    public static final long NO_EPOCH = 0;
+  }
 
   /** The relay has more frames queued than it should. The owner leaves out the next ones. */
   record Pause(TopicName topic, long attachment) implements ToOwner {}
@@ -34,9 +41,13 @@ public sealed interface TopicMessage {
   record Detach(TopicName topic, long attachment) implements ToOwner {}
 
   /** Asks for a {@link Page}. A relay has one of these open at most. */
-  record Fetch(TopicName topic, long attachment, Position after) implements ToOwner {}
+  record Fetch(TopicName topic, long attachment, Position after) implements ToOwner {
+    /** No topic has this position. The page that follows it has the head, and no messages. */
+    public static final Position HEAD_ONLY = new Position(Attach.NO_EPOCH, Long.MAX_VALUE);
+  }
 
-  record Head(long attachment, Position position) implements ToRelay {}
+  record Head(long attachment, Position position, Update.@Nullable Succession succession)
+      implements ToRelay {}
 
   /** Messages that follow {@code after}, and the offset of the owner's newest. */
   record Page(long attachment, Position after, long head, List<Bytes> messages)

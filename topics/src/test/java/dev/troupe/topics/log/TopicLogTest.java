@@ -34,11 +34,11 @@ class TopicLogTest {
   }
 
   @Test
-  void aPositionOfAnotherEpochOrBeyondTheHeadGetsNoMessages() {
+  void aPositionOfAnotherEpochOrBeyondTheHeadIsReadFromTheFloor() {
     append(log, 3, 10);
 
-    assertThat(log.readAfter(new Position(8, 1))).isEqualTo(new TopicLog.Slice(0, List.of()));
-    assertThat(log.readAfter(at(4))).isEqualTo(new TopicLog.Slice(0, List.of()));
+    assertThat(log.readAfter(new Position(8, 1))).isEqualTo(log.readAfter(START));
+    assertThat(log.readAfter(at(4))).isEqualTo(log.readAfter(START));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Update.Succession;
 import org.junit.jupiter.api.Test;
 
 class CursorTest {
@@ -15,7 +16,7 @@ class CursorTest {
     Cursor cursor = liveWithoutAFeed();
 
     assertThat(cursor.suspendIfBehind()).isTrue();
-    cursor.onHead(HEAD);
+    cursor.onHead(HEAD, null);
 
     assertThat(cursor.<String>nextEvent()).isEqualTo(new Event.Live<String>("news", HEAD));
   }
@@ -24,15 +25,48 @@ class CursorTest {
   void aForwarderThatIsReplacedInTimeShowsNothing() {
     Cursor cursor = liveWithoutAFeed();
 
-    cursor.onHead(HEAD);
+    cursor.onHead(HEAD, null);
 
     assertThat(cursor.suspendIfBehind()).isFalse();
     assertThat(cursor.<String>nextEvent()).isNull();
   }
 
+  @Test
+  void wordThatItsEpochHasEndedIsAGapAndNeedsNoFetch() {
+    Cursor cursor = liveWithoutAFeed();
+    var start = new Position(8, 20);
+
+    cursor.onHead(start, new Succession(HEAD.epoch(), start.offset()));
+
+    assertThat(cursor.<String>nextEvent())
+        .isEqualTo(new Event.Gap<String>("news", start, Event.Cause.NEW_EPOCH));
+    assertThat(cursor.<String>nextEvent()).isEqualTo(new Event.Live<String>("news", start));
+    assertThat(cursor.beginFetch()).isNull();
+  }
+
+  @Test
+  void aFeedThatIsAnEpochBehindTakesNobodyBack() {
+    Cursor cursor = liveWithoutAFeed();
+
+    cursor.onHead(new Position(6, 20), new Succession(5, 20));
+
+    assertThat(cursor.<String>nextEvent()).isNull();
+    assertThat(cursor.beginFetch()).isEqualTo(HEAD);
+  }
+
+  @Test
+  void aPositionThatAClientMayHaveMadeUpIsLeftToTheOwner() {
+    var cursor = new Cursor("news", From.after(HEAD).notBefore(new Position(9, 0)));
+
+    cursor.onHead(new Position(8, 20), new Succession(HEAD.epoch(), 0));
+
+    assertThat(cursor.<String>nextEvent()).isNull();
+    assertThat(cursor.beginFetch()).isEqualTo(HEAD);
+  }
+
   private static Cursor liveWithoutAFeed() {
     var cursor = new Cursor("news", From.now());
-    cursor.onHead(HEAD);
+    cursor.onHead(HEAD, null);
     assertThat(cursor.<String>nextEvent()).isInstanceOf(Event.Live.class);
     cursor.onFeedLost();
     return cursor;
