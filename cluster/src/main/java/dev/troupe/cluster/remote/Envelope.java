@@ -6,16 +6,18 @@ import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.Rank;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * One thread's room for making frames.
  *
- * <p>A frame is the length of a value (4 bytes) and the value. If that is all, the value is a
- * {@link Control}. Otherwise it is a message, and varints follow: the number of the process that
- * sent it, or 0, and those of its receivers. They come last so that a fan-out keeps the message in
- * place and rewrites only the addresses for each node.
+ * <p>A frame is a header of 4 bytes and a value. The header has the sender's {@link Rank} in its
+ * top 5 bits, and the value's length in the rest. If that is all, the value is a {@link Control}.
+ * Otherwise it is a message, and varints follow: the number of the process that sent it, or 0, and
+ * those of its receivers. They come last so that a fan-out keeps the message in place and rewrites
+ * only the addresses for each node.
  */
 final class Envelope {
   private static final ThreadLocal<Envelope> OF_THREAD = ThreadLocal.withInitial(Envelope::new);
@@ -23,11 +25,21 @@ final class Envelope {
   /** Keeps the addresses within the room that a frame has beside the largest message. */
   private static final int MAX_RECEIVERS = 100_000;
 
+  private static final int LENGTH_BITS = Integer.SIZE - Rank.BITS;
+
   private final Output out = new Output();
   private final long[] smallOrder = new long[128];
 
   static Envelope ofThread() {
     return OF_THREAD.get();
+  }
+
+  static int rankIn(int header) {
+    return header >>> LENGTH_BITS;
+  }
+
+  static int lengthIn(int header) {
+    return header & ((1 << LENGTH_BITS) - 1);
   }
 
   /** The number of the running process, or 0. */
@@ -99,7 +111,7 @@ final class Envelope {
       out.clear();
       throw refused;
     }
-    out.overwriteInt(0, out.size() - Integer.BYTES);
+    out.overwriteInt(0, Rank.current() << LENGTH_BITS | (out.size() - Integer.BYTES));
   }
 
   private static RemotePid<?> remote(AnyPid<?> pid) {

@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.schedule.Rank;
 import org.jspecify.annotations.Nullable;
 
 /** What waits in {@link HeldFrames}. The fields that change are guarded by its lock. */
@@ -77,6 +78,9 @@ abstract sealed class HeldFrame {
     private static final byte[] NOTHING = {};
 
     final long[] receivers;
+
+    /** The sender's, which the network's thread has while it reads the frame. */
+    final int rank = Rank.current();
 
     /** If it is a reply, the number of the call. It keeps its place among the caller's messages. */
     private final long call;

@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.remote.HeldFrame.Message;
 import dev.troupe.cluster.remote.HeldFrame.Signal;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.schedule.Rank;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -206,6 +207,7 @@ final class HeldFrames {
     if (message.receivers.length > 1
         && message.decoded instanceof Decoded(Object content, int weight)
         && content != null) {
+      int outer = Rank.exchange(message.rank);
       var fanOut = new FanOut<>(peers.engine, content, weight);
       for (long receiver : message.receivers) {
         if (queues.get(receiver) instanceof Deque<HeldFrame> queue && queue.peek() == message) {
@@ -214,6 +216,7 @@ final class HeldFrames {
         }
       }
       fanOut.finish();
+      Rank.exchange(outer);
     }
     for (long receiver : message.receivers) {
       advance(receiver);
@@ -237,7 +240,9 @@ final class HeldFrames {
         case Message message
             when message.decoded instanceof Decoded(Object content, int weight)
                 && content != null ->
-            peers.local(message.addressee(receiver)).deliver(content, weight);
+            Rank.run(
+                message.rank,
+                () -> peers.local(message.addressee(receiver)).deliver(content, weight));
         case Message unreadable ->
             owner.signalLossAtBothEnds(unreadable.addressee(receiver), unreadable.sender);
       }

@@ -25,7 +25,7 @@ final class Peer {
   /** Differs between the peers of one node. */
   final int index;
 
-  final SignalPacer pacer;
+  final PendingSignals signals;
 
   /** Watches that found no session and are firing now. The next session must not overtake them. */
   final AtomicInteger refusals = new AtomicInteger();
@@ -39,7 +39,7 @@ final class Peer {
   Peer(Peers peers, int index) {
     this.peers = peers;
     this.index = index;
-    this.pacer = new SignalPacer(peers.engine);
+    this.signals = new PendingSignals(peers.engine);
   }
 
   /** The open session with this incarnation, if there is one. */
@@ -81,7 +81,7 @@ final class Peer {
     if (session instanceof Session ending) {
       ending.finishEnding();
     }
-    pacer.finish();
+    signals.finish();
     Session opened = new Session(this, stream);
     synchronized (this) {
       session = opened;

@@ -11,10 +11,12 @@ import dev.troupe.cluster.stream.Stream;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.MailboxRoom;
+import dev.troupe.process.schedule.Rank;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -81,9 +83,17 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   @Override
   public void onFrame(byte[] bytes, int offset, int length) {
-    int valueLength = addresses.wrap(bytes, offset, length).readInt();
+    int header = addresses.wrap(bytes, offset, length).readInt();
+    int outer = Rank.exchange(Envelope.rankIn(header));
+    try {
+      onValue(bytes, offset + Integer.BYTES, Envelope.lengthIn(header));
+    } finally {
+      Rank.exchange(outer);
+    }
+  }
+
+  private void onValue(byte[] bytes, int start, int valueLength) {
     addresses.skip(valueLength);
-    int start = offset + Integer.BYTES;
     value.wrap(bytes, start, valueLength);
     if (addresses.remaining() == 0) {
       onControlInOrder(peers.codec.decode(value, Control.class));
@@ -118,8 +128,9 @@ final class Session implements Receiver, HeldFrames.Owner {
       return; // It has taken no link or monitor, and nobody has been told of it.
     }
     Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
-    peer.pacer.run(
-        List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator()));
+    var all =
+        List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator());
+    WorkClass.SIGNAL.run(() -> peer.signals.add(all));
   }
 
   @Override
@@ -178,7 +189,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       onControl(control);
       return;
     }
-    Runnable step = () -> onControl(control);
+    Runnable step = WorkClass.inherit(() -> onControl(control));
     switch (control) {
       case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
       case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
@@ -239,7 +250,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     synchronized (peer) {
       signals = watched.onDown(remote(number), reason);
     }
-    peer.pacer.run(List.of(signals.iterator()));
+    peer.signals.add(List.of(signals.iterator()));
   }
 
   @Override

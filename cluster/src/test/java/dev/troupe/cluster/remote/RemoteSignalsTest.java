@@ -9,6 +9,7 @@ import dev.troupe.cluster.NodeEvent;
 import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
@@ -159,25 +160,39 @@ class RemoteSignalsTest extends TwoNodes {
   }
 
   @Test
-  void aMassDeathIsSignalledInSlicesWithinHalfASecond() {
+  void aMassDeathIsSignalledInSlicesThatWaitForNoClock() {
     monitorBobFromAnn(20_000);
+    a.scheduler.hold();
     b.engine.kill(bob.pid);
     int atOnce = arrivals(ann).size();
     assertThat(atOnce).isBetween(1, 2_000);
-    network.advance(Duration.ofMillis(500));
+    a.scheduler.release();
     assertThat(arrivals(ann)).hasSize(20_000 - atOnce).containsOnly(bob.down(KILLED));
   }
 
   @Test
   void theNextStreamWaitsForTheLastSignalOfAMassDeath() {
     monitorBobFromAnn(20_000);
+    a.scheduler.hold();
     wire.cut();
+    ann.run(_ -> {}); // Live mail wakes her, and she first takes the signals that were made.
     int atOnce = arrivals(ann).size();
     assertThat(atOnce).isBetween(1, 2_000);
     reconnect();
     bob.see(ann).send("later");
-    network.advance(Duration.ofMillis(500));
     assertThat(arrivals(ann)).hasSize(20_000 - atOnce + 1).endsWith("later");
+    a.scheduler.release();
+    assertThat(arrivals(ann)).isEmpty();
+  }
+
+  @Test
+  void aMessageKeepsItsClassOnAnotherNode() {
+    Pid<Object> teller = b.engine.spawn((_, _) -> bob.see(ann).send(WorkClass.current().name()));
+    for (Object message : List.of("small", "decoded by a worker".repeat(10_000))) {
+      WorkClass.RECOVERY.run(() -> a.see(teller).send(message));
+      a.see(teller).send(message);
+      assertThat(arrivals(ann)).containsExactly("RECOVERY", "LIVE");
+    }
   }
 
   private void monitorBobFromAnn(int times) {

@@ -10,6 +10,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
+import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.time.ManualClock;
 import java.util.Collection;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A real engine in virtual time, on a {@link FakeNetwork}. */
 final class TestNode implements Streams {
   final ManualClock clock = new ManualClock();
+  final HoldingScheduler scheduler;
   final Engine engine;
   final RemoteProcesses cluster;
 
@@ -27,7 +29,8 @@ final class TestNode implements Streams {
 
   TestNode(NodeId id) {
     self = new Member(id, new Address(id.name(), 1), "zone");
-    engine = Engine.start(EngineSettings.of(id).withWorkers(2), clock);
+    scheduler = new HoldingScheduler(new Scheduler("troupe-" + id.name(), 2));
+    engine = Engine.start(EngineSettings.of(id), clock, scheduler);
     cluster = new RemoteProcesses(engine, this, () -> null);
   }
 

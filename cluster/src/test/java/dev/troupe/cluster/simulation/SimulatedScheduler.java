@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation;
 
+import dev.troupe.process.schedule.Priority;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskScheduler;
 import dev.troupe.process.schedule.TaskThread;
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the tasks of one node's engine. Each starts after a delay of its own, drawn from the seed,
  * so tasks overtake each other as they may on many cores. A task takes no time unless it blocks.
+ * One that is not live always waits, and recovery now and then for long.
  */
 final class SimulatedScheduler implements TaskScheduler {
   private static final int LATE_ONE_IN = 50;
   private static final Duration SOON = Duration.ofNanos(10_000);
   private static final Duration LATE = Duration.ofMillis(20);
+  private static final Duration BEHIND_A_CROWD = Duration.ofMillis(300);
 
   private final Simulation simulation;
   private final SimulatedNode node;
@@ -33,18 +36,19 @@ final class SimulatedScheduler implements TaskScheduler {
 
   @Override
   public void submit(Task task) {
-    if (simulation.random().nextInt(LATE_ONE_IN) == 0) {
-      submitBehind(task);
-    } else {
-      queued++;
-      soon(() -> start(task));
-    }
+    submit(task, Priority.LIVE);
   }
 
   @Override
-  public void submitBehind(Task task) {
+  public void submit(Task task, Priority priority) {
+    boolean isUnlucky = simulation.random().nextInt(LATE_ONE_IN) == 0;
     queued++;
-    simulation.timeline.after(simulation.between(SOON, LATE), () -> soon(() -> start(task)));
+    if (priority == Priority.LIVE && !isUnlucky) {
+      soon(() -> start(task));
+    } else {
+      Duration longest = priority == Priority.RECOVERY && isUnlucky ? BEHIND_A_CROWD : LATE;
+      simulation.timeline.after(simulation.between(SOON, longest), () -> soon(() -> start(task)));
+    }
   }
 
   /** Either answer must be safe, and they lead to different paths through a mailbox. */

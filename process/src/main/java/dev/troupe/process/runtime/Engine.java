@@ -12,6 +12,9 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Undelivered;
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.TaskScheduler;
 import dev.troupe.process.schedule.TaskThread;
@@ -46,7 +49,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final ProcessTable table;
   final Reports reports;
   final MailboxBudget budget;
-  final Burials burials = new Burials(this);
 
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
@@ -279,13 +281,35 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     Turn.ofCaller().await(wait, Patience.of(this, nanos));
   }
 
-  /** Runs {@code task} on a worker, outside any process; or at once, if the workers have ended. */
+  /**
+   * Runs {@code task} on a worker, outside any process; or at once, if the workers have ended. It
+   * gives way to nobody, but what it sends has the caller's {@link WorkClass}.
+   */
   @Override
   public void execute(Runnable task) {
+    execute(task, Rank.current(), Priority.LIVE);
+  }
+
+  /**
+   * The same for a task that waits, and sends, in the given class. A mass of work should do a brief
+   * slice and then queue its next in this way. That one runs behind the turns that the slice has
+   * caused, so the work goes as fast as it is finished.
+   */
+  public void execute(WorkClass workClass, Runnable task) {
+    int rank = workClass.call(Rank::current);
+    execute(task, rank, Rank.priority(rank));
+  }
+
+  private void execute(Runnable task, int rank, Priority priority) {
     if (scheduler.isClosed()) {
       task.run();
     } else {
-      scheduler.submit(_ -> task.run());
+      scheduler.submit(
+          worker -> {
+            worker.setRank(rank);
+            task.run();
+          },
+          priority);
     }
   }
 

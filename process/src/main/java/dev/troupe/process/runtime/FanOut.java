@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.schedule.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -47,7 +48,7 @@ public final class FanOut<M> {
   public void to(AnyPid<M> receiver) {
     if (!(receiver instanceof Mailbox<M> mailbox) || mailbox.engine != engine) {
       receiver.deliver(message, bytes);
-    } else if (++count > WOKEN_AT_ONCE) {
+    } else if (++count > WOKEN_AT_ONCE && shared.isLive()) {
       letDoze(mailbox);
     } else if (!mailbox.handOver(shared)) {
       mailbox.deliver(message, bytes);
@@ -59,7 +60,7 @@ public final class FanOut<M> {
     List<Mailbox<?>> batch = dozing;
     if (batch != null) {
       dozing = null;
-      engine.scheduler.submitBehind(_ -> batch.forEach(Mailbox::wakeFromList));
+      engine.scheduler.submit(_ -> batch.forEach(Mailbox::wakeFromFanOut), Priority.FAN_OUT);
     }
   }
 
@@ -67,7 +68,7 @@ public final class FanOut<M> {
     if (dozing == null) {
       dozing = new ArrayList<>(BATCH);
     }
-    if (mailbox.deliverQuietly(message, bytes) && dozing.add(mailbox) && dozing.size() == BATCH) {
+    if (mailbox.deliverQuietly(shared.copy()) && dozing.add(mailbox) && dozing.size() == BATCH) {
       finish();
     }
   }

@@ -2,6 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.Down;
 import dev.troupe.process.Signal;
+import dev.troupe.process.schedule.Rank;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a mailbox: a message, or a notice from the runtime, which weighs nothing. */
@@ -11,26 +12,37 @@ final class Letter {
 
   final Object content;
   final int bytes;
+
+  /** The {@link Rank} that its handler runs with. */
+  final byte rank;
+
   @Nullable Letter next;
 
-  private Letter(Object content, int bytes) {
+  private Letter(Object content, int bytes, int rank) {
+    this.rank = (byte) rank;
     this.content = content;
     this.bytes = bytes;
   }
 
   static Letter message(Object message, int bytes) {
-    return new Letter(
-        message, Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES);
+    int weight = Math.min(bytes, Integer.MAX_VALUE - OVERHEAD_BYTES) + OVERHEAD_BYTES;
+    return new Letter(message, weight, Rank.next());
   }
 
   /** A {@link dev.troupe.process.Signal}, a {@link ProcessTimer} or an {@link Errand}. */
   static Letter notice(Object notice) {
-    return new Letter(notice, 0);
+    int rank =
+        switch (notice) {
+          case Signal _ -> Rank.ofSignal();
+          case ProcessTimer _ -> Rank.LIVE;
+          default -> Rank.next();
+        };
+    return new Letter(notice, 0, rank);
   }
 
   /** The same, in no mailbox. */
   Letter copy() {
-    return new Letter(content, bytes);
+    return new Letter(content, bytes, rank);
   }
 
   /** Whether this is the signal of a monitor, or the tick of a timer, that has been cancelled. */
@@ -52,6 +64,10 @@ final class Letter {
   @Nullable Signal signal() {
     Object notice = content instanceof CountedNotice counted ? counted.notice() : content;
     return (notice != content || !isMessage()) && notice instanceof Signal signal ? signal : null;
+  }
+
+  boolean isLive() {
+    return rank == Rank.LIVE;
   }
 
   /** Whether it counts against the bounds: a message, or a {@link CountedNotice}. */

@@ -3,6 +3,8 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Reason;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.Priority;
+import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.Task;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * replaces null schedules it, and only the process itself puts null back. Senders push onto the
  * inbox; the process takes all of it at once and reverses it into {@code oldest}. A letter for an
  * idle process goes by {@link Handover} instead.
+ *
+ * <p>A process without live mail <em>dozes</em>: it is not idle, but in no run queue. It is listed
+ * for a {@link DeferredTurn}, and more urgent mail lists it again or wakes it at once. Whoever
+ * clears {@code dozing} has the right to the next turn.
  */
 abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final Letter CLOSED = Letter.notice("closed");
@@ -31,7 +37,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   private static final VarHandle DOZING =
       Fields.handle(MethodHandles.lookup(), "dozing", boolean.class);
   private static final VarHandle LISTED =
-      Fields.handle(MethodHandles.lookup(), "listed", boolean.class);
+      Fields.handle(MethodHandles.lookup(), "listed", byte.class);
 
   private static final int BYTES_BITS = 36;
   private static final long ONE_MESSAGE = 1L << BYTES_BITS;
@@ -40,6 +46,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   /** A short run queue full of these is a few megabytes that the node's budget does not see. */
   private static final int HEAVIEST_HANDOVER = 16 << 10;
+
+  /** A mailbox with more than this waits for nobody, since it would only come to overflow. */
+  private static final int MOST_DEFERRED_LETTERS = 256;
+
+  private static final int MOST_DEFERRED_BYTES = 1 << 20;
 
   private final MailboxLimit limit;
 
@@ -55,8 +66,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   /** It has mail and is in no run queue yet. Whoever clears this schedules it. */
   private volatile boolean dozing;
 
-  /** Somebody will {@link #wakeFromList} it. One is enough, which bounds all such lists. */
-  private volatile boolean listed;
+  /** A bit for each {@link Priority} that has it on its list. Once is enough, which bounds them. */
+  private volatile byte listed;
 
   private @Nullable Letter oldest;
 
@@ -86,36 +97,102 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     }
   }
 
-  /** Delivers without waking. Returns true if the caller must see to {@link #wakeFromList}. */
-  final boolean deliverQuietly(M message, int bytes) {
-    Letter letter = Letter.message(message, bytes);
-    if (!charge(letter) || !push(letter)) {
-      return false;
+  /** Queues the first turn, in the class of the calling thread. */
+  final void scheduleStart() {
+    int rank = Rank.next();
+    if (rank == Rank.LIVE) {
+      engine.scheduler.submit(this);
+    } else {
+      dozing = true;
+      wake(Rank.priority(rank), rank);
+      wake(urgency(), rank); // Through its name, it may have mail already.
     }
-    dozing = true; // First, since a list that is being woken does the two the other way.
-    return LISTED.compareAndSet(this, false, true);
+  }
+
+  /** Delivers without waking. Returns true if the caller must see to {@link #wakeFromFanOut}. */
+  final boolean deliverQuietly(Letter letter) {
+    if (charge(letter) && push(letter)) {
+      dozing = true; // First, since a list that is being woken does the two the other way.
+    }
+    return dozing && list(Priority.FAN_OUT);
   }
 
   /** Schedules the process, unless other mail has done so since it was listed. */
-  final void wakeFromList() {
-    listed = false;
-    rouse();
-  }
-
-  private void rouse() {
-    if (dozing && DOZING.compareAndSet(this, true, false)) {
+  final void wakeFromFanOut() {
+    if (takeFromList(Priority.FAN_OUT)) {
       engine.scheduler.submit(this);
     }
   }
 
+  /** Returns true if the process still dozed. The caller must then give it a turn. */
+  final boolean takeFromList(Priority priority) {
+    var _ = (byte) LISTED.getAndBitwiseAnd(this, (byte) ~bit(priority));
+    return endDoze();
+  }
+
+  private boolean list(Priority priority) {
+    byte bit = bit(priority);
+    return (listed & bit) == 0 && ((byte) LISTED.getAndBitwiseOr(this, bit) & bit) == 0;
+  }
+
+  private static byte bit(Priority priority) {
+    return (byte) (1 << priority.ordinal());
+  }
+
+  private boolean endDoze() {
+    return dozing && DOZING.compareAndSet(this, true, false);
+  }
+
+  /** Sees to it that the process, if it dozes, gets a turn of this priority or an earlier one. */
+  private void wake(Priority priority, int startRank) {
+    if (priority == Priority.LIVE) {
+      if (endDoze()) {
+        engine.scheduler.submit(this);
+      }
+    } else if (dozing && list(priority)) {
+      engine.scheduler.submit(new DeferredTurn(this, priority, startRank), priority);
+    }
+  }
+
+  /** For whoever has the right to schedule it. Senders that come later find that it dozes. */
+  private void doze() {
+    dozing = true;
+    wake(urgency(), Rank.LIVE);
+  }
+
   /**
-   * Wakes the process with this letter, if it is idle and the letter too light, or too soon taken,
-   * to matter to any bound. The letter is neither charged nor changed, so many receivers can share
-   * it.
+   * The priority of the most urgent letter. If the process is woken meanwhile the answer may be
+   * wrong, but then nothing depends on it.
+   */
+  private Priority urgency() {
+    Priority older = urgencyFrom(oldest);
+    Priority newer = urgencyFrom(inbox instanceof Letter newest ? newest : null);
+    return isTooFullToWait() ? Priority.LIVE : older.compareTo(newer) < 0 ? older : newer;
+  }
+
+  private static Priority urgencyFrom(@Nullable Letter first) {
+    int lowest = Rank.RECOVERY;
+    int count = 0;
+    for (Letter letter = first; letter != null && lowest != Rank.LIVE; letter = letter.next) {
+      lowest = ++count > MOST_DEFERRED_LETTERS ? Rank.LIVE : Math.min(lowest, letter.rank);
+    }
+    return Rank.priority(lowest);
+  }
+
+  private boolean isTooFullToWait() {
+    return backlog() > Math.min(MOST_DEFERRED_LETTERS, limit.messages() / 4)
+        || backlogBytes() > Math.min(MOST_DEFERRED_BYTES, limit.bytes() / 4);
+  }
+
+  /**
+   * Wakes the process with this letter, if it is idle and the letter live and too light, or too
+   * soon taken, to matter to any bound. The letter is neither charged nor changed, so many
+   * receivers can share it.
    */
   final boolean handOver(Letter letter) {
     boolean taken =
         inbox == null
+            && letter.isLive()
             && (MailboxBudget.ignores(letter.bytes)
                 || (letter.bytes <= HEAVIEST_HANDOVER && engine.scheduler.runsNextTaskSoon()))
             && letter.bytes <= limit.bytes() / 2
@@ -211,9 +288,18 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   private void pushAndWake(Letter letter) {
     if (push(letter)) {
+      schedule(letter);
+    } else if (dozing) {
+      wake(isTooFullToWait() ? Priority.LIVE : Rank.priority(letter.rank), Rank.LIVE);
+    }
+  }
+
+  /** For whoever has the right to schedule it, and knows of this letter among its mail. */
+  private void schedule(@Nullable Letter known) {
+    if (known == null || known.isLive()) {
       engine.scheduler.submit(this);
     } else {
-      rouse();
+      doze();
     }
   }
 
@@ -315,7 +401,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     if (inbox == CLOSED) {
       oldest = null;
     } else if (oldest != null || !INBOX.compareAndSet(this, this, null)) {
-      engine.scheduler.submit(this);
+      schedule(oldest != null ? oldest : inbox instanceof Letter newest ? newest : null);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.troupe.process.KilledError;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.schedule.TaskThread;
@@ -246,7 +247,8 @@ abstract class Mortal<M> extends Mailbox<M> {
       return;
     }
     if (reason == Reason.NAME_LOST) {
-      engine.burials.add(() -> buryWhenStill(reason));
+      // These die in a crowd, as when a partition takes half of a node's names.
+      engine.execute(WorkClass.SIGNAL, () -> buryWhenStill(reason));
     } else {
       engine.execute(() -> buryWhenStill(reason));
     }

@@ -9,6 +9,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import java.util.List;
 import java.util.stream.Stream;
@@ -65,7 +66,7 @@ final class Process<M> extends Mortal<M> {
     Turn mine = Turn.of(worker);
     mine.process = this;
     beginTurnOn(worker);
-    Reason end = takeTurn(mine, new ProcessContext<>(this), first);
+    Reason end = takeTurn(worker, mine, new ProcessContext<>(this), first);
     endTurn();
     mine.process = null;
     mine.handling = null;
@@ -146,6 +147,7 @@ final class Process<M> extends Mortal<M> {
 
   /** A blocking receive has taken this letter. */
   void onReceived(Letter letter) {
+    Rank.exchange(letter.rank);
     onActivity();
     if (agenda instanceof Agenda held) {
       held.onHandled(letter);
@@ -222,7 +224,8 @@ final class Process<M> extends Mortal<M> {
   }
 
   /** Returns the reason if the process is to end. */
-  private @Nullable Reason takeTurn(Turn mine, ProcessContext<M> self, @Nullable Letter first) {
+  private @Nullable Reason takeTurn(
+      TaskThread worker, Turn mine, ProcessContext<M> self, @Nullable Letter first) {
     Reason end;
     try {
       if (!started && mayAct()) {
@@ -239,6 +242,7 @@ final class Process<M> extends Mortal<M> {
           continue;
         }
         mine.handling = letter;
+        worker.setRank(letter.rank);
         handle(letter, self);
         if (agenda instanceof Agenda held) {
           held.afterHandler(letter);

@@ -104,7 +104,7 @@ record Spawning<T>(
         process.report(
             new Startup(process, monitor, failure -> onStarted.accept(process, failure)));
       }
-      engine.scheduler.submit(process);
+      process.scheduleStart();
     } finally {
       turn.leave();
     }

@@ -4,6 +4,7 @@ import dev.troupe.process.KilledError;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Fields;
+import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.TaskThread;
 import dev.troupe.process.schedule.Wait;
 import java.lang.invoke.MethodHandles;
@@ -276,6 +277,8 @@ final class Turn {
       patience.await(wait);
     }
     waitingAt = null;
+    // A wait counts as a hop, or a script that was spawned for recovery would never be live.
+    Rank.exchange(Rank.next());
     self.requireAlive();
   }
 

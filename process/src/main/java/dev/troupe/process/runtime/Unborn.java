@@ -29,7 +29,7 @@ public final class Unborn<M> {
     var started = new CompletableFuture<Pid<M>>();
     process.report(
         new Startup(process, null, failure -> Spawning.complete(started, process, failure)));
-    process.engine.scheduler.submit(process);
+    process.scheduleStart();
     return started;
   }
 

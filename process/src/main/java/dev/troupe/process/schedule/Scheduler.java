@@ -22,8 +22,10 @@ public final class Scheduler implements TaskScheduler {
 
   final Arrivals arrivals = new Arrivals();
 
-  /** Tasks that give way to all others. There are fewer than processes, as in a run queue. */
-  final Queue<Task> behind = new ConcurrentLinkedQueue<>();
+  /** The rest of large fan-outs, a batch to a task. There are fewer than processes. */
+  final Queue<Task> fanOuts = new ConcurrentLinkedQueue<>();
+
+  final DeferredTasks deferred;
 
   /** Whether some worker has been in one task for a whole tick, with others waiting behind it. */
   volatile boolean heldUp;
@@ -49,6 +51,7 @@ public final class Scheduler implements TaskScheduler {
   /** Starts {@code workers} workers, whose threads are called {@code name}. */
   public Scheduler(String name, int workers) {
     seats = new AtomicReferenceArray<>(workers);
+    deferred = new DeferredTasks(workers);
     slowTasks = new SlowTasks(this, workers);
     threads =
         Thread.ofVirtual()
@@ -78,13 +81,23 @@ public final class Scheduler implements TaskScheduler {
     }
   }
 
-  /**
-   * Queues a task for a worker that has nothing else to do. If there is none, it is slow to run.
-   */
   @Override
-  public void submitBehind(Task task) {
-    behind.add(task);
-    wakeOne();
+  public void submit(Task task, Priority priority) {
+    switch (priority) {
+      case LIVE -> submit(task);
+      case FAN_OUT -> {
+        fanOuts.add(task);
+        wakeOne();
+      }
+      case SIGNAL -> {
+        deferred.addSignal(task);
+        wakeForDeferred();
+      }
+      case RECOVERY -> {
+        deferred.addRecovery(task);
+        wakeForDeferred();
+      }
+    }
   }
 
   @Override
@@ -151,14 +164,28 @@ public final class Scheduler implements TaskScheduler {
     failure = cause;
   }
 
-  boolean hasUnclaimedTasks() {
-    return !arrivals.isEmpty() || !behind.isEmpty();
+  private boolean hasUnclaimedTasks() {
+    return hasUnclaimedLiveTasks() || !deferred.isEmpty();
+  }
+
+  boolean hasUnclaimedLiveTasks() {
+    return !arrivals.isEmpty() || !fanOuts.isEmpty();
   }
 
   void submitFromOutside(Task task) {
     arrivals.add(task);
     if (awake.get() == 0) {
       wakeOne();
+    } else if (!deferred.isEmpty()) {
+      seats.get(0).wake(); // Those that are awake may all be busy with deferred tasks.
+    }
+  }
+
+  void wakeForDeferred() {
+    for (int seat = deferred.firstSeat(); seat < seats.length(); seat++) {
+      if (seats.get(seat).wake()) {
+        return;
+      }
     }
   }
 

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Every task that is submitted runs once. Nothing is promised of their order.
  */
 public interface TaskScheduler extends AutoCloseable {
-  /** Queues a task, from any thread. */
+  /** Queues a live task, from any thread. */
   void submit(Task task);
 
-  /** Queues a task that gives way to all others. */
-  void submitBehind(Task task);
+  /** Queues a task that gives way to those of a higher priority, though never for good. */
+  void submit(Task task, Priority priority);
 
   /** Whether a task that the calling thread submitted now would have few others ahead of it. */
   boolean runsNextTaskSoon();

@@ -14,6 +14,7 @@ public abstract class TaskThread {
   private static final ThreadLocal<@Nullable TaskThread> CURRENT = new ThreadLocal<>();
 
   private @Nullable Object local;
+  private int rank;
 
   /** For a {@link TaskScheduler}. */
   protected TaskThread() {}
@@ -36,6 +37,16 @@ public abstract class TaskThread {
   /** Keeps a value with this thread. */
   public final void setLocal(Object value) {
     local = value;
+  }
+
+  /** The {@link Rank} of what it is doing. Each task begins as live. */
+  public final int rank() {
+    return rank;
+  }
+
+  /** For the thread itself. */
+  public final void setRank(int rank) {
+    this.rank = rank;
   }
 
   /** Whether this is the calling thread. */

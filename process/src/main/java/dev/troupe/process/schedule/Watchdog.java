@@ -94,8 +94,11 @@ final class Watchdog {
       if (heldUp != scheduler.heldUp) {
         scheduler.heldUp = heldUp;
       }
-      if (scheduler.hasUnclaimedTasks()) {
+      if (scheduler.hasUnclaimedLiveTasks()) {
         scheduler.wakeOne();
+      }
+      if (!scheduler.deferred.isEmpty()) {
+        scheduler.wakeForDeferred();
       }
       if (scheduler.unaccounted() > 0) {
         scheduler.slowTasks.startMore();

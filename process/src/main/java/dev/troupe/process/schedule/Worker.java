@@ -28,6 +28,7 @@ public final class Worker extends TaskThread {
   private static final int ARRIVALS_WHEN_BUSY = 2;
   private static final int ARRIVALS_WHEN_FREE = 12;
   private static final int TASKS_BETWEEN_COMPARISONS = 128;
+  private static final int TASKS_BETWEEN_SHARES = 4;
   private static final long SLOW_NANOS = 1_000_000;
 
   final Scheduler scheduler;
@@ -35,6 +36,7 @@ public final class Worker extends TaskThread {
   final RunQueue queue;
 
   private final Thread thread;
+  private final Share share = new Share();
 
   /** Odd inside a task and even between tasks, until it becomes {@link #DETACHED}. */
   private volatile long step;
@@ -42,6 +44,11 @@ public final class Worker extends TaskThread {
   private volatile boolean asleep;
   private @Nullable Task task;
   private int number;
+
+  /** Whether the last task was a deferred one, and when that was taken. */
+  private boolean tookDeferred;
+
+  private long tookDeferredAt;
 
   /** The first worker of a seat. */
   Worker(Scheduler scheduler, int seat) {
@@ -273,6 +280,7 @@ public final class Worker extends TaskThread {
   private void run(Task next) {
     BusyCarriers.onTaskChange(next);
     try {
+      setRank(Rank.LIVE);
       next.run(this);
     } catch (OutOfMemoryError full) {
       scheduler.fail(full);
@@ -288,29 +296,70 @@ public final class Worker extends TaskThread {
     }
     if (tasksRun % TASKS_BETWEEN_COMPARISONS == TASKS_BETWEEN_COMPARISONS - 1) {
       scheduler.evenOut(this, tasksRun / TASKS_BETWEEN_COMPARISONS);
-      takeFromBehind(); // Under full load these must still get their turn.
+      takeFanOut(); // Under full load these must still get their turn.
     }
-    Task next = queue.poll();
-    while (next == null && findTasks()) {
-      shareIfWorthIt();
-      next = queue.poll();
-    }
-    return next;
+    Task next = tookDeferred || tasksRun % TASKS_BETWEEN_SHARES == 0 ? takeDeferredIfDue() : null;
+    return next != null ? next : takeAny();
   }
 
-  private boolean findTasks() {
+  private @Nullable Task takeAny() {
+    do {
+      Task next = queue.poll();
+      while (next == null && findLiveTasks()) {
+        shareIfWorthIt();
+        next = queue.poll();
+      }
+      if (next == null && scheduler.deferred.hasTaskFor(seat)) {
+        next = takeDeferred(System.nanoTime());
+      }
+      if (next != null) {
+        return next;
+      }
+    } while (steal());
+    return null;
+  }
+
+  private boolean findLiveTasks() {
     return scheduler.arrivals.moveTo(queue, ARRIVALS_WHEN_FREE)
         || (scheduler.heldUp && scheduler.stealFor(this))
-        || takeFromBehind()
-        || scheduler.stealFor(this);
+        || takeFanOut();
   }
 
-  private boolean takeFromBehind() {
-    Task waiting = scheduler.behind.poll();
-    if (waiting != null) {
-      queue.add(waiting);
+  private boolean steal() {
+    boolean stole = scheduler.stealFor(this);
+    if (stole) {
+      shareIfWorthIt();
     }
-    return waiting != null;
+    return stole;
+  }
+
+  private boolean takeFanOut() {
+    Task batch = scheduler.fanOuts.poll();
+    if (batch != null) {
+      queue.add(batch);
+    }
+    return batch != null;
+  }
+
+  private @Nullable Task takeDeferredIfDue() {
+    if (!tookDeferred && !scheduler.deferred.hasTaskFor(seat)) {
+      return null;
+    }
+    long now = System.nanoTime();
+    if (tookDeferred) {
+      tookDeferred = false;
+      share.charge(tookDeferredAt, now, scheduler.deferred.isOverdue());
+    }
+    return share.isDue(now) ? takeDeferred(now) : null;
+  }
+
+  private @Nullable Task takeDeferred(long now) {
+    Task next = scheduler.deferred.poll(seat);
+    if (next != null) {
+      tookDeferred = true;
+      tookDeferredAt = now;
+    }
+    return next;
   }
 
   private void shareIfWorthIt() {
@@ -336,7 +385,7 @@ public final class Worker extends TaskThread {
     scheduler.onAsleep();
     asleep = true;
     // Whoever submitted just now may have counted on this worker, or found nobody to wake.
-    if (scheduler.hasUnclaimedTasks()) {
+    if (scheduler.hasUnclaimedLiveTasks() || scheduler.deferred.hasTaskFor(seat)) {
       endSleep();
     }
     while (asleep && !scheduler.isClosed()) {

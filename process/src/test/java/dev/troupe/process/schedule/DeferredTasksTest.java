@@ -1,0 +1,104 @@
+package dev.troupe.process.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** How real workers share their time among the priorities. */
+class DeferredTasksTest {
+  private static final int CROWD = 20_000;
+
+  private final AtomicInteger left = new AtomicInteger(CROWD);
+  private final AtomicInteger liveTasks = new AtomicInteger();
+
+  @Test
+  void recoveryGetsAShareOfTheTimeEvenIfLiveTasksAreLong() {
+    try (var scheduler = new Scheduler("test", 1)) {
+      for (int i = 0; i < CROWD; i++) {
+        scheduler.submit(_ -> left.decrementAndGet(), Priority.RECOVERY);
+        if (i == 0) {
+          keepBusy(scheduler, 200_000);
+        }
+      }
+      liveTasks.set(0);
+      awaitThat(() -> left.get() == 0);
+      assertThat(liveTasks).as("one task in turn would need many more").hasValueLessThan(CROWD / 2);
+    }
+  }
+
+  @Test
+  void liveTasksGetTheirShareBesideRecoveryAndOverdueSignalsThatNeverEnd() {
+    try (var scheduler = new Scheduler("test", 1)) {
+      repeat(scheduler, Priority.RECOVERY, () -> {});
+      repeat(scheduler, Priority.SIGNAL, () -> {});
+      awaitThat(scheduler.deferred::isOverdue);
+      keepBusy(scheduler, 0);
+      awaitThat(() -> liveTasks.get() > CROWD);
+    }
+  }
+
+  @Test
+  void recoveryKeepsToHalfOfTheSeatsAndOverdueSignalsDoNot() {
+    Set<Integer> ofRecovery = ConcurrentHashMap.newKeySet();
+    Set<Integer> ofSignals = ConcurrentHashMap.newKeySet();
+    try (var scheduler = new Scheduler("test", 4)) {
+      for (int i = 0; i < 8; i++) {
+        repeat(scheduler, Priority.RECOVERY, () -> noteSeat(ofRecovery));
+      }
+      awaitThat(() -> ofRecovery.size() == 2);
+      for (int i = 0; i < 8; i++) {
+        repeat(scheduler, Priority.SIGNAL, () -> noteSeat(ofSignals));
+      }
+      awaitThat(() -> ofSignals.size() == 4);
+      assertThat(ofRecovery).containsOnly(2, 3);
+    }
+  }
+
+  @Test
+  void signalsGoAheadOfRecovery() {
+    var deferred = new DeferredTasks(1);
+    Task recovery = _ -> {};
+    Task signal = _ -> {};
+    deferred.addRecovery(recovery);
+    deferred.addSignal(signal);
+    assertThat(deferred.poll(0)).isSameAs(signal);
+    assertThat(deferred.poll(0)).isSameAs(recovery);
+  }
+
+  private static void noteSeat(Set<Integer> seats) {
+    if (Worker.current() instanceof Worker worker && worker.step() != Worker.DETACHED) {
+      seats.add(worker.seat);
+    }
+  }
+
+  private void keepBusy(Scheduler scheduler, long nanos) {
+    repeat(
+        scheduler,
+        Priority.LIVE,
+        () -> {
+          liveTasks.addAndGet(left.get() > 0 ? 1 : 0);
+          for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
+            Thread.onSpinWait();
+          }
+        });
+  }
+
+  private static void repeat(Scheduler scheduler, Priority priority, Runnable step) {
+    scheduler.submit(
+        _ -> {
+          step.run();
+          repeat(scheduler, priority, step);
+        },
+        priority);
+  }
+
+  private static void awaitThat(BooleanSupplier condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition::getAsBoolean);
+  }
+}
