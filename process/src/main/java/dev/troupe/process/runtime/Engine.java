@@ -13,8 +13,6 @@ import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.WorkClass;
-import dev.troupe.process.schedule.Priority;
-import dev.troupe.process.schedule.Rank;
 import dev.troupe.process.schedule.Scheduler;
 import dev.troupe.process.schedule.TaskScheduler;
 import dev.troupe.process.schedule.TaskThread;
@@ -281,36 +279,15 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     Turn.ofCaller().await(wait, Patience.of(this, nanos));
   }
 
-  /**
-   * Runs {@code task} on a worker, outside any process; or at once, if the workers have ended. It
-   * gives way to nobody, but what it sends has the caller's {@link WorkClass}.
-   */
+  /** Runs {@code task} soon, outside any process. What it sends has the caller's class. */
   @Override
   public void execute(Runnable task) {
-    execute(task, Rank.current(), Priority.LIVE);
+    Chore.inheriting(task).submitTo(scheduler);
   }
 
-  /**
-   * The same for a task that waits, and sends, in the given class. A mass of work should do a brief
-   * slice and then queue its next in this way. That one runs behind the turns that the slice has
-   * caused, so the work goes as fast as it is finished.
-   */
+  /** The same in a given class. A mass of work does a brief slice, and then queues its next. */
   public void execute(WorkClass workClass, Runnable task) {
-    int rank = workClass.call(Rank::current);
-    execute(task, rank, Rank.priority(rank));
-  }
-
-  private void execute(Runnable task, int rank, Priority priority) {
-    if (scheduler.isClosed()) {
-      task.run();
-    } else {
-      scheduler.submit(
-          worker -> {
-            worker.setRank(rank);
-            task.run();
-          },
-          priority);
-    }
+    Chore.of(workClass, task).submitTo(scheduler);
   }
 
   /** The clock that this node's timers follow. */
