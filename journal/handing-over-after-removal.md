@@ -19,8 +19,21 @@ Its processes stop at once, and it stores no more writes. It exits when the thre
 **A removed node may also die before the heal.** So the cluster's agreement lists the removed nodes that have not handed over, and `status` warns of them. A node that joins with such a disk
 hands over as a member. The same list will tell when the ids of old writers may be retired.
 
-**What is still lost.** A cut-off node that has been *replaced* under its own name cannot hand over, since the members keep one stream for each name. That counts as the loss of its disk,
-and P4 bears two of those.
+## A node that was replaced
+At first a node that had been *replaced* under its own name could not hand over, since the members keep one stream for each name. We counted that as the loss of a disk. But an orchestrator
+replaces all three nodes of a zone that it cannot reach, and in the simulator every write that the zone had acknowledged was then lost, with no crash at all. These options were weighed on paper:
+
+| | |
+| --- | --- |
+| Streams are kept by id, not by name | Every protocol keeps its peers by name, and would have to learn of two peers with one |
+| The running node changes its name | Its pids, leases and links all carry the old one |
+| It joins under another name, and leaves | Seats would move to it and back |
+| **It stops, and opens only its store again under an alias** | Chosen. To the members it is a removed node, so they need no new message |
+
+Its late writes could then undo an entity's later removal, because fences were collected as soon as the successor answered for the name. So fences now wait an hour for a node that was replaced
+with no evidence of its end. For the same reason a snapshot no longer takes a removed node off the list: it looks like that node's disk, but lacks its later writes.
+
+**What is still lost.** An old node that crashes before it has handed over, and is restarted while its successor runs, is turned away as a twin. That is the loss of its disk, and P4 bears two of those.
 
 ## Why the checks missed it
 The `state` scenario drew its own views, and never removed a node that was running. `stack` did, but started every node again that had exited, and its disk then brought the write back.

@@ -5,11 +5,8 @@ import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.protocol.Loop;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.security.Pem;
-import dev.troupe.cluster.security.Security;
-import dev.troupe.cluster.stream.StreamSettings;
 import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.transport.Transport;
-import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.runtime.NamesService;
@@ -51,6 +48,7 @@ final class Assembly {
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
+    var replacement = lifetime.own(new Replacement(settings, folder));
     warnOfPublicSecrets(settings);
     EngineSettings sizes = engineSettings(settings);
     var scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
@@ -69,11 +67,15 @@ final class Assembly {
     var hosts =
         new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
     lifetime.own(hosts);
-    int copies = settings.singleCopy() ? 1 : Group.HOMES;
     state =
         lifetime.own(
             StateService.open(
-                hosts, folder.resolve("state"), copies, remote.codec(), engine, remote::pidOf));
+                hosts,
+                folder.resolve("state"),
+                settings.copies(),
+                remote.codec(),
+                engine,
+                remote::pidOf));
     boolean keepsNothing = network == null && settings.dataFolder().isEmpty();
     names =
         lifetime.own(
@@ -88,7 +90,9 @@ final class Assembly {
                 names,
                 settings.retention(),
                 new SecureRandom()::nextLong));
-    var removal = new Removal(state.handover(), lifetime);
+    var removal =
+        new Removal(
+            state.handover(), () -> replacement.onReplaced(engine.id(), remote.codec()), lifetime);
     admission =
         new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
     departure = new Departure(names, admission.membership, lifetime);
@@ -106,7 +110,14 @@ final class Assembly {
     lifetime.own(departure::stopKeptProcesses);
 
     if (transport != null) {
-      var _ = transport.whenReplaced().thenAccept(removal::onOut);
+      var _ =
+          transport
+              .whenReplaced()
+              .thenAccept(
+                  why -> {
+                    removal.onReplaced();
+                    removal.onOut(why);
+                  });
       transport.start();
       stalls.watch(transport.loop());
     }
@@ -187,12 +198,6 @@ final class Assembly {
 
   private Transport listen(Settings.Network network, String zone) throws IOException {
     var self = new Member(engine.id(), network.address(), zone);
-    Security security =
-        network
-            .tls()
-            .<Security>map(
-                tls -> new Security.MutualTls(tls.authority(), tls.certificate(), tls.key()))
-            .orElseGet(Security.Plaintext::new);
-    return new Transport(StreamSettings.of(network.cluster(), self), network.bind(), security);
+    return Transports.open(network, self, network.bind());
   }
 }

@@ -2,7 +2,9 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,15 +12,17 @@ import java.util.concurrent.CompletableFuture;
  * stay open until it has handed over, since closing this part waits for that.
  */
 final class Removal implements Handover, AutoCloseable {
-  /** Membership gives up a handover after 10 minutes. This is in case it has stopped itself. */
-  private static final Duration PATIENCE = Duration.ofMinutes(11);
+  /** Membership gives up a handover by itself. This is in case it has stopped itself. */
+  private static final Duration PATIENCE = Handover.LIMIT.plusMinutes(1);
 
   private final Handover state;
+  private final Runnable replaced;
   private final Lifetime lifetime;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private volatile boolean begun;
 
-  Removal(Handover state, Lifetime lifetime) {
+  Removal(Handover state, Runnable replaced, Lifetime lifetime) {
+    this.replaced = replaced;
     this.state = state;
     this.lifetime = lifetime;
   }
@@ -27,6 +31,16 @@ final class Removal implements Handover, AutoCloseable {
   public void onRemoved(String why) {
     begun = true;
     lifetime.fail(why, null);
+  }
+
+  @Override
+  public void onReplaced() {
+    replaced.run();
+  }
+
+  @Override
+  public void onAwaited(List<NodeId> removed) {
+    state.onAwaited(removed);
   }
 
   @Override

@@ -13,8 +13,9 @@ import java.util.Optional;
  * Keeps the list of nodes that were removed for their silence, and have not {@linkplain Handover
  * handed over}. Such a node may run on beyond a cut, and three of them can acknowledge a write.
  *
- * <p>A node comes off the list when it has handed over, when a node joins with its disk and so
- * takes on that duty, or when an operator declares it gone.
+ * <p>A node comes off the list when it has handed over, when an operator declares it gone, or when
+ * a node joins with its disk and so takes on that duty. The last needs {@link Evidence} that it has
+ * ended, since a snapshot looks like the disk itself but lacks the later writes.
  */
 final class Removals {
   /**
@@ -37,8 +38,21 @@ final class Removals {
         removed.add(member.id());
       }
     }
-    removed.removeIf(node -> reports.stream().anyMatch(report -> clears(report, node, next)));
+    removed.removeIf(
+        node -> reports.stream().anyMatch(report -> clears(report, node, current, next)));
     return List.copyOf(removed.subList(Math.max(0, removed.size() - MOST), removed.size()));
+  }
+
+  /** The removed nodes of an agreement, less those whose place a member has visibly taken. */
+  static List<NodeId> mayStillRun(Agreement agreement) {
+    return agreement.removed().stream().filter(node -> !isDisplaced(node, agreement)).toList();
+  }
+
+  private static boolean isDisplaced(NodeId removed, Agreement agreement) {
+    Member namesake = agreement.view().members().get(removed.name());
+    Location here = namesake == null ? null : agreement.locations().get(namesake.id());
+    Location there = agreement.locations().get(removed);
+    return here != null && there != null && here.excludes(there);
   }
 
   /**
@@ -60,10 +74,13 @@ final class Removals {
                     .findFirst());
   }
 
-  private static boolean clears(Report report, NodeId removed, View next) {
+  private static boolean clears(Report report, NodeId removed, Agreement current, View next) {
     NodeId reporter = report.member().id();
-    return (reporter.equals(removed) && report.stage() == Stage.HANDED_OVER)
-        || (next.holds(reporter) && report.predecessor().equals(Optional.of(removed)))
+    boolean isItself = reporter.equals(removed) || reporter.equals(AliasHandover.aliasOf(removed));
+    return (isItself && report.stage() == Stage.HANDED_OVER)
+        || (next.holds(reporter)
+            && report.predecessor().equals(Optional.of(removed))
+            && report.evidence().rulesOut(removed, current))
         || report.declared().stream().anyMatch(word -> isMeant(word, removed, next));
   }
 }

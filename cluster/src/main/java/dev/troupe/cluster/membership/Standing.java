@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class Standing {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-  /** An exit does not harm its disk, and after a restart the node hands over as a member. */
-  private static final Duration HANDOVER_LIMIT = Duration.ofMinutes(10);
-
   /** How long it then stays, so that the leader can take it off the list of removed nodes. */
   private static final Duration TELLING_LIMIT = Duration.ofSeconds(10);
 
@@ -107,12 +104,16 @@ final class Standing {
         LOG.info("{} is one of {} members", self, released.members().size());
       }
       published = released.number();
+      handover.onAwaited(Removals.mayStillRun(agreements.released()));
       views.accept(released);
     }
   }
 
   private void onRemoval(Agreement known) {
     Member namesake = known.view().members().get(self.name());
+    if (namesake != null) {
+      handover.onReplaced();
+    }
     if (wantsToLeave && !known.removed().contains(self)) {
       end("");
     } else if (namesake != null) {
@@ -121,7 +122,7 @@ final class Standing {
     } else {
       afterRemoval = Stage.HANDING_OVER;
       removedIn = known.number();
-      deadline = clock.getAsLong() + HANDOVER_LIMIT.toNanos();
+      deadline = clock.getAsLong() + Handover.LIMIT.toNanos();
       LOG.warn("{} is no member any more, and hands over what it stores before it exits", self);
       if (!wantsToLeave) {
         handover.onRemoved(whyRemoved());
@@ -137,7 +138,10 @@ final class Standing {
         end(whyRemoved());
       }
     } else if (afterRemoval == Stage.HANDING_OVER) {
-      if (isLate || (isCurrent && released.view().members().containsKey(self.name()))) {
+      if (isCurrent && released.view().members().containsKey(self.name())) {
+        handover.onReplaced();
+        end(whyRemoved());
+      } else if (isLate) {
         LOG.error("{} could not hand over, and may have the only copies of some writes", self);
         wantsToLeave = false;
         end(whyRemoved());

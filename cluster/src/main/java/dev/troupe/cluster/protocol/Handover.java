@@ -1,6 +1,9 @@
 package dev.troupe.cluster.protocol;
 
 import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * What a node still has to do when it learns that it was removed while it was out of reach. It may
@@ -8,6 +11,9 @@ import dev.troupe.cluster.view.View;
  * Membership calls these methods on its own thread, and none may block.
  */
 public interface Handover {
+  /** After so long a node gives up and exits. That does its disk no harm. */
+  Duration LIMIT = Duration.ofMinutes(10);
+
   /** For a node that stores nothing. */
   static Handover none() {
     return new Handover() {
@@ -23,6 +29,15 @@ public interface Handover {
 
   /** The node was removed without asking to leave. All but the handover should stop now. */
   default void onRemoved(String why) {}
+
+  /**
+   * Another node has this one's name, so it gets no more views. Once it has stopped, it must hand
+   * over under an alias.
+   */
+  default void onReplaced() {}
+
+  /** For a member: these removed nodes may yet hand over. It comes before each view. */
+  default void onAwaited(List<NodeId> removed) {}
 
   /** A newer view. It holds no node of this name, and is given to no protocol otherwise. */
   void onView(View view);

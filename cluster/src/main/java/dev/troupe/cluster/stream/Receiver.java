@@ -5,6 +5,16 @@ package dev.troupe.cluster.stream;
  * also answers every peer's pings: none may block or take long.
  */
 public interface Receiver {
+  /** For a channel that a node has no use for. */
+  Receiver DISCARDING =
+      new Receiver() {
+        @Override
+        public void onFrame(byte[] bytes, int offset, int length) {}
+
+        @Override
+        public void onEnded(Ending ending) {}
+      };
+
   /**
    * The other end has opened the stream too, so whatever is sent there from now on arrives here, or
    * else the stream ends. The two ends never open at the same instant, and until this call the

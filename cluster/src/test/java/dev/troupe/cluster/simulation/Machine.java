@@ -1,10 +1,15 @@
 package dev.troupe.cluster.simulation;
 
 import dev.troupe.cluster.membership.Location;
+import dev.troupe.cluster.stream.Channel;
+import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +23,7 @@ public final class Machine {
   private Map<Class<?>, SimulatedStore> stores = new LinkedHashMap<>();
   private Map<Class<?>, SimulatedStore> backup = new LinkedHashMap<>();
   private @Nullable SimulatedNode node;
+  private @Nullable SimulatedNode alias;
   private long slowDiskUntil;
   private long hungDiskUntil;
   private int starts;
@@ -107,11 +113,37 @@ public final class Machine {
     }
     starts++;
     powered = true;
-    var started = new SimulatedNode(simulation, this);
+    // Short enough to read, unique on its machine, and in no order that a protocol could lean on.
+    var id = new NodeId(name(), (starts * 7_919L + index * 104_729L) % 46_656);
+    var started = new SimulatedNode(simulation, this, new Member(id, address, zone()));
     node = started;
     simulation.fault("start", started);
     simulation.scenario().boot(started);
     started.goOnline();
+  }
+
+  /**
+   * Kills the node, and starts one under another id on the same disk. That one only dials out, runs
+   * only what {@code boot} installs, and is none of the simulation's nodes.
+   */
+  public void restartUnderAlias(NodeId id, Consumer<SimulatedNode> boot) {
+    kill();
+    var started =
+        new SimulatedNode(simulation, this, new Member(id, new Address(id.name(), 1), zone()));
+    alias = started;
+    simulation.fault("start", started);
+    for (Channel channel : Channel.values()) {
+      if (channel != Channel.PROTOCOLS) {
+        started.streams().serve(channel, _ -> Receiver.DISCARDING);
+      }
+    }
+    boot.accept(started);
+    started.goOnline();
+  }
+
+  /** Whether what {@link #restartUnderAlias} started is still running. */
+  public boolean runsAlias() {
+    return alias != null;
   }
 
   /** Stops the node without a word to its peers, and drops what was not synced. */
@@ -130,6 +162,11 @@ public final class Machine {
     retired = true;
     if (isRunning()) {
       stop("retire", true);
+    }
+    if (alias != null) {
+      simulation.fault("retire", alias);
+      alias.stop(true);
+      alias = null;
     }
   }
 

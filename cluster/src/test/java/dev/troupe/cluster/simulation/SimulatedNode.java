@@ -38,12 +38,10 @@ public final class SimulatedNode implements Hosts {
   private long stillSince;
   private long pausedUntil;
 
-  SimulatedNode(Simulation simulation, Machine machine) {
+  SimulatedNode(Simulation simulation, Machine machine, Member member) {
     this.simulation = simulation;
     this.machine = machine;
-    // Short enough to read, unique on its machine, and in no order that a protocol could lean on.
-    long incarnation = (machine.starts() * 7_919L + machine.index() * 104_729L) % 46_656;
-    member = new Member(new NodeId(machine.name(), incarnation), machine.address(), machine.zone());
+    this.member = member;
     clock = new DriftingClock(simulation.timeline, simulation.random());
     disk = machine.store(SimulatedDisk.class, SimulatedDisk::new);
     application = new SimulatedThread(simulation, this);

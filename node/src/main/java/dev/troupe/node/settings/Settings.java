@@ -1,6 +1,7 @@
 package dev.troupe.node.settings;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.topics.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -174,5 +175,10 @@ public record Settings(
       throw new IllegalArgumentException("write true or false");
     }
     return text.equals("true");
+  }
+
+  /** On how many disks a write to shared state must be before it is acknowledged. */
+  public int copies() {
+    return singleCopy ? 1 : Group.HOMES;
   }
 }

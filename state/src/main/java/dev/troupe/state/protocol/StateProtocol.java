@@ -201,6 +201,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     attendance.onDeath(process);
   }
 
+  /** These removed nodes have yet to hand over. */
+  public void onAwaited(List<NodeId> removed) {
+    surveys.onAwaited(removed);
+  }
+
   /** The newest view. Thread-safe. */
   public View view() {
     return peers.view();

@@ -2,6 +2,7 @@ package dev.troupe.state.repair;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.StateMessage;
@@ -21,9 +22,10 @@ import java.util.TreeSet;
 /**
  * Answers the surveys of a {@link FenceCollector}.
  *
- * <p>A node that is removed for its silence may come back with its disk, and with old writes that
- * no other node has. So it is reported as missing, which keeps all fences, until it is a member
- * again or {@link #WAIT_FOR_REMOVED} has passed. Every member that saw the removal remembers it.
+ * <p>A node that is removed for its silence, or replaced while it may still run, can yet hand over
+ * old writes that no other node has. So it is reported as missing, which keeps all fences, for
+ * {@link #WAIT_FOR_REMOVED}. That ends sooner if a removed node's name is in use again and the
+ * cluster no longer awaits its handover. Every member that saw such a node go remembers it.
  */
 public final class SurveyResponder {
   private static final Duration WAIT_FOR_REMOVED = Duration.ofHours(1);
@@ -32,7 +34,9 @@ public final class SurveyResponder {
   private final Peers peers;
   private final StoreQueue queue;
   private final Writer writer;
-  private final Map<String, Long> removedAt = new HashMap<>();
+  private final Map<NodeId, Long> removedAt = new HashMap<>();
+  private final Map<NodeId, Long> replacedAt = new HashMap<>();
+  private List<NodeId> awaited = List.of();
 
   /** It tells of this node's writes and of its store. */
   public SurveyResponder(Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer) {
@@ -42,25 +46,37 @@ public final class SurveyResponder {
     this.writer = writer;
   }
 
+  /** These removed nodes have yet to hand over, as of the next view. */
+  public void onAwaited(List<NodeId> removed) {
+    awaited = removed;
+  }
+
   /** The view is about to change. A member that leaves while it is in reach has handed over. */
   public void onView(View next) {
     View last = peers.view();
-    last.members()
-        .forEach(
-            (name, member) -> {
-              if (!last.leaving().contains(name) || !peers.isInReach(member.id())) {
-                removedAt.put(name, host.nanoTime());
-              }
-            });
-    removedAt.keySet().removeAll(next.members().keySet());
+    for (Member member : last.members().values()) {
+      String name = member.name();
+      if (next.members().containsKey(name)) {
+        if (!next.holds(member.id()) && next.unconfirmed().containsKey(name)) {
+          replacedAt.put(member.id(), host.nanoTime());
+        }
+      } else if (!last.leaving().contains(name) || !peers.isInReach(member.id())) {
+        removedAt.put(member.id(), host.nanoTime());
+      }
+    }
+    removedAt
+        .keySet()
+        .removeIf(node -> next.members().containsKey(node.name()) && !awaited.contains(node));
   }
 
   /** The dots are read behind all the writes that have arrived here. A failed disk is silent. */
   public void onSurvey(NodeId from, Survey survey) {
-    removedAt.values().removeIf(time -> host.nanoTime() - time > WAIT_FOR_REMOVED.toNanos());
     var outOfReach = new TreeSet<>(peers.view().members().keySet());
     peers.membersInReach().forEach(member -> outOfReach.remove(member.name()));
-    outOfReach.addAll(removedAt.keySet());
+    for (Map<NodeId, Long> goneAt : List.of(removedAt, replacedAt)) {
+      goneAt.values().removeIf(time -> host.nanoTime() - time > WAIT_FOR_REMOVED.toNanos());
+      goneAt.keySet().forEach(node -> outOfReach.add(node.toString()));
+    }
     var answer =
         new Surveyed(
             survey.id(),

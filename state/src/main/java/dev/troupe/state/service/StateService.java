@@ -6,6 +6,7 @@ import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.protocol.Hosts;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import dev.troupe.state.disk.RocksStorage;
@@ -97,6 +98,11 @@ public final class StateService implements AutoCloseable {
   /** Once this node is removed, it stores no more writes and passes on all that it holds. */
   public Handover handover() {
     return new Handover() {
+      @Override
+      public void onAwaited(List<NodeId> removed) {
+        protocolThread.execute(() -> gateway.protocol().onAwaited(removed));
+      }
+
       @Override
       public void onView(View view) {
         protocolThread.execute(() -> gateway.protocol().onView(view));

@@ -32,6 +32,11 @@ public final class AgreedSeats implements Seats {
     Handover state = node.part(StateService.class).handover();
     return new Handover() {
       @Override
+      public void onAwaited(List<NodeId> removed) {
+        state.onAwaited(removed);
+      }
+
+      @Override
       public void onView(View view) {
         removed.add(node.id());
         state.onView(view);

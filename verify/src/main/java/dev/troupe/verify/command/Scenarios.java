@@ -14,6 +14,7 @@ import dev.troupe.names.simulation.node.NodeScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.names.simulation.tokens.RestoreScenario;
 import dev.troupe.names.simulation.tokens.TokenScenario;
+import dev.troupe.state.simulation.ReplacedZoneScenario;
 import dev.troupe.state.simulation.SiegeScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
@@ -37,6 +38,7 @@ final class Scenarios {
     all.put("state", StateScenario::new);
     all.put("siege", SiegeScenario::new);
     all.put("zones", ZonesScenario::new);
+    all.put("replaced-zone", ReplacedZoneScenario::new);
     all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("tokens", TokenScenario::new);

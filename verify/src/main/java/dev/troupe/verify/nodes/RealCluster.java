@@ -68,6 +68,18 @@ public final class RealCluster implements AutoCloseable {
     return launch(machine);
   }
 
+  /** Starts a node again on a new machine with an empty disk, whether or not it still runs. */
+  public synchronized RealNode replace(RealNode original) {
+    LocalNode machine = network.add();
+    JavaCommand elsewhere =
+        command(original.name())
+            .withEnvironment("TROUPE_NODE_ADDRESS", machine.address())
+            .withEnvironment("TROUPE_NODE_DATA", machine.dataFolder().toString());
+    var node = new RealNode(machine, elsewhere);
+    nodes.add(node);
+    return node;
+  }
+
   /** The node {@code n<index>}. */
   public RealNode node(int index) {
     return nodes.get(index);
@@ -105,16 +117,18 @@ public final class RealCluster implements AutoCloseable {
   }
 
   private RealNode launch(LocalNode machine) {
-    String file = settings.configuration(machine.name()).toString();
-    int cores = Math.min(4, Runtime.getRuntime().availableProcessors());
-    JavaCommand command =
-        JavaCommand.of(NodeMain.class, file, program.getName())
-            .withJvmOptions("-Xmx1g", "-XX:ActiveProcessorCount=" + cores)
-            .withJvmOptions("-Dlogback.configurationFile=logback-node.xml")
-            .withJvmOptions(jvmOptions);
-    var node = new RealNode(machine, command);
+    var node = new RealNode(machine, command(machine.name()));
     nodes.add(node);
     return node;
+  }
+
+  private JavaCommand command(String name) {
+    String file = settings.configuration(name).toString();
+    int cores = Math.min(4, Runtime.getRuntime().availableProcessors());
+    return JavaCommand.of(NodeMain.class, file, program.getName())
+        .withJvmOptions("-Xmx1g", "-XX:ActiveProcessorCount=" + cores)
+        .withJvmOptions("-Dlogback.configurationFile=logback-node.xml")
+        .withJvmOptions(jvmOptions);
   }
 
   private static Plan plan(LocalNode machine) {

@@ -2,12 +2,14 @@ package dev.troupe.cluster.simulation.membership;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.membership.AliasHandover;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
 import dev.troupe.cluster.membership.MembershipSettings;
 import dev.troupe.cluster.membership.MembershipStatus;
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.placement.Placement;
+import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
@@ -16,6 +18,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -52,6 +55,7 @@ public final class MembershipScenario implements Scenario {
   private final Set<String> destroyed = new TreeSet<>();
   private final Map<String, Integer> votersAtCrash = new HashMap<>();
   private final Set<String> replacements = new HashSet<>();
+  private final Set<SimulatedNode> knownToBeReplaced = new HashSet<>();
   private boolean mayHaveLostViews;
   private int founders;
 
@@ -87,13 +91,12 @@ public final class MembershipScenario implements Scenario {
   @Override
   public void boot(SimulatedNode node) {
     founders = founders == 0 ? simulation.machines().size() : founders;
-    List<Address> seeds =
-        simulation.machines().stream().limit(SEEDS).map(Machine::address).toList();
     var settings =
-        MembershipSettings.of(seeds)
+        MembershipSettings.of(seeds())
             .withShards(setup.shards())
             .withRepairAfter(setup.repairAfter());
     var settled = new AtomicLong();
+    Handover handover = new NotingReplacement(node);
     Membership membership =
         node.install(
             Membership.NAME,
@@ -106,11 +109,51 @@ public final class MembershipScenario implements Scenario {
                     settings,
                     view -> use(node, view, settled),
                     () -> Math.min(settled.get(), tenants.settledView(node)),
-                    tenants.handover(node),
+                    handover,
                     _ -> restart(node)));
-    node.whenReplaced().thenRun(() -> restart(node));
+    node.whenReplaced().thenRun(handover::onReplaced).thenRun(() -> restart(node));
     if ((setup.allFound() || node.machine().index() == 0) && !node.machine().isReplacement()) {
       membership.init(founders);
+    }
+  }
+
+  private List<Address> seeds() {
+    return simulation.machines().stream().limit(SEEDS).map(Machine::address).toList();
+  }
+
+  /** The tenants' handover. It also notes that the node must go on under an alias. */
+  private final class NotingReplacement implements Handover {
+    private final SimulatedNode node;
+    private final Handover ofTenants;
+
+    NotingReplacement(SimulatedNode node) {
+      this.node = node;
+      ofTenants = tenants.handover(node);
+    }
+
+    @Override
+    public void onRemoved(String why) {
+      ofTenants.onRemoved(why);
+    }
+
+    @Override
+    public void onReplaced() {
+      knownToBeReplaced.add(node);
+    }
+
+    @Override
+    public void onAwaited(List<NodeId> removed) {
+      ofTenants.onAwaited(removed);
+    }
+
+    @Override
+    public void onView(View view) {
+      ofTenants.onView(view);
+    }
+
+    @Override
+    public boolean isDone() {
+      return ofTenants.isDone();
     }
   }
 
@@ -274,7 +317,9 @@ public final class MembershipScenario implements Scenario {
     simulation.after(
         Duration.ofMillis(100),
         () -> {
-          if (node.isRunning() && tenants.restartsRemoved()) {
+          if (node.isRunning() && knownToBeReplaced.remove(node) && node.machine().isReplaced()) {
+            node.machine().restartUnderAlias(AliasHandover.aliasOf(node.id()), this::handOver);
+          } else if (node.isRunning() && tenants.restartsRemoved()) {
             node.machine().kill();
             node.machine().start();
           } else if (node.isRunning()) {
@@ -283,6 +328,21 @@ public final class MembershipScenario implements Scenario {
             simulation.join();
           }
         });
+  }
+
+  private void handOver(SimulatedNode alias) {
+    Handover handover = tenants.handoverUnderAlias(alias);
+    alias
+        .install(
+            Membership.NAME,
+            MembershipMessage.class,
+            host -> new AliasHandover(host, alias.disk(), seeds(), handover))
+        .whenEnded()
+        .thenAccept(
+            isDone -> {
+              simulation.count(isDone ? "handovers under an alias" : "handovers given up");
+              simulation.after(Duration.ZERO, alias.machine()::retire);
+            });
   }
 
   void declareTheDestroyed() {

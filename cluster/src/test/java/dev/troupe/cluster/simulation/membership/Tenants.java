@@ -18,6 +18,11 @@ public interface Tenants {
     return Handover.none();
   }
 
+  /** Installs what they still do on a machine whose node was replaced. */
+  default Handover handoverUnderAlias(SimulatedNode alias) {
+    return Handover.none();
+  }
+
   /**
    * Whether a node that has exited because it was removed is started again. If not, a new machine
    * joins.

@@ -87,6 +87,7 @@ public final class EntityWritesScenario implements Scenario {
   private final Set<Machine> everStarted = new LinkedHashSet<>();
   private long lastValue = PRESENT;
   private boolean healed;
+  private boolean hasWaitedForReplaced;
   private long restlessAt;
   private @Nullable CompletableFuture<?> survey;
 
@@ -206,11 +207,31 @@ public final class EntityWritesScenario implements Scenario {
     }
     check(last != null && last.isDone() && !last.isCompletedExceptionally(), "replicas are silent");
     // Fences wait for a node that was removed and has not come back, for longer than a run lasts.
-    if (everStarted.stream().noneMatch(Machine::isRetired)) {
+    if (everStarted.stream().noneMatch(Machine::isRetired)
+        && (hasWaitedForReplaced || !seemsToHaveReplacements())) {
       for (Machine machine : simulation.machines()) {
         check(!SimulatedStorage.of(machine).hasRowsUnder(Fence.KEYS), "%s has fences", machine);
       }
     }
+  }
+
+  /**
+   * The cluster cannot tell new hardware from another machine, whose predecessor may yet hand over.
+   */
+  private boolean seemsToHaveReplacements() {
+    return everStarted.stream().anyMatch(Machine::hasNewHardware);
+  }
+
+  /** Fences wait an hour for a replaced node, and must be gone after that. */
+  @Override
+  public Duration onRecovered() {
+    hasWaitedForReplaced = true;
+    boolean mustWait =
+        everStarted.stream().noneMatch(Machine::isRetired)
+            && seemsToHaveReplacements()
+            && simulation.machines().stream()
+                .anyMatch(it -> SimulatedStorage.of(it).hasRowsUnder(Fence.KEYS));
+    return mustWait ? Duration.ofHours(1) : Duration.ZERO;
   }
 
   private CompletableFuture<?> readAllReplicas() {

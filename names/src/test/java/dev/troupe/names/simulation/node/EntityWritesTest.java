@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.Kept;
@@ -16,12 +17,15 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.simulation.SimulatedStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an entity has written never takes effect after its successor's acknowledged writes. */
 class EntityWritesTest {
@@ -104,6 +108,45 @@ class EntityWritesTest {
     acknowledged(2, state -> rooms(state).remove("left"));
     simulation.runFor(ofSeconds(40));
     cluster.machine(OLD).start();
+
+    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
+  }
+
+  /** After 90 s the old node has been removed, and after 6 s it has not. */
+  @ParameterizedTest
+  @CsvSource({"6, false", "6, true", "90, false", "90, true"})
+  void anAddThatAReplacedNodeHandsOverDoesNotUndoARemove(int seconds, boolean fromSnapshot) {
+    Damage cut = strand(state -> rooms(state).addAll(List.of("left", "kept")));
+    Machine old = cluster.machine(OLD);
+    simulation.runFor(ofSeconds(seconds));
+    Machine successor = simulation.replace(old);
+    if (fromSnapshot) {
+      successor.restoreSnapshotOf(old);
+      SimulatedStorage.of(successor).setAside();
+    }
+    successor.start();
+
+    acknowledged(2, state -> rooms(state).remove("left"));
+    simulation.runFor(ofSeconds(60));
+    cut.heal();
+
+    assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
+  }
+
+  @Test
+  void norDoesOneOnAReplacedMachinesDiskThatComesBackAsTheMembers() {
+    Damage cut = strand(state -> rooms(state).addAll(List.of("left", "kept")));
+    Machine old = cluster.machine(OLD);
+    Machine successor = simulation.replace(old);
+    successor.start();
+    acknowledged(2, state -> rooms(state).remove("left"));
+    simulation.runFor(ofSeconds(60));
+
+    old.retire();
+    cut.heal();
+    successor.kill();
+    successor.restoreSnapshotOf(old);
+    successor.start();
 
     assertThat(cluster.await(rooms(settled()).read())).containsOnly("first", "kept");
   }

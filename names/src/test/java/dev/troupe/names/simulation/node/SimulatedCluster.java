@@ -14,6 +14,8 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Context;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.Script;
+import dev.troupe.state.service.StateHandover;
+import dev.troupe.state.simulation.SimulatedStorage;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -192,6 +194,11 @@ public final class SimulatedCluster implements Scenario {
     @Override
     public Handover handover(SimulatedNode node) {
       return WholeNode.of(node).state.handover();
+    }
+
+    @Override
+    public Handover handoverUnderAlias(SimulatedNode alias) {
+      return new StateHandover(alias, SimulatedStorage.of(alias.machine()), Group.HOMES);
     }
 
     @Override

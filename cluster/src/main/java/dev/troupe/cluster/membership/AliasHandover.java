@@ -1,0 +1,145 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.membership.MembershipMessage.Answer;
+import dev.troupe.cluster.membership.MembershipMessage.Fetch;
+import dev.troupe.cluster.membership.MembershipMessage.Released;
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Handover;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Protocol;
+import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the place of {@link Membership} while a node that was replaced does its {@link Handover}.
+ *
+ * <p>The members keep one stream for each name, and this node's name is its successor's now. So it
+ * goes on the network once more under an {@linkplain #aliasOf alias}, with its store and nothing
+ * else. To the members it is then a removed node like any other.
+ *
+ * <p><b>Invariant:</b> it never asks to join, so it is never admitted. It passes on only the
+ * released views of the cluster that its disk belongs to.
+ */
+public final class AliasHandover implements Protocol<MembershipMessage> {
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  /** How long it stays at most, so that the leader can take it off the list of removed nodes. */
+  private static final int TICKS_TO_TELL = 40;
+
+  /** Only the evidence of a node that joins is ever looked at. */
+  private static final Evidence NO_EVIDENCE =
+      new Evidence(new Location(0, 0, 0, 0), Optional.empty(), false);
+
+  private final Host<MembershipMessage> host;
+  private final Archive archive;
+  private final List<Address> seeds;
+  private final Handover handover;
+  private final Peers peers;
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private Agreement onDisk = Agreement.NONE;
+  private Agreement released = Agreement.NONE;
+  private int ticksSinceHandover;
+
+  /** Install it under {@link Membership#NAME}. It reads that one's disk, and never writes to it. */
+  public AliasHandover(
+      Host<MembershipMessage> host, Disk disk, List<Address> seeds, Handover handover) {
+    this.host = host;
+    this.seeds = seeds;
+    this.handover = handover;
+    archive = new Archive(host, disk, () -> {});
+    peers = new Peers(host);
+  }
+
+  /** The id under which a start of a node hands over. Its name is that start's whole id. */
+  public static NodeId aliasOf(NodeId replaced) {
+    return new NodeId(replaced.toString(), replaced.incarnation());
+  }
+
+  /** Completes with true once the members have everything, or with false once it has given up. */
+  public CompletableFuture<Boolean> whenEnded() {
+    return ended.copy();
+  }
+
+  @Override
+  public void onStart() {
+    host.schedule(Handover.LIMIT, () -> ended.complete(ticksSinceHandover > 0));
+    archive.load(
+        found -> {
+          onDisk = found;
+          tick();
+        });
+  }
+
+  @Override
+  public void onPeerUp(Member peer) {
+    peers.add(peer);
+  }
+
+  @Override
+  public void onPeerDown(NodeId peer) {
+    peers.remove(peer);
+  }
+
+  @Override
+  public void onMessage(NodeId from, MembershipMessage message) {
+    if (message instanceof Released(Change change)
+        && change.cluster() == onDisk.cluster()
+        && change.number() > released.number()
+        && change.base() == 0) {
+      released = change.applyTo(Agreement.NONE);
+      handover.onView(released.view());
+    }
+  }
+
+  private void tick() {
+    if (released.exists() && handover.isDone()) {
+      tellOfHandover();
+    }
+    if (ended.isDone()) {
+      return;
+    }
+    host.schedule(TICK, this::tick);
+    var addresses = new ArrayList<>(seeds);
+    Agreement newest = released.number() > onDisk.number() ? released : onDisk;
+    newest.view().members().values().forEach(member -> addresses.add(member.address()));
+    peers.dial(addresses);
+    peers
+        .any()
+        .ifPresent(peer -> peers.send(peer.id(), new Fetch(released.number(), Long.MAX_VALUE)));
+  }
+
+  private void tellOfHandover() {
+    Member self = host.self();
+    boolean isListed =
+        released.removed().stream().map(AliasHandover::aliasOf).anyMatch(self.id()::equals);
+    if (++ticksSinceHandover > TICKS_TO_TELL || !isListed) {
+      ended.complete(true);
+      return;
+    }
+    var report =
+        new Report(
+            self,
+            Stage.HANDED_OVER,
+            released.cluster(),
+            0,
+            released.number(),
+            0,
+            0,
+            false,
+            false,
+            List.of(),
+            NO_EVIDENCE,
+            Optional.empty());
+    released
+        .keepers()
+        .forEach(
+            name ->
+                peers.named(name).ifPresent(voter -> peers.send(voter.id(), new Answer(report))));
+  }
+}
