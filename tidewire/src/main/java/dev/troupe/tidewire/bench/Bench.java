@@ -43,6 +43,7 @@ import java.util.stream.Stream;
  * @param nodeMain the class that runs the command {@code node}
  * @param jvmOptions for the nodes, after the defaults; {@code {node}} stands for a node's name
  * @param upgrade classes that come first on the class path of a node that starts in mid-run
+ * @param sockets present if the clients are to be in processes of their own
  */
 public record Bench(
     WorkloadFile file,
@@ -51,6 +52,7 @@ public record Bench(
     Class<?> nodeMain,
     List<String> jvmOptions,
     Optional<Path> upgrade,
+    Optional<Sockets> sockets,
     Consumer<String> progress) {
   private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(15);
   private static final Duration POLL = Duration.ofMillis(50);
@@ -63,9 +65,12 @@ public record Bench(
     Workload workload = file.workload();
     var _ = new Popularity(new World(workload)); // Refuses a rate that the rooms cannot carry.
     Files.createDirectories(folder);
+    if (sockets.isPresent()) {
+      sockets.get().prepare(workload, folder);
+    }
     Files.writeString(folder.resolve("workload.json"), file.text());
     Certificates.make(folder.resolve("certificates"));
-    if (machine.isCrowded(workload)) {
+    if (sockets.isEmpty() && machine.isCrowded(workload)) {
       progress.accept(
           "There are too few cores for each node to have its own: expect poor figures.");
     }
@@ -73,7 +78,9 @@ public record Bench(
     LocalCluster cluster = isolated ? LocalCluster.openIsolated(folder) : LocalCluster.open(folder);
     try (cluster) {
       Stream.generate(cluster::add).limit(workload.nodesEver()).forEach(_ -> {});
-      follow(cluster, workload, setUp(cluster, workload));
+      List<Jvm> clients =
+          sockets.map(it -> it.startClients(cluster, workload, nodeMain, folder)).orElse(List.of());
+      follow(cluster, clients, workload, setUp(cluster, clients, workload));
     } finally {
       cluster.nodes().forEach(LocalNode::deleteDisks);
       deleteSavedClients();
@@ -82,12 +89,17 @@ public record Bench(
     return Report.of(List.of(folder.resolve("results")), Duration.ZERO);
   }
 
-  private Instant setUp(LocalCluster cluster, Workload workload) {
+  private Instant setUp(LocalCluster cluster, List<Jvm> clients, Workload workload) {
     progress.accept("Setting up %d nodes in %s ...".formatted(workload.nodes(), folder));
     List<LocalNode> waiting = new ArrayList<>(cluster.nodes().subList(0, workload.nodes()));
     waiting.forEach(node -> node.start(command(cluster, node, List.of())));
     Instant deadline = Instant.now().plus(SET_UP_PATIENCE);
     while (Instant.now().isBefore(deadline)) {
+      for (Jvm jvm : clients) {
+        if (!jvm.isAlive()) {
+          jvm.receive(POLL);
+        }
+      }
       for (LocalNode node : waiting) {
         Jvm jvm = node.jvm();
         // A dead node has no more lines, and then receive() throws with the end of its log.
@@ -104,7 +116,7 @@ public record Bench(
         "The nodes were not set up within " + SET_UP_PATIENCE + ". See the logs in " + folder);
   }
 
-  private void follow(LocalCluster cluster, Workload workload, Instant start)
+  private void follow(LocalCluster cluster, List<Jvm> clients, Workload workload, Instant start)
       throws InterruptedException {
     RunClock clock = new RunClock();
     clock.set(start, workload.warmup());
@@ -121,9 +133,10 @@ public record Bench(
           second < workload.end() + END_PATIENCE;
           second++) {
         clock.sleepUntil(second + 1.3);
-        showProgress(cluster, workload, second);
+        showProgress(cluster, clients, workload, second);
         if (areOver(faults)
-            && workload.survivors().stream().map(cluster::node).noneMatch(LocalNode::isAlive)) {
+            && workload.survivors().stream().map(cluster::node).noneMatch(LocalNode::isAlive)
+            && clients.stream().noneMatch(Jvm::isAlive)) {
           return;
         }
       }
@@ -132,19 +145,25 @@ public record Bench(
     }
   }
 
-  private void showProgress(LocalCluster cluster, Workload workload, int second) {
+  private void showProgress(
+      LocalCluster cluster, List<Jvm> clients, Workload workload, int second) {
     Totals totals = new Totals();
-    for (LocalNode node : cluster.nodes().stream().filter(LocalNode::isAlive).toList()) {
-      for (Optional<String> line; (line = node.jvm().poll(Duration.ZERO)).isPresent(); ) {
-        if (parse(line.get()).orElse(null) instanceof Result.Sample sample) {
-          totals.add(sample);
-        }
-      }
-    }
+    cluster.nodes().stream()
+        .filter(LocalNode::isAlive)
+        .forEach(node -> readSamples(node.jvm(), totals::add));
+    clients.forEach(jvm -> readSamples(jvm, totals::addDeliveries));
     if (second < workload.duration()) {
       progress.accept("%6d s %s".formatted(second, totals.describe()));
     } else if (second < workload.duration() + 1) {
       progress.accept("Waiting for the last deliveries ...");
+    }
+  }
+
+  private static void readSamples(Jvm jvm, Consumer<Result.Sample> each) {
+    for (Optional<String> line; (line = jvm.poll(Duration.ZERO)).isPresent(); ) {
+      if (parse(line.get()).orElse(null) instanceof Result.Sample sample) {
+        each.accept(sample);
+      }
     }
   }
 
@@ -159,6 +178,7 @@ public record Bench(
     arguments.add("--certificates=" + folder.resolve("certificates"));
     arguments.add("--data=" + node.dataFolder());
     arguments.add("--out=" + folder.resolve("results"));
+    sockets.ifPresent(it -> arguments.addAll(it.nodeArguments(node, folder)));
     arguments.addAll(more);
     List<String> options = new ArrayList<>(machine.heapOptions(workload));
     if (jvmOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
@@ -166,9 +186,10 @@ public record Bench(
     }
     options.add("-XX:-OmitStackTraceInFastThrow");
     jvmOptions.forEach(option -> options.add(option.replace("{node}", node.name())));
+    boolean sharesCores = sockets.isPresent() && workload.coresPerNode().isEmpty();
     return JavaCommand.of(nodeMain, arguments.toArray(String[]::new))
         .withJvmOptions(options.toArray(String[]::new))
-        .onCpus(machine.cpusOf(node.index(), workload));
+        .onCpus(sharesCores ? machine.all() : machine.cpusOf(node.index(), workload));
   }
 
   /** The same file gives {@code bin/tidewire serve} its options. */

@@ -52,6 +52,22 @@ public record Machine(List<Integer> cpus) {
     return new Machine(List.copyOf(cpus));
   }
 
+  /** The first half of the cores, or the one that there is. */
+  public Machine firstHalf() {
+    return new Machine(cpus.subList(0, Math.ceilDiv(cpus.size(), 2)));
+  }
+
+  /** The cores that are not the other's. If it has all, they must be shared. */
+  public Machine without(Machine other) {
+    List<Integer> rest = cpus.stream().filter(cpu -> !other.cpus.contains(cpu)).toList();
+    return rest.isEmpty() ? this : new Machine(rest);
+  }
+
+  /** As a list for {@code taskset}. */
+  public String all() {
+    return cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
   /** Whether some nodes have to share cores. */
   boolean isCrowded(Workload workload) {
     return workload.coresPerNode().orElse(1) * workload.nodesEver() > cpus.size();

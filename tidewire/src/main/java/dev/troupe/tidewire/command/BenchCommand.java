@@ -2,6 +2,8 @@ package dev.troupe.tidewire.command;
 
 import dev.troupe.tidewire.bench.Bench;
 import dev.troupe.tidewire.bench.Machine;
+import dev.troupe.tidewire.bench.Sockets;
+import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.report.Report;
 import dev.troupe.tidewire.workload.WorkloadFile;
 import java.io.IOException;
@@ -57,6 +59,24 @@ final class BenchCommand implements Callable<Integer> {
       description = "Afterwards run the workload without its events, and add those figures.")
   boolean control;
 
+  @Option(
+      names = "--sockets",
+      description =
+          "Run the clients in processes of their own, through WebSockets. They get the cores that --cpus leaves, by default half of all.")
+  boolean sockets;
+
+  @Option(
+      names = "--reconnects",
+      paramLabel = "N",
+      description = "With --sockets: before the warm-up, all clients reconnect at once, N times.")
+  int reconnects;
+
+  @Option(
+      names = "--frames-per-second",
+      paramLabel = "N",
+      description = "With --sockets: as for 'serve'. Default: ${DEFAULT-VALUE}.")
+  int framesPerSecond = Limits.DEFAULT.framesPerSecond();
+
   @Mixin final BaselineOption baseline = new BaselineOption();
 
   @Override
@@ -66,7 +86,12 @@ final class BenchCommand implements Callable<Integer> {
     if (upgrade != null && !Files.exists(upgrade)) {
       throw new IllegalArgumentException("There is no " + upgrade + " to upgrade to");
     }
-    Machine machine = cpus == null ? Machine.available() : Machine.of(cpus);
+    if (reconnects < 0 || (reconnects > 0 && !sockets)) {
+      throw new IllegalArgumentException("--reconnects takes a count of at least 0, and --sockets");
+    }
+    var _ = Limits.DEFAULT.withFramesPerSecond(framesPerSecond);
+    Machine all = Machine.available();
+    Machine machine = cpus != null ? Machine.of(cpus) : sockets ? all.firstHalf() : all;
     Path folder = folder();
     Consumer<Report> comparison = baseline.comparison();
     Report report = run(file, folder, machine);
@@ -80,7 +105,13 @@ final class BenchCommand implements Callable<Integer> {
   private Report run(WorkloadFile file, Path folder, Machine machine)
       throws IOException, InterruptedException {
     Optional<Path> newer = Optional.ofNullable(upgrade);
-    return new Bench(file, folder, machine, Tidewire.class, jvmOptions, newer, console::progress)
+    Optional<Sockets> clients =
+        sockets
+            ? Optional.of(
+                new Sockets(Machine.available().without(machine), framesPerSecond, reconnects))
+            : Optional.empty();
+    return new Bench(
+            file, folder, machine, Tidewire.class, jvmOptions, newer, clients, console::progress)
         .run();
   }
 

@@ -1,8 +1,12 @@
 package dev.troupe.tidewire.command;
 
+import dev.troupe.cluster.view.Address;
+import dev.troupe.tidewire.gateway.Limits;
+import dev.troupe.tidewire.gateway.Tokens;
 import dev.troupe.tidewire.load.LoadedNode;
 import dev.troupe.tidewire.load.NodePlan;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -74,16 +78,46 @@ final class NodeCommand implements Callable<Integer> {
       description = "All nodes are on one machine and share --out, so time every delivery.")
   boolean oneClock;
 
+  /** These three are for 'bench --sockets'. */
+  @Option(names = "--listen", hidden = true)
+  @Nullable String listen;
+
+  @Option(names = "--secret", hidden = true)
+  Path secret = Path.of("");
+
+  @Option(names = "--frames-per-second", hidden = true)
+  int framesPerSecond;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Instant at = start == null ? null : parse(start);
     LoadedNode.run(
         new NodePlan(
-            workload.read(), index, addresses, at, certificates, data, out, oneClock, collect),
+            workload.read(),
+            index,
+            addresses,
+            at,
+            certificates,
+            data,
+            out,
+            oneClock,
+            collect,
+            gateway()),
         System.out);
     // An orderly exit would hand all processes over, to nodes that are exiting too.
     Runtime.getRuntime().halt(0);
     return 0;
+  }
+
+  private NodePlan.@Nullable Listening gateway() {
+    if (listen == null) {
+      return null;
+    }
+    Address address = Address.parse(listen);
+    return new NodePlan.Listening(
+        Tokens.fromFile(secret),
+        new InetSocketAddress(address.host(), address.port()),
+        Limits.DEFAULT.withFramesPerSecond(framesPerSecond));
   }
 
   private static Instant parse(String time) {

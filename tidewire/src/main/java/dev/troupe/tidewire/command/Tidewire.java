@@ -16,6 +16,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       CertificatesCommand.class,
       NodeCommand.class,
+      ClientsCommand.class,
       MergeCommand.class
     })
 public final class Tidewire {

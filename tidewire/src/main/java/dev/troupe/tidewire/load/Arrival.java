@@ -23,7 +23,7 @@ final class Arrival {
   /** A drained node has sent its clients away within so many seconds, if it ever will. */
   static final double LONGEST_DRAIN = 60;
 
-  private static final double RECONNECT_AFTER = 3;
+  static final double RECONNECT_AFTER = 3;
   private static final Duration POLL = Duration.ofMillis(10);
 
   private final Crowd crowd;

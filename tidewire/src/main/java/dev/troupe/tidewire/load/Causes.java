@@ -50,7 +50,7 @@ final class Causes {
     };
   }
 
-  private static Cause unexpected(Reason reason) {
+  static Cause unexpected(Object reason) {
     if (!logged) {
       logged = true;
       LOG.warn("The first unexpected reason that a session was given: {}", reason);

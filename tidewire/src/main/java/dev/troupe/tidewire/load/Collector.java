@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -34,7 +33,7 @@ final class Collector implements Behavior<Collector.Chunk> {
   static void exchange(Stage stage, Barrier barrier, List<Path> files, Path folder)
       throws IOException, InterruptedException {
     Name<Chunk> collector = stage.node().name("collector", Chunk.class);
-    boolean collects = stage.index() == Collections.min(barrier.nodes());
+    boolean collects = stage.index() == stage.workload().survivors().getFirst();
     if (collects) {
       collector.register(stage.node().spawn(new Collector(folder))).join();
     }

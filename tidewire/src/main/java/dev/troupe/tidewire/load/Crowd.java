@@ -73,7 +73,7 @@ final class Crowd {
     Window window = new Window("Opening sessions");
     for (int user : newcomers) {
       for (int device = 0; device < world.sessions(user); device++) {
-        Recorder recorder = new Recorder(this, user, device);
+        Recorder recorder = stage.access().newClient(this, user, device);
         add(recorder);
         window.run(() -> connect(recorder));
       }
@@ -99,7 +99,7 @@ final class Crowd {
       }
       recorder.signingIn();
     }
-    return stage.chat().open(recorder);
+    return recorder.open();
   }
 
   /** One client, unless it has not come yet or has gone. */
@@ -136,8 +136,17 @@ final class Crowd {
     return sessionOf(user, random);
   }
 
-  /** The client drops its connection, and signs in again with its positions. */
+  /** The client signs in again with its positions, while its old connection lingers. */
   void reconnect(Recorder old) {
+    replace(old, () -> later(CLOSE_AFTER_MILLIS, old::close));
+  }
+
+  /** The client's connection is closed, and then it signs in again with its positions. */
+  void drop(Recorder old) {
+    replace(old, old::close);
+  }
+
+  private void replace(Recorder old, Runnable closeOld) {
     Recorder successor;
     synchronized (old) {
       if (old.isRetired() || over) {
@@ -146,7 +155,7 @@ final class Crowd {
       successor = old.succeed();
       put(successor);
     }
-    later(CLOSE_AFTER_MILLIS, old::close);
+    closeOld.run();
     connect(successor)
         .exceptionally(
             failure -> {

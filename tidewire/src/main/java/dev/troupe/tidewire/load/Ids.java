@@ -16,6 +16,11 @@ final class Ids {
     return "n" + number;
   }
 
+  /** A client process. */
+  static String clients(int number) {
+    return "c" + number;
+  }
+
   static int number(String name) {
     int number = 0;
     for (int i = 1; i < name.length(); i++) {

@@ -1,11 +1,13 @@
 package dev.troupe.tidewire.load;
 
 import dev.troupe.cluster.NodeEvent;
+import dev.troupe.cluster.OpenFiles;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeBuilder;
 import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.gateway.Gateway;
 import dev.troupe.tidewire.report.Result;
 import dev.troupe.tidewire.witness.Witness;
 import dev.troupe.tidewire.workload.Event;
@@ -17,13 +19,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The life of one node in a run: set up, follow the workload, wait for the last delivery, report.
@@ -32,25 +33,19 @@ public final class LoadedNode {
   /** Among the results: the positions that clients carry from node to node. */
   public static final String CLIENTS_FOLDER = "clients";
 
-  private static final Duration SET_UP_PATIENCE = Duration.ofMinutes(10);
-  private static final Duration HEAD_START = Duration.ofSeconds(1);
-  private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
+  static final Duration SET_UP_PATIENCE = Duration.ofMinutes(10);
+  static final Duration HEAD_START = Duration.ofSeconds(1);
+
   private static final Duration FAREWELL_PATIENCE = Duration.ofSeconds(5);
-  private static final Duration LAST_TURNS = Duration.ofMillis(200);
-
-  /** Within this time a fault has been signalled, and a request answered if it ever will be. */
-  private static final double AFTERMATH = 6;
-
   private static final int COPIES = 3;
-  private static final int ENOUGH_LISTINGS = 20;
 
   private final NodePlan plan;
   private final Workload workload;
   private final ResultFiles files;
   private final Stage stage;
   private final Traffic traffic;
-  private final Sampler sampler;
-  private final Crew sampling = new Crew();
+  private final Moves moves;
+  private final Recording recording;
 
   private LoadedNode(NodePlan plan, Node node, RunClock clock, ResultFiles files, boolean late) {
     this.plan = plan;
@@ -64,11 +59,17 @@ public final class LoadedNode {
     // On separate machines each node has its own, so that merging their folders overwrites nothing.
     String owner = plan.oneClock() ? "" : "-of-" + Ids.node(plan.index());
     Path clients = plan.results().resolve(CLIENTS_FOLDER + owner);
-    stage =
-        new Stage(
-            world, plan.index(), node, chat, clock, files.ledger(), witness, new Crew(), clients);
-    traffic = new Traffic(stage, clock.seconds(), !late, plan.oneClock());
-    sampler = new Sampler(stage, traffic.crowd().posts(), files);
+    var access = new Access.InProcess(node, chat, clients);
+    stage = new Stage(world, plan.index(), access, clock, files.ledger(), witness, new Crew());
+    traffic = new Traffic(stage, !late);
+    Crowd crowd = traffic.crowd();
+    moves = new Moves(crowd, clock.seconds(), plan.oneClock());
+    recording = new Recording(stage, crowd, new Sampler(stage, crowd.posts(), node, files));
+    if (plan.gateway() instanceof NodePlan.Listening(var tokens, var address, var limits)) {
+      var _ = new Gateway(node, chat, tokens, address, limits); // It ends with the JVM.
+    } else {
+      traffic.expect(moves);
+    }
   }
 
   /** Runs a node to the end of its part, printing its results. The JVM should exit afterwards. */
@@ -79,8 +80,8 @@ public final class LoadedNode {
     if (start != null) {
       clock.set(start, plan.file().workload().warmup());
     }
-    ResultFiles files = new ResultFiles(plan.results(), plan.index(), out);
-    files.accept(new Result.Started(plan.index(), plan.file().text(), !plan.oneClock()));
+    ResultFiles files = new ResultFiles(plan.results(), Ids.node(plan.index()), out);
+    files.accept(new Result.Started(plan.index(), plan.file().text(), !plan.oneClock(), false));
     Node node = builder(plan).start();
     if (!late) {
       node.found(plan.file().workload().nodes());
@@ -113,12 +114,16 @@ public final class LoadedNode {
       setUp();
     }
     double from = Math.max(-workload.warmup(), stage.clock().seconds());
-    sampling.start("sampler", () -> sampler.run(from));
-    sampling.start("open posts", traffic.crowd().posts()::sweep);
-    traffic.start(from);
-    if (traffic.moves().end().orElse(null) instanceof Event.Drain drain) {
+    recording.start(from);
+    new NodeEvents(stage).start(from);
+    if (hasClients()) {
+      moves.start();
+      traffic.start(from, moves::isDraining);
+      traffic.startDisplaced(from, moves);
+    }
+    if (moves.end().orElse(null) instanceof Event.Drain drain) {
       stage.clock().sleepUntil(drain.at());
-      traffic.moves().dismissClients();
+      moves.dismissClients();
       stage.crew().stop();
       if (drain.restartAfter().isPresent()) {
         terminate();
@@ -150,8 +155,17 @@ public final class LoadedNode {
 
   private void setUp() throws InterruptedException {
     var founders = IntStream.range(0, workload.nodes()).boxed().collect(Collectors.toSet());
-    Barrier barrier = new Barrier(stage, founders, SET_UP_PATIENCE);
-    new SetUp(stage, traffic, barrier).run();
+    Barrier barrier = barrier(founders, SET_UP_PATIENCE);
+    var setUp = new SetUp(stage, traffic, Barrier.inState(stage, founders, SET_UP_PATIENCE));
+    setUp.buildWorld();
+    if (hasClients()) {
+      setUp.openSessions();
+    } else {
+      files.accept(new Result.Listening(Sampler.liveHeapBytes(), OpenFiles.ofThisJvm().limit()));
+      barrier.pass("listening");
+      barrier.pass("connected");
+    }
+    setUp.awaitPresence();
     double seconds = ManagementFactory.getRuntimeMXBean().getUptime() / 1000.0;
     long heap = Sampler.liveHeapBytes();
     Instant ready = barrier.pass("ready");
@@ -166,9 +180,9 @@ public final class LoadedNode {
 
   private void leave(Event.Drain drain) throws InterruptedException {
     CompletableFuture<Void> left = stage.node().leave();
-    RunClock.await(left::isDone, duration(workload.end() - drain.at()).plus(SETTLE_PATIENCE));
+    RunClock.await(
+        left::isDone, duration(workload.end() - drain.at()).plus(Recording.SETTLE_PATIENCE));
     stopRecording();
-    files.accept(new Result.Stopping(failures()));
     if (left.isDone()) {
       left.join();
       files.accept(new Result.Drained(stage.clock().seconds() - drain.at()));
@@ -179,85 +193,46 @@ public final class LoadedNode {
   /** As in a deployment, the JVM gets a real SIGTERM. */
   private void terminate() throws IOException, InterruptedException {
     stopRecording();
-    files.accept(new Result.Stopping(failures()));
     new ProcessBuilder("sh", "-c", "kill -TERM " + ProcessHandle.current().pid()).start();
     Thread.sleep(SET_UP_PATIENCE); // The JVM ends once the node has drained and closed.
   }
 
   private void finish() throws IOException, InterruptedException {
-    stage.clock().sleepUntil(workload.duration());
-    for (Event.Fault fault : workload.events(Event.Fault.class)) {
-      stage.clock().sleepUntil(fault.until() + AFTERMATH);
-    }
-    Barrier barrier = new Barrier(stage, workload.survivors(), SETTLE_PATIENCE.plus(HEAD_START));
-    RunClock.await(this::isSettled, SETTLE_PATIENCE);
-    // Another node may still have been posting, and none may go while another is still watching.
-    barrier.tryPass("settled");
-    RunClock.await(sampler::isQuiet, SETTLE_PATIENCE);
-    List<String> violations = violations();
-    stopRecording();
-    barrier.tryPass("recorded");
+    List<String> violations =
+        recording
+            .finish(
+                barrier(workload.survivors(), Recording.TO_PASS_A_BARRIER),
+                List.of(moves.background()))
+            .stream()
+            .map(what -> "On node " + plan.index() + ": " + what)
+            .toList();
     long outsideHeap = Sampler.bytesOutsideHeap();
     files.accept(
         new Result.Finished(processes(), Sampler.liveHeapBytes(), outsideHeap, violations));
     if (plan.collect()) {
       Collector.exchange(
-          stage, new Barrier(stage, barrier.nodes(), SET_UP_PATIENCE), files.all(), plan.results());
+          stage, barrier(workload.survivors(), SET_UP_PATIENCE), files.all(), plan.results());
     }
-    new Barrier(stage, barrier.nodes(), FAREWELL_PATIENCE).tryPass("finished");
+    barrier(workload.survivors(), FAREWELL_PATIENCE).tryPass("finished");
     Thread.sleep(HEAD_START); // The others may need this node's replicas to learn the same.
   }
 
-  private boolean isSettled() {
-    Crowd crowd = traffic.crowd();
-    return stage.crew().isDone()
-        && crowd.isSettled()
-        && crowd.posts().isEmpty()
-        && (crowd.requests().areAllAnswered()
-            || stage.clock().seconds() > workload.duration() + AFTERMATH)
-        && sampler.isQuiet()
-        && crowd.misinformed().findAny().isEmpty();
-  }
-
-  private List<String> failures() {
-    return Stream.of(stage.crew().failures(), sampling.failures(), traffic.moves().failures())
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private List<String> violations() {
-    List<String> violations = new ArrayList<>(failures());
-    long outside = traffic.crowd().all().filter(client -> !client.hasSignedIn()).count();
-    if (outside > 0) {
-      violations.add(outside + " sessions never signed in");
-    }
-    if (traffic.crowd().requests().listingsInVain() >= ENOUGH_LISTINGS) {
-      violations.add("The members of a room were never listed");
-    }
-    List<Recorder> misinformed = traffic.crowd().misinformed().toList();
-    if (!misinformed.isEmpty()) {
-      Recorder one = misinformed.getFirst();
-      int watched = stage.world().watchedBy(one.userNumber()).orElseThrow();
-      violations.add(
-          "P4: %d watchers of presence are wrong; %s sees %d sessions of user %d, who has %d"
-              .formatted(
-                  misinformed.size(),
-                  one,
-                  one.watchedSessions(),
-                  watched,
-                  stage.world().sessions(watched)));
-    }
-    return violations.stream().map(what -> "On node " + plan.index() + ": " + what).toList();
-  }
-
   private void stopRecording() throws InterruptedException {
-    stage.crew().stop();
-    traffic.crowd().stopRecording();
-    Thread.sleep(LAST_TURNS);
-    sampling.stop();
-    RunClock.await(sampling::isDone, SETTLE_PATIENCE);
-    traffic.crowd().finish();
-    stage.ledger().flush();
+    recording.stop();
+    files.accept(new Result.Stopping(recording.failures(List.of(moves.background()))));
+  }
+
+  /** Otherwise they are in processes of their own, and come through the gateway. */
+  private boolean hasClients() {
+    return plan.gateway() == null;
+  }
+
+  /** For these nodes, and for the client processes if there are any. */
+  private Barrier barrier(Collection<Integer> nodes, Duration timeout) {
+    return hasClients()
+        ? Barrier.inState(stage, nodes, timeout)
+        : Barrier.inFolder(
+            plan.results(), Ids.node(plan.index()), nodes, workload.nodes(), timeout);
   }
 
   private long processes() {

@@ -111,8 +111,8 @@ final class Moves {
         TO_SEND);
   }
 
-  List<String> failures() {
-    return background.failures();
+  Crew background() {
+    return background;
   }
 
   private Departure prepare() throws IOException {

@@ -1,7 +1,10 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.tidewire.gateway.Limits;
+import dev.troupe.tidewire.gateway.Tokens;
 import dev.troupe.tidewire.workload.Workload;
 import dev.troupe.tidewire.workload.WorkloadFile;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificates a folder from {@link Certificates#make}
  * @param oneClock whether all nodes run on one machine
  * @param collect bring all result files to one node at the end
+ * @param gateway null unless the clients are in processes of their own
  */
 public record NodePlan(
     WorkloadFile file,
@@ -26,7 +30,11 @@ public record NodePlan(
     Path data,
     Path results,
     boolean oneClock,
-    boolean collect) {
+    boolean collect,
+    @Nullable Listening gateway) {
+  /** Where and how the node's gateway listens. */
+  public record Listening(Tokens tokens, InetSocketAddress address, Limits limits) {}
+
   /** Checks the index and the addresses against the workload. */
   public NodePlan {
     Workload workload = file.workload();

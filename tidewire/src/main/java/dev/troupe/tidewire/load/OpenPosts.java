@@ -1,9 +1,7 @@
 package dev.troupe.tidewire.load;
 
-import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Request;
-import dev.troupe.tidewire.chat.SessionMessage;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry;
 import dev.troupe.tidewire.ledger.Entry.Answer;
@@ -40,11 +38,15 @@ final class OpenPosts {
     boolean concluded;
 
     /** Null unless an answer is awaited. */
-    @Nullable Pid<SessionMessage> sentTo;
+    @Nullable Link sentTo;
 
     long sentAt;
 
-    OpenPost(Draft draft, String text, Setback setback) {
+    /** Where its client was at the last attempt. */
+    int node;
+
+    OpenPost(Draft draft, String text, Setback setback, int node) {
+      this.node = node;
       this.draft = draft;
       this.text = text;
       this.setback = setback;
@@ -66,7 +68,7 @@ final class OpenPosts {
   void post(Recorder poster, int room, long due, String text, long textSeed) {
     long tag = stage.witness().stamp(due, poster, room, poster.user(), text);
     var draft = new Draft(poster.userNumber(), poster.device(), room, due, tag, textSeed);
-    if (!open(new OpenPost(draft, text, Setback.NONE))) {
+    if (!open(new OpenPost(draft, text, Setback.NONE, poster.node()))) {
       post(poster, room, due + 1, text, textSeed); // The tag is taken.
     }
   }
@@ -74,7 +76,8 @@ final class OpenPosts {
   /** Goes on with a post that a client has brought from another node. */
   void resume(Draft draft) {
     String text = Payloads.text(stage.workload().payloadBytes(), draft.textSeed());
-    open(new OpenPost(draft, text, new Setback(true, true, Answer.NONE, Cause.NONE)));
+    open(
+        new OpenPost(draft, text, new Setback(true, true, Answer.NONE, Cause.NONE), stage.index()));
   }
 
   /** Returns false if the answer is not to an open post. */
@@ -157,16 +160,17 @@ final class OpenPosts {
       conclude(post, null);
       return;
     }
-    post.sentTo = client.sessionFor(draft.room());
+    post.node = client.node();
+    post.sentTo = client.linkFor(draft.room());
     if (post.sentTo == null) {
       retryLater(post);
       return;
     }
     post.sentAt = post.setback.delayed() ? stage.clock().micros() : draft.due();
-    String key = Long.toUnsignedString(draft.tag(), 32);
+
     long madeAt = stage.clock().nanoTimeAt(post.sentAt);
     if (!post.sentTo.offer(
-        new Request.Say(draft.tag(), Ids.room(draft.room()), post.text, key, madeAt))) {
+        new Request.Say(draft.tag(), Ids.room(draft.room()), post.text, draft.key(), madeAt))) {
       onSetback(post, Answer.OVERLOADED, Cause.NONE);
     }
   }
@@ -176,7 +180,7 @@ final class OpenPosts {
       if (post.sentTo == null) {
         return;
       }
-      if (!stage.node().isAlive(post.sentTo)) {
+      if (!post.sentTo.isOpen()) {
         delay(post, true);
         retryLater(post);
       } else if (stage.clock().micros() - post.sentAt > ANSWER_WITHIN) {
@@ -238,7 +242,7 @@ final class OpenPosts {
         new Entry.Post(
             draft.room(),
             draft.user(),
-            new Entry.Seat(stage.index(), draft.device(), slow),
+            new Entry.Seat(post.node, draft.device(), slow),
             draft.due(),
             stage.clock().micros(),
             post.lastAnswer,

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * their bytes count as the processes'. When the connection ends, the tally's state goes on to the
  * next recorder, here or on another node, and this one is <em>retired</em>.
  */
-final class Recorder extends Tally implements Client {
+sealed class Recorder extends Tally implements Client permits SocketRecorder {
   private final Crowd crowd;
   private volatile @Nullable Pid<SessionMessage> session;
   private volatile boolean hasSignedIn;
@@ -56,11 +57,7 @@ final class Recorder extends Tally implements Client {
       started.send(new Request.Close());
     } else if (isRecording()) {
       signingIn();
-      if (device() == 0) {
-        watchedSessions = -1;
-        OptionalInt watched = crowd.stage().world().watchedBy(userNumber());
-        watched.ifPresent(other -> send(new Request.Watch(Ids.user(other))));
-      }
+      watch();
     }
   }
 
@@ -124,7 +121,7 @@ final class Recorder extends Tally implements Client {
 
   /** Retires this recorder, and returns that of the client's next connection. */
   synchronized Recorder succeed() {
-    Recorder successor = new Recorder(crowd, userNumber(), device());
+    Recorder successor = crowd.stage().access().newClient(crowd, userNumber(), device());
     successor.isNew = isNew;
     handOverTo(successor);
     retired = true;
@@ -150,31 +147,51 @@ final class Recorder extends Tally implements Client {
     return watchedSessions;
   }
 
-  /** The session to post through, unless the client is still signing in to that room. */
-  @Nullable Pid<SessionMessage> sessionFor(int room) {
-    return hasSignedIn && !isSigningInTo(room) ? session : null;
+  /** Starts the session, which signs in by itself. */
+  CompletableFuture<?> open() {
+    return crowd.stage().chat().open(this);
+  }
+
+  /** The way to the present session. */
+  Link link() {
+    return new Link.Local(crowd.stage().node(), session());
+  }
+
+  /** The link to post through, unless the client is still signing in to that room. */
+  @Nullable Link linkFor(int room) {
+    return hasSignedIn && !isSigningInTo(room) ? link() : null;
   }
 
   Pid<SessionMessage> session() {
     return Objects.requireNonNull(session, "The session has not started");
   }
 
-  void send(Request request) {
-    session().send(request);
+  /** Each new session of a user's first device must be told whom to watch. */
+  void watch() {
+    if (device() == 0) {
+      watchedSessions = -1;
+      OptionalInt watched = crowd.stage().world().watchedBy(userNumber());
+      watched.ifPresent(other -> link().send(new Request.Watch(Ids.user(other))));
+    }
+  }
+
+  long tagOf(Event.Published<Post> post) {
+    return post.message().tag();
   }
 
   /** Ends the session of a retired recorder. One that has yet to start ends by itself. */
   void close() {
     if (session != null) {
-      send(new Request.Close());
+      link().send(new Request.Close());
     }
   }
 
   private void onPost(int room, Event.Published<Post> published) {
     Post post = published.message();
-    said(room, published.position(), post.author(), post.text(), post.tag());
+    long tag = tagOf(published);
+    said(room, published.position(), post.author(), post.text(), tag);
     if (device() == 0) {
-      crowd.stage().witness().countHop(room, post.tag()); // From the room to this client's user.
+      crowd.stage().witness().countHop(room, tag); // From the room to this client's user.
     }
   }
 
@@ -190,7 +207,7 @@ final class Recorder extends Tally implements Client {
     }
   }
 
-  private synchronized void ifRecording(Runnable entry) {
+  synchronized void ifRecording(Runnable entry) {
     if (isRecording()) {
       entry.run();
     }

@@ -96,7 +96,7 @@ final class Requests {
     open.put(tag, answered);
     tagsByClient.merge(
         member, List.of(tag), (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-    member.send(request.apply(tag));
+    member.link().send(request.apply(tag));
     return answered
         .completeOnTimeout(
             new Notice.Unconfirmed(tag, Reason.TIMEOUT), TIMEOUT_SECONDS, TimeUnit.SECONDS)

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The result file and the ledger of this start of the node. Results are printed as well. */
+/** The result file and the ledger of this start of the process. Results are printed as well. */
 final class ResultFiles implements Consumer<Result> {
   private static final int LEDGER_BUFFER_BYTES = 32 << 20;
 
@@ -22,9 +22,9 @@ final class ResultFiles implements Consumer<Result> {
   private final LedgerWriter ledger;
   private final PrintStream out;
 
-  ResultFiles(Path folder, int index, PrintStream out) throws IOException {
+  ResultFiles(Path folder, String process, PrintStream out) throws IOException {
     this.folder = Files.createDirectories(folder);
-    this.prefix = Ids.node(index) + "-";
+    this.prefix = process + "-";
     this.out = out;
     String stem = prefix + System.currentTimeMillis();
     results = folder.resolve(stem + Result.SUFFIX);

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.load;
 
+import dev.troupe.node.Node;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.tidewire.report.Result;
 import dev.troupe.tidewire.witness.Latencies;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Result.Sample} each second, and the ledger more often than that. */
 final class Sampler {
@@ -23,21 +25,26 @@ final class Sampler {
 
   private final Stage stage;
   private final OpenPosts posts;
+  private final @Nullable Node node;
   private final Cores cores = new Cores();
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Consumer<Result> results;
   private Duration cpuSoFar = Duration.ZERO;
-  private StateMetrics afterWarmup;
+  private Result.StateTotals afterWarmup;
   private long overflowsSoFar;
   private int second;
   private volatile int lastBusySecond = Integer.MIN_VALUE;
 
-  Sampler(Stage stage, OpenPosts posts, Consumer<Result> results) {
+  /** A client process has no {@code node}. */
+  Sampler(Stage stage, OpenPosts posts, @Nullable Node node, Consumer<Result> results) {
     this.stage = stage;
     this.posts = posts;
-    stage.node().metrics().bindTo(meters);
+    this.node = node;
+    if (node != null) {
+      node.metrics().bindTo(meters);
+    }
     this.results = results;
-    this.afterWarmup = stage.node().state().metrics();
+    this.afterWarmup = stateSinceStart();
   }
 
   /** Collects all garbage, and returns what was left then, without what is allocated afterwards. */
@@ -102,7 +109,7 @@ final class Sampler {
             witness.drainLocalHops(),
             witness.drainCrossingHops(),
             posts.drainSetbacks(),
-            drainOverflows(),
+            node == null ? 0 : drainOverflows(),
             usage(),
             witness.breaks().totals(),
             stateTotals()));
@@ -117,14 +124,22 @@ final class Sampler {
   }
 
   private Result.StateTotals stateTotals() {
-    StateMetrics now = stage.node().state().metrics();
+    Result.StateTotals now = stateSinceStart();
     if (second < 0) {
       afterWarmup = now;
     }
     return new Result.StateTotals(
         now.writesAcknowledged() - afterWarmup.writesAcknowledged(),
         now.writtenBytes() - afterWarmup.writtenBytes(),
-        now.repairBytes() - afterWarmup.repairBytes());
+        now.mergeBytes() - afterWarmup.mergeBytes());
+  }
+
+  private Result.StateTotals stateSinceStart() {
+    if (node == null) {
+      return new Result.StateTotals(0, 0, 0);
+    }
+    StateMetrics now = node.state().metrics();
+    return new Result.StateTotals(now.writesAcknowledged(), now.writtenBytes(), now.repairBytes());
   }
 
   private Result.Usage usage() {

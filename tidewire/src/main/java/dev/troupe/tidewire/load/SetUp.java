@@ -19,8 +19,8 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
 
   private static final int LULL = 20_000;
 
-  /** Returns when every session here is live in all its rooms, and its presence is on disk. */
-  void run() throws InterruptedException {
+  /** Returns when the memberships are saved, and this node's rooms and users run. */
+  void buildWorld() throws InterruptedException {
     barrier.pass("joined");
     saveMemberships();
     barrier.pass("memberships");
@@ -28,17 +28,26 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     // A room that a user asks for first would start beside that user.
     barrier.pass("rooms");
     startUsers();
+  }
+
+  /** Returns when every session here is live in all its rooms. */
+  void openSessions() throws InterruptedException {
     Crowd crowd = traffic.crowd();
     int[] users = traffic.residents().users();
     for (int from = 0; from < users.length; from += USERS_PER_WAVE) {
       await(
+          stage,
           "a wave of sessions to sign in",
           () -> stage.witness().waiting() + writesInFlight() < LULL);
       crowd.admit(Arrays.copyOfRange(users, from, Math.min(users.length, from + USERS_PER_WAVE)));
     }
     LOG.info("Sessions are open");
-    await("sessions to be live in all their rooms", crowd::isSettled);
-    await("presence to be saved", () -> writesInFlight() == 0);
+    await(stage, "sessions to be live in all their rooms", crowd::isSettled);
+  }
+
+  /** Returns when the presence of this node's sessions is on disk. */
+  void awaitPresence() throws InterruptedException {
+    await(stage, "presence to be saved", () -> writesInFlight() == 0);
     LOG.info("Sessions are live and present");
   }
 
@@ -80,7 +89,8 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     LOG.info("Users are running");
   }
 
-  private void await(String what, BooleanSupplier condition) throws InterruptedException {
+  static void await(Stage stage, String what, BooleanSupplier condition)
+      throws InterruptedException {
     if (!RunClock.await(condition, PATIENCE)) {
       throw new IllegalStateException(
           "Waited %s for %s: %d clients are not live in all their rooms"

@@ -10,17 +10,27 @@ import dev.troupe.tidewire.workload.World;
 import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 
-/** What all parts of one node's load work with. */
+/** What all parts of one process's load work with. */
 record Stage(
     World world,
     int index,
-    Node node,
-    Chat chat,
+    Access access,
     RunClock clock,
     LedgerWriter ledger,
     Witness witness,
-    Crew crew,
-    Path clientsFolder) {
+    Crew crew) {
+  Node node() {
+    return inProcess().node();
+  }
+
+  Chat chat() {
+    return inProcess().chat();
+  }
+
+  Path clientsFolder() {
+    return inProcess().clientsFolder();
+  }
+
   Workload workload() {
     return world.workload();
   }
@@ -28,5 +38,12 @@ record Stage(
   /** This node's own sequence of a source; {@code part} tells several of them apart. */
   RandomGenerator random(Draw source, int part) {
     return source.random(workload().seed(), (long) part * Workload.MAX_NODES + index);
+  }
+
+  private Access.InProcess inProcess() {
+    if (access instanceof Access.InProcess local) {
+      return local;
+    }
+    throw new IllegalStateException("A client process has no node");
   }
 }

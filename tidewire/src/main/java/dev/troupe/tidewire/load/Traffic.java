@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.load;
 
-import dev.troupe.names.Placement;
 import dev.troupe.tidewire.workload.Arrivals;
 import dev.troupe.tidewire.workload.Draw;
 import dev.troupe.tidewire.workload.Event;
@@ -11,10 +10,10 @@ import dev.troupe.tidewire.workload.World;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/** All that this node's clients do during a run, and the events that nodes carry out themselves. */
+/** All that one process's clients do during a run. */
 final class Traffic {
   /** Sign-ins are timed in every run, so a node has at least so many a second. */
   private static final double LEAST_SESSION_CHURN = 5;
@@ -26,21 +25,22 @@ final class Traffic {
   private final Workload workload;
   private final Crowd crowd;
   private final Cohort residents;
-  private final Moves moves;
+  private final Popularity popularity;
   private final Map<Integer, Cohort> displaced = new LinkedHashMap<>();
 
-  /**
-   * Works out the shares of a node that starts at {@code now}, so that nothing is left for later.
-   */
-  Traffic(Stage stage, double now, boolean isFounder, boolean oneMachine) {
+  /** Works out the residents' shares, so that nothing is left for later. */
+  Traffic(Stage stage, boolean isFounder) {
     this.stage = stage;
     this.workload = stage.workload();
-    Popularity popularity = new Popularity(stage.world());
+    popularity = new Popularity(stage.world());
     crowd = new Crowd(stage, new SlowReceivers(stage, popularity));
-    moves = new Moves(crowd, now, oneMachine);
     World world = stage.world();
     residents =
         new Cohort(crowd, popularity, 0, user -> isFounder && world.home(user) == stage.index());
+  }
+
+  /** Works out the shares of the clients that will come from other nodes. */
+  void expect(Moves moves) {
     moves
         .inbound()
         .forEach(
@@ -51,10 +51,6 @@ final class Traffic {
     displaced.values().removeIf(cohort -> cohort.users().length == 0);
   }
 
-  Moves moves() {
-    return moves;
-  }
-
   Crowd crowd() {
     return crowd;
   }
@@ -63,22 +59,21 @@ final class Traffic {
     return residents;
   }
 
-  /** Starts everything that is due from that time on. */
-  void start(double from) {
-    moves.start();
+  /** Starts all that the residents do from that time on. */
+  void start(double from, BooleanSupplier isDraining) {
     start(residents, from);
+    startSessionChurn(from, isDraining);
+    for (int i = 0; i < workload.events().size(); i++) {
+      if (workload.events().get(i) instanceof Event.Crash crash) {
+        startCrashes(crash, i, from);
+      }
+    }
+  }
+
+  /** Starts all that the {@linkplain #expect expected} clients do, once they have come. */
+  void startDisplaced(double from, Moves moves) {
     displaced.forEach(
         (move, cohort) -> start(cohort, Math.max(from, moves.expect(move, cohort.users()))));
-    startSessionChurn(from);
-    for (int i = 0; i < workload.events().size(); i++) {
-      startEvent(workload.events().get(i), i, from);
-    }
-    IntStream.range(workload.rooms(), stage.world().roomsEver())
-        .filter(room -> stage.world().home(room) == stage.index())
-        .forEach(room -> stage.crew().start("hot room", () -> placeHotRoom(room)));
-    if (!workload.events(Event.Fault.class).isEmpty()) {
-      stage.crew().start("probes", () -> new Probes(stage).run(from, workload.duration()));
-    }
   }
 
   /** A cohort has its share of a node's rates, so that those of the cluster stay as they were. */
@@ -108,39 +103,28 @@ final class Traffic {
         list);
   }
 
-  private void startSessionChurn(double from) {
+  private void startSessionChurn(double from, BooleanSupplier isDraining) {
     RandomGenerator random = stage.random(Draw.SESSION_CHURN, 0);
     double rate = Math.max(LEAST_SESSION_CHURN, workload.sessionChurn());
     Runnable reconnect =
         () -> {
           Recorder old = crowd.anySession(random);
-          if (old != null && !moves.isDraining()) {
+          if (old != null && !isDraining.getAsBoolean()) {
             crowd.reconnect(old);
           }
         };
     repeat("session churn", random, rate, from, workload.duration(), reconnect);
   }
 
-  private void startEvent(Event event, int number, double now) {
-    double from = Math.max(now, event.at());
-    double until = Math.min(workload.duration(), event.until());
-    if (event instanceof Event.Crash crash) {
-      RandomGenerator random = stage.random(Draw.CRASHES, number);
-      repeat(
-          "crashes",
-          random,
-          crash.perNode(),
-          from,
-          until,
-          new Crashes(crowd, crash.role(), random)::crashOne);
-    } else if (event instanceof Event.NameRace race) {
-      stage.crew().start("name race", () -> Racer.race(stage, race.names(), from, until));
-    }
-  }
-
-  private void placeHotRoom(int room) throws InterruptedException {
-    stage.clock().sleepUntil(stage.world().hotRoom(room).at() - 1);
-    var _ = stage.chat().room(Ids.room(room)).start(Placement.NEAR_CALLER);
+  private void startCrashes(Event.Crash crash, int number, double now) {
+    RandomGenerator random = stage.random(Draw.CRASHES, number);
+    repeat(
+        "crashes",
+        random,
+        crash.perNode(),
+        Math.max(now, crash.at()),
+        Math.min(workload.duration(), crash.until()),
+        new Crashes(crowd, crash.role(), random)::crashOne);
   }
 
   private void repeat(

@@ -35,6 +35,10 @@ record NodeResults(Result.Started started, List<Result> lines, Path ledger) {
     return started.node();
   }
 
+  boolean hasFinished() {
+    return last(Result.Finished.class).isPresent();
+  }
+
   <R extends Result> Stream<R> all(Class<R> kind) {
     return lines.stream().filter(kind::isInstance).map(kind::cast);
   }

@@ -47,6 +47,7 @@ public final class Report {
     addChecks();
     addLatency();
     addResources();
+    addSockets();
     addCalm();
     addFaults();
     addHotRooms();
@@ -193,6 +194,9 @@ public final class Report {
     if (!run.missingNodes().isEmpty()) {
       violations.add("These nodes did not run to the end: " + run.missingNodes());
     }
+    if (!run.missingClients().isEmpty()) {
+      violations.add("These client processes did not run to the end: " + run.missingClients());
+    }
   }
 
   private void addLatency() {
@@ -227,7 +231,7 @@ public final class Report {
         .put(
             "outside_heap_mb_per_node",
             sum(Result.Finished.class, Result.Finished::bytesOutsideHeap)
-                    / Math.max(1, run.lastOfEach(Result.Finished.class).size())
+                    / Math.max(1, run.ofNodes().filter(NodeResults::hasFinished).count())
                 >> 20)
         .put(
             "setup_s",
@@ -248,6 +252,37 @@ public final class Report {
     }
     if (!run.workload.events(Event.NameRace.class).isEmpty()) {
       json.put("names_won", count(Count.HOLDS));
+    }
+  }
+
+  private void addSockets() {
+    List<Result.Connected> processes = run.lastOfEach(Result.Connected.class);
+    if (processes.isEmpty()) {
+      return;
+    }
+    long clients = sum(Result.Connected.class, Result.Connected::clients);
+    long heap =
+        sum(Result.Ready.class, Result.Ready::liveHeapBytes)
+            - sum(Result.Listening.class, Result.Listening::liveHeapBytes);
+    long deliveries = run.whole.deliveries();
+    ObjectNode entry =
+        json.putObject("sockets")
+            .put("connections", clients)
+            .put("max_open_files", run.lastOfEach(Result.Listening.class).getFirst().maxOpenFiles())
+            .put("deliveries_per_s", Math.round(deliveries / run.workload.duration()))
+            .put(
+                "cpu_us_per_delivery",
+                round(run.measured.cpuSeconds() * 1e6 / Math.max(1, deliveries)))
+            .put("heap_bytes_per_connection", heap / clients)
+            .put("client_cores", round(run.clients.cpuSeconds() / run.workload.duration()))
+            .put("failed_connects", sum(Result.Connected.class, Result.Connected::failures));
+    ArrayNode rates = entry.putArray("connects_per_s");
+    for (int round = 0; round < processes.getFirst().seconds().size(); round++) {
+      double slowest = 0;
+      for (Result.Connected process : processes) {
+        slowest = Math.max(slowest, process.seconds().get(round));
+      }
+      rates.add(Math.round(clients / slowest));
     }
   }
 

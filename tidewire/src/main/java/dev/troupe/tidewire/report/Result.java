@@ -23,8 +23,24 @@ public sealed interface Result {
   /** How the name of a ledger ends. */
   String LEDGER_SUFFIX = ".ledger";
 
-  /** The first line. */
-  record Started(int node, String workload, boolean separateClocks) implements Result {}
+  /**
+   * The first line.
+   *
+   * @param isClients whether this is a client process, with the users that start on that node
+   */
+  record Started(int node, String workload, boolean separateClocks, boolean isClients)
+      implements Result {}
+
+  /** A node's rooms and users run, and its gateway has yet to get a client. */
+  record Listening(long liveHeapBytes, long maxOpenFiles) implements Result {}
+
+  /**
+   * All clients of a client process are live.
+   *
+   * @param seconds how long that took at first, and then each time that all reconnected at once
+   * @param failures connections that ended before their client was signed in
+   */
+  record Connected(long clients, List<Double> seconds, long failures) implements Result {}
 
   /** All nodes are set up, and begin at {@code start}. One that starts in mid-run never says so. */
   record Ready(Instant start, double setupSeconds, long processes, long liveHeapBytes)

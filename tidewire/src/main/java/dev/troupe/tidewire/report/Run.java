@@ -17,7 +17,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All that the nodes of a run have written, added up and audited. */
@@ -37,6 +39,9 @@ final class Run {
   /** The seconds before the first event, which the figures for a whole run would bury. */
   final Totals calm = new Totals();
 
+  /** The same seconds as {@link #measured}, of the client processes alone. */
+  final Totals clients = new Totals();
+
   final NavigableMap<Integer, Totals> bySecond = new TreeMap<>();
   final SortedMap<Integer, Totals> byNode = new TreeMap<>();
   final Findings findings;
@@ -48,13 +53,13 @@ final class Run {
     starts = NodeResults.under(folders);
     workload = WorkloadFile.of(starts.getFirst().started().workload()).workload();
     for (NodeResults start : starts) {
-      start.all(Result.Sample.class).forEach(sample -> add(start.node(), sample));
+      start.all(Result.Sample.class).forEach(sample -> add(start.started(), sample));
     }
     circumstances =
         new Circumstances(
             hasSeparateClocks() ? skew.toNanos() / 1000 : 0,
-            nodes(starts.stream()),
-            nodes(starts.stream().filter(start -> start.last(Result.Finished.class).isPresent())),
+            nodes(ofNodes()),
+            nodes(ofNodes().filter(NodeResults::hasFinished)),
             isAboveCapacityInCalm());
     World world = new World(workload);
     explanations = new Explanations(world, circumstances);
@@ -102,16 +107,34 @@ final class Run {
         .toList();
   }
 
-  private void add(int node, Result.Sample sample) {
-    whole.add(sample);
+  /** The starts of nodes, without those of client processes. */
+  Stream<NodeResults> ofNodes() {
+    return starts.stream().filter(start -> !start.started().isClients());
+  }
+
+  /** The client processes that should have run to the end, but did not. */
+  List<Integer> missingClients() {
+    Set<Integer> finished =
+        nodes(starts.stream().filter(start -> start.started().isClients() && start.hasFinished()));
+    int expected = lastOfEach(Result.Listening.class).isEmpty() ? 0 : workload.nodes();
+    return IntStream.range(0, expected).filter(it -> !finished.contains(it)).boxed().toList();
+  }
+
+  private void add(Result.Started start, Result.Sample sample) {
+    BiConsumer<Totals, Result.Sample> adding =
+        start.isClients() ? Totals::addDeliveries : Totals::add;
+    adding.accept(whole, sample);
     if (sample.second() >= 0 && sample.second() < workload.duration()) {
-      measured.add(sample);
+      adding.accept(measured, sample);
+      if (start.isClients()) {
+        clients.add(sample);
+      }
     }
     if (sample.second() >= 0 && sample.second() + 2 <= workload.calmUntil()) {
-      calm.add(sample);
+      adding.accept(calm, sample);
     }
-    bySecond.computeIfAbsent(sample.second(), _ -> new Totals()).add(sample);
-    byNode.computeIfAbsent(node, _ -> new Totals()).add(sample);
+    adding.accept(bySecond.computeIfAbsent(sample.second(), _ -> new Totals()), sample);
+    adding.accept(byNode.computeIfAbsent(start.node(), _ -> new Totals()), sample);
   }
 
   /**

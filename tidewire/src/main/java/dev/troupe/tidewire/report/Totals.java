@@ -44,16 +44,22 @@ public final class Totals {
   private double heapMb;
   private double mostResidentMb;
 
-  /** Adds one. */
-  public void add(Result.Sample sample) {
+  /** Adds a client process's sample, whose use of the machine is not the nodes'. */
+  public void addDeliveries(Result.Sample sample) {
     add(sample.latencies(), latencies);
     add(sample.hotRooms(), hotRooms);
-    samples++;
+
     untimed += sample.untimed();
     localHops += sample.localHops();
     crossingHops += sample.crossingHops();
     replayed += sample.replayed();
     setbacks += sample.setbacks();
+  }
+
+  /** Adds a node's sample. */
+  public void add(Result.Sample sample) {
+    addDeliveries(sample);
+    samples++;
     overflows += sample.overflows();
     mostCores = Math.max(mostCores, sample.usage().cpuSeconds());
     mostBusy = Math.max(mostBusy, sample.usage().busyShare());
@@ -143,6 +149,10 @@ public final class Totals {
 
   double mostCores() {
     return mostCores;
+  }
+
+  double cpuSeconds() {
+    return cpuSeconds;
   }
 
   double cores() {

@@ -55,9 +55,14 @@ public class Tally {
     return device;
   }
 
+  /** The node that it is connected to. */
+  public int node() {
+    return witness.node();
+  }
+
   /** Where the client is. */
   public final Entry.Seat seat() {
-    return new Entry.Seat(witness.node(), device, slow);
+    return new Entry.Seat(node(), device, slow);
   }
 
   /** Whether an event makes the client slow at some time. */
@@ -167,6 +172,11 @@ public class Tally {
     changeAll(cause, witness.now());
   }
 
+  /** The client's node was killed, or has sent it away, at that time. */
+  public final synchronized void displaced(long at) {
+    changeAll(Cause.DISPLACED, at);
+  }
+
   /** The user has left a room. */
   public final synchronized void left(int room) {
     int slot = find(room);
@@ -200,7 +210,7 @@ public class Tally {
   /** Goes on with the slots that a {@link Backup} has kept of a client that lost its node then. */
   public final synchronized void restore(long[] saved, long displacedAt) {
     slots = saved;
-    changeAll(Cause.DISPLACED, displacedAt);
+    displaced(displacedAt);
   }
 
   /** The client has lost its node, and no backup of it could be had. */

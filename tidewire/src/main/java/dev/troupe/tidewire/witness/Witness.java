@@ -57,10 +57,10 @@ public final class Witness {
     }
   }
 
-  /** The tag for a post that is made on this node. */
+  /** The tag for a post of one of these clients. */
   public long stamp(long due, Tally poster, int room, String author, String text) {
     boolean affected = impact.touchesClient(poster.userNumber(), poster.isSlow(), due, due);
-    return Stamp.of(due + warmup, node, affected, room, author, text);
+    return Stamp.of(due + warmup, poster.node(), affected, room, author, text);
   }
 
   /** From now on every change of a client's state is told to {@code backup}. */
@@ -149,8 +149,9 @@ public final class Witness {
     } else {
       boolean affected =
           Stamp.isAffected(tag)
-              || impact.touchesPath(poster, room, node, due, now)
-              || impact.touchesReceiver(client.userNumber(), client.isSlow(), node, due, now);
+              || impact.touchesPath(poster, room, client.node(), due, now)
+              || impact.touchesReceiver(
+                  client.userNumber(), client.isSlow(), client.node(), due, now);
       latencies.record(series(room, affected), now - due);
     }
   }

@@ -1,0 +1,85 @@
+package dev.troupe.tidewire.client;
+
+import dev.troupe.tidewire.chat.Client;
+import dev.troupe.tidewire.chat.Request;
+import dev.troupe.topics.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The client's side of {@code docs/protocol.md}.
+ *
+ * @param tokens gives a user's token
+ */
+public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  /** So many fit into one message, however long the rooms' names. */
+  private static final int POSITIONS_PER_MESSAGE = 50;
+
+  @Override
+  public Conversation converse(Client client) {
+    return new Conversation() {
+      private volatile @Nullable WebSocket socket;
+
+      @Override
+      public void begin(WebSocket opened) {
+        socket = opened;
+        signIn(opened, tokens.apply(client.user()), client.positions());
+      }
+
+      @Override
+      public void onMessage(byte[] message) throws Exception {
+        new ServerMessage(JSON.readTree(message)).tell(client);
+      }
+
+      @Override
+      public void send(Request request) {
+        Objects.requireNonNull(socket).send(JSON.writeValueAsBytes(json(request)));
+      }
+    };
+  }
+
+  private static void signIn(
+      WebSocket socket, String token, Optional<Map<String, Position>> positions) {
+    List<Map.Entry<String, Position>> all = List.copyOf(positions.orElse(Map.of()).entrySet());
+    int sent = 0;
+    do {
+      ObjectNode message = typed("sign_in").put("token", token);
+      int end = Math.min(all.size(), sent + POSITIONS_PER_MESSAGE);
+      if (positions.isPresent()) {
+        ObjectNode some = message.put("more", end < all.size()).putObject("positions");
+        all.subList(sent, end).forEach(it -> some.put(it.getKey(), it.getValue().toString()));
+      }
+      socket.send(JSON.writeValueAsBytes(message));
+      sent = end;
+    } while (sent < all.size());
+  }
+
+  private static ObjectNode json(Request request) {
+    return switch (request) {
+      case Request.Say say ->
+          typed("post", say.tag(), say.room()).put("text", say.text()).put("key", say.key());
+      case Request.Join(long tag, var room) -> typed("join", tag, room);
+      case Request.Leave(long tag, var room) -> typed("leave", tag, room);
+      case Request.ListMembers(long tag, var room) -> typed("members", tag, room);
+      case Request.Watch(var user) -> typed("watch").put("user", user);
+      case Request.Unwatch(var user) -> typed("unwatch").put("user", user);
+      case Request.Close _ -> throw new IllegalArgumentException("Close the socket instead");
+    };
+  }
+
+  private static ObjectNode typed(String type, long id, String room) {
+    return typed(type).put("id", id).put("room", room);
+  }
+
+  private static ObjectNode typed(String type) {
+    return JSON.createObjectNode().put("type", type);
+  }
+}
