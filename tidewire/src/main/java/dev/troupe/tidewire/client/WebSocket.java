@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -52,12 +52,15 @@ public final class WebSocket {
     void onClosed(int code);
   }
 
+  private final EventLoop loop;
   private final URI server;
   private final Listener listener;
   private volatile @Nullable Channel channel;
+  private volatile boolean hasEnded;
   private int closeCode = NO_CLOSE_FRAME;
 
-  WebSocket(URI server, Listener listener) {
+  WebSocket(EventLoop loop, URI server, Listener listener) {
+    this.loop = loop;
     this.server = server;
     this.listener = listener;
   }
@@ -69,19 +72,24 @@ public final class WebSocket {
 
   /** Drops the connection without a close frame, as a phone does that loses its network. */
   public void abort() {
-    channel().close();
+    loop.execute(
+        () -> {
+          if (!hasEnded) {
+            channel().close();
+          }
+        });
   }
 
   /** Whether the connection has yet to end. */
   public boolean isOpen() {
-    return channel().isOpen();
+    return !hasEnded;
   }
 
   ChannelHandler initializer() {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel fresh) {
-        channel = fresh;
+
         fresh
             .pipeline()
             .addLast(
@@ -92,8 +100,19 @@ public final class WebSocket {
 
   void follow(ChannelFuture connecting) {
     channel = connecting.channel();
-    connecting.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    channel().closeFuture().addListener(_ -> listener.onClosed(closeCode));
+    connecting.addListener(
+        connected -> {
+          if (connected.isSuccess()) {
+            channel().closeFuture().addListener(_ -> end());
+          } else {
+            end(); // The bootstrap closes the channel, if it got as far as making one.
+          }
+        });
+  }
+
+  private void end() {
+    hasEnded = true;
+    listener.onClosed(closeCode);
   }
 
   private Channel channel() {

@@ -2,6 +2,7 @@ package dev.troupe.tidewire.client;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -11,7 +12,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Opens WebSockets to servers on this machine, and serves them all on one thread. */
 public final class WebSockets {
@@ -21,28 +21,33 @@ public final class WebSockets {
   private static final int SOURCE_ADDRESSES = 200;
 
   private final boolean epoll = Epoll.isAvailable();
-  private final AtomicInteger opened = new AtomicInteger();
+  private final EventLoop loop =
+      new MultiThreadIoEventLoopGroup(
+              1,
+              new DefaultThreadFactory("sockets", true),
+              epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+          .next();
   private final Bootstrap bootstrap =
       new Bootstrap()
-          .group(
-              new MultiThreadIoEventLoopGroup(
-                  1,
-                  new DefaultThreadFactory("sockets", true),
-                  epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory()))
+          .group(loop)
           .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
           .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
 
-  /** Begins to connect. If that fails, the listener is told of a close. */
+  private int opened;
+
+  /**
+   * Begins to connect. If that fails, the listener is told of a close. Sockets that were aborted
+   * before this call give up their files first.
+   */
   public WebSocket open(URI server, WebSocket.Listener listener) {
-    var socket = new WebSocket(server, listener);
-    int source = epoll ? 1 + Math.floorMod(opened.getAndIncrement(), SOURCE_ADDRESSES) : 1;
-    socket.follow(
-        bootstrap
-            .clone()
-            .handler(socket.initializer())
-            .connect(
-                new InetSocketAddress(server.getHost(), server.getPort()),
-                new InetSocketAddress("127.0.0." + source, 0)));
+    var socket = new WebSocket(loop, server, listener);
+    loop.execute(
+        () -> {
+          var source =
+              new InetSocketAddress("127.0.0." + (epoll ? 1 + opened++ % SOURCE_ADDRESSES : 1), 0);
+          var target = new InetSocketAddress(server.getHost(), server.getPort());
+          socket.follow(bootstrap.clone().handler(socket.initializer()).connect(target, source));
+        });
     return socket;
   }
 }

@@ -276,14 +276,7 @@ public final class Report {
             .put("heap_bytes_per_connection", heap / clients)
             .put("client_cores", round(run.clients.cpuSeconds() / run.workload.duration()))
             .put("failed_connects", sum(Result.Connected.class, Result.Connected::failures));
-    ArrayNode rates = entry.putArray("connects_per_s");
-    for (int round = 0; round < processes.getFirst().seconds().size(); round++) {
-      double slowest = 0;
-      for (Result.Connected process : processes) {
-        slowest = Math.max(slowest, process.seconds().get(round));
-      }
-      rates.add(Math.round(clients / slowest));
-    }
+    Result.Connected.rates(processes).forEach(entry.putArray("connects_per_s")::add);
   }
 
   private void addCalm() {

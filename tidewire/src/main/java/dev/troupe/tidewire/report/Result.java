@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import tools.jackson.databind.json.JsonMapper;
@@ -40,7 +41,18 @@ public sealed interface Result {
    * @param seconds how long that took at first, and then each time that all reconnected at once
    * @param failures connections that ended before their client was signed in
    */
-  record Connected(long clients, List<Double> seconds, long failures) implements Result {}
+  record Connected(long clients, List<Double> seconds, long failures) implements Result {
+    /** For each round, the clients of all these processes over the time that the slowest took. */
+    public static List<Long> rates(List<Connected> processes) {
+      long clients = processes.stream().mapToLong(Connected::clients).sum();
+      return IntStream.range(0, processes.getFirst().seconds.size())
+          .mapToDouble(
+              round ->
+                  processes.stream().mapToDouble(it -> it.seconds.get(round)).max().orElseThrow())
+          .mapToObj(slowest -> Math.round(clients / slowest))
+          .toList();
+    }
+  }
 
   /** All nodes are set up, and begin at {@code start}. One that starts in mid-run never says so. */
   record Ready(Instant start, double setupSeconds, long processes, long liveHeapBytes)

@@ -71,15 +71,20 @@ public final class Totals {
 
   /** One second in words, for someone who watches a run. */
   public String describe() {
+    return "%s  %.2f cores and %.0f MB a node"
+        .formatted(describeDeliveries(), cores(), residentMb());
+  }
+
+  /** The same, without what the nodes have used. */
+  public String describeDeliveries() {
     Histogram timed = latency(TIMED);
-    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts set back  %.2f cores and %.0f MB a node"
-        .formatted(
-            allDeliveries(),
-            millis(timed, 99),
-            millis(timed, 100),
-            setbacks,
-            cores(),
-            residentMb());
+    return "%,10d deliveries  p99 %8.2f ms  max %8.1f ms  %5d posts set back"
+        .formatted(allDeliveries(), millis(timed, 99), millis(timed, 100), setbacks);
+  }
+
+  /** The latencies that the headline figures are of, in microseconds. */
+  public Histogram measuredLatency() {
+    return latency(MEASURED);
   }
 
   static double millis(Histogram histogram, double percentile) {
