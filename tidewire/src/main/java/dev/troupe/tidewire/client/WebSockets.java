@@ -3,13 +3,14 @@ package dev.troupe.tidewire.client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
@@ -20,13 +21,18 @@ public final class WebSockets {
   /** Linux takes long to find a free port once one address has used half of them. */
   private static final int SOURCE_ADDRESSES = 200;
 
+  /** While thousands wait to connect, those that have connected get their turn after this long. */
+  private static final int TASK_QUANTUM_MILLIS = 1;
+
   private final boolean epoll = Epoll.isAvailable();
   private final EventLoop loop =
-      new MultiThreadIoEventLoopGroup(
-              1,
-              new DefaultThreadFactory("sockets", true),
-              epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
-          .next();
+      new SingleThreadIoEventLoop(
+          null,
+          new DefaultThreadFactory("sockets", true),
+          epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+          Integer.MAX_VALUE,
+          RejectedExecutionHandlers.reject(),
+          TASK_QUANTUM_MILLIS);
   private final Bootstrap bootstrap =
       new Bootstrap()
           .group(loop)

@@ -231,7 +231,8 @@ final class Story {
   Report report(Path folder) throws IOException {
     sample(99, 0, 0);
     for (int node = 0; node < 3; node++) {
-      List<Result> lines = new ArrayList<>(List.of(new Result.Started(node, workload, skew > 0)));
+      List<Result> lines =
+          new ArrayList<>(List.of(new Result.Started(node, workload, skew > 0, false)));
       lines.addAll(node == 0 ? samples : List.of());
       lines.add(new Result.Finished(3, 3000, 7 << 20, List.of()));
       Files.write(
