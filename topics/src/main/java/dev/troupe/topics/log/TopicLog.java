@@ -27,8 +27,13 @@ public final class TopicLog {
   /** This bounds the header, which a move sends in one piece. */
   private static final int MOST_MESSAGES = 1 << 18;
 
-  private static final int SLICE_MESSAGES = 256;
-  private static final int SLICE_BYTES = 32 << 10;
+  /** A slice ends once it has reached either figure. */
+  private record Enough(int messages, int bytes) {}
+
+  /** A reader gains on a busy topic only if a page holds more than is published in a round trip. */
+  private static final Enough FOR_A_PAGE = new Enough(1024, 512 << 10);
+
+  private static final Enough FOR_A_COPY = new Enough(256, 32 << 10);
   private static final Index EMPTY = new Index(0, 0);
 
   private final LogStore store;
@@ -105,7 +110,7 @@ public final class TopicLog {
     if (after == head) {
       return new Slice(after, List.of());
     }
-    return after < uncopied ? null : new Slice(after, read(after + 1, 1, now));
+    return after < uncopied ? null : new Slice(after, read(after + 1, 1, FOR_A_PAGE));
   }
 
   /** Frees the rows of messages that have gone, if that is most of them. */
@@ -130,7 +135,7 @@ public final class TopicLog {
 
   /** For the next owner: the message at this offset and some before it, newest first. */
   public List<Bytes> readBackFrom(long offset) {
-    return read(offset, -1, store.now());
+    return read(offset, -1, FOR_A_COPY);
   }
 
   /** The offset of the newest message that has yet to be copied, or 0 if none has. */
@@ -154,11 +159,12 @@ public final class TopicLog {
   }
 
   /** Goes up or down from an offset, until the slice is full or a message is missing. */
-  private List<Bytes> read(long from, int step, long now) {
+  private List<Bytes> read(long from, int step, Enough enough) {
+    long now = store.now();
     var messages = new ArrayList<Bytes>();
     int bytes = 0;
     for (long offset = from;
-        messages.size() < SLICE_MESSAGES && bytes < SLICE_BYTES;
+        messages.size() < enough.messages() && bytes < enough.bytes();
         offset += step) {
       boolean present = offset > floor && offset <= head && isRetained(offset, now);
       Bytes message = present ? store.read(index.handle(offset)) : null;

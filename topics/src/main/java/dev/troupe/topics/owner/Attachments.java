@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.Link;
 import java.util.Arrays;
@@ -22,6 +23,9 @@ final class Attachments {
 
     /** A fetch that has yet to be answered. */
     @Nullable Position fetch;
+
+    /** The lane for that fetch's page. */
+    Lane lane = Lane.LIVE;
 
     private Attachment(Link link, long number) {
       this.link = link;

@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.names.resource.Ownership;
 import dev.troupe.names.resource.Release;
 import dev.troupe.names.resource.Resource;
@@ -24,8 +25,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One topic on the node that holds its name. Thread-safe. All that it sends to a relay is sent
- * under its lock, and so has one order.
+ * One topic on the node that holds its name. Thread-safe. All that it sends to a relay on one lane
+ * has one order, since it is sent under the lock.
  *
  * <p>It has no log at first, while it waits for its predecessor's header, and none after it is
  * sealed.
@@ -136,9 +137,9 @@ public final class OwnedTopic implements Resource {
       frame.setPosition(id(), position);
       onUsed(now);
       for (Attachment attachment : attachments.all()) {
-        if (!attachment.paused && attachment.link.isCongested()) {
+        if (!attachment.paused && attachment.link.isCongested(Lane.LIVE)) {
           attachment.paused = true;
-          attachment.link.whenClear(() -> lock.run(() -> resume(attachment)));
+          attachment.link.whenClear(Lane.LIVE, () -> lock.run(() -> resume(attachment)));
         }
         if (!attachment.paused) {
           attachment.link.send(attachment.number, frame);
@@ -239,6 +240,7 @@ public final class OwnedTopic implements Resource {
       case TopicMessage.Pause _ when known != null -> known.paused = true;
       case TopicMessage.Fetch fetch when known != null -> {
         known.fetch = fetch.after();
+        known.lane = fetch.isUrgent() ? Lane.LIVE : Lane.BULK;
         answerFetch(known);
       }
       case TopicMessage.Pause _, TopicMessage.Fetch _ ->
@@ -264,19 +266,32 @@ public final class OwnedTopic implements Resource {
     return epoch != TopicMessage.Attach.NO_EPOCH && (log == null || epoch != log.head().epoch());
   }
 
-  /** A fetch waits while its link is congested, or while its first message is being copied. */
+  /**
+   * A fetch waits while its lane is congested, or while its first message is being copied. Replay
+   * goes on the bulk lane, of which only a window of bytes is ever ahead of a live frame. But an
+   * urgent page that reaches the head travels with the frames, so that the next one follows it.
+   */
   private void answerFetch(Attachment attachment) {
     if (attachment.fetch == null || log == null || attachment.awaitsClearLink) {
       return;
     }
-    if (attachment.link.isCongested()) {
+    if (attachment.link.isCongested(attachment.lane)) {
       attachment.awaitsClearLink = true;
-      attachment.link.whenClear(() -> lock.run(() -> onLinkClear(attachment)));
+      attachment.link.whenClear(attachment.lane, () -> lock.run(() -> onLinkClear(attachment)));
     } else if (read(log, attachment.fetch) instanceof TopicLog.Slice slice) {
       Position head = log.head();
+      long last = slice.after() + slice.messages().size();
+      if (last < head.offset() && !slice.messages().isEmpty()) {
+        attachment.lane = Lane.BULK;
+      }
+      if (attachment.link.isCongested(attachment.lane)) {
+        answerFetch(attachment);
+        return;
+      }
       var after = new Position(head.epoch(), slice.after());
       attachment.fetch = null;
       attachment.link.send(
+          attachment.lane,
           new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
     }
   }

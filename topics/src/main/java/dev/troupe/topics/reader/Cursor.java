@@ -1,6 +1,7 @@
 package dev.troupe.topics.reader;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
@@ -189,6 +190,11 @@ public final class Cursor {
     needsFetch = false;
     fetching = true;
     return position();
+  }
+
+  /** The class in which to fetch. What a reader lacks while it believes that it is live is late. */
+  public WorkClass workClass() {
+    return toldLive ? WorkClass.LIVE : WorkClass.current();
   }
 
   /** Whether a fetch is open that is likely to be answered soon. */

@@ -87,7 +87,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
 
   private void fetchIfBehind() {
     if (hasRoom() && cursor.beginFetch() instanceof Position after) {
-      relay().fetch(after, this);
+      cursor.workClass().run(() -> relay().fetch(after, this));
     }
   }
 }

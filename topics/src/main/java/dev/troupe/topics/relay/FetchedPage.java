@@ -57,9 +57,21 @@ final class FetchedPage {
     return new FetchedPage(this, theyAsked, Long.MAX_VALUE, entries, weight);
   }
 
-  /** Only where the topic stands, from which a reader sees that it must fetch again. */
-  FetchedPage withoutMessages() {
-    return new FetchedPage(this, asked, head, List.of(), Delivery.NOTICE_BYTES);
+  /**
+   * Only as many messages as it takes to fill so many bytes. A reader sees from the head that it
+   * must fetch again.
+   */
+  FetchedPage within(long bytes) {
+    if (weight <= bytes) {
+      return this;
+    }
+    int count = 0;
+    int taken = 0;
+    while (count < entries.size() && taken < bytes) {
+      taken += entries.get(count++).weight();
+    }
+    List<Entry> first = List.copyOf(entries.subList(0, count));
+    return new FetchedPage(this, asked, head, first, Delivery.NOTICE_BYTES + taken);
   }
 
   Position asked() {

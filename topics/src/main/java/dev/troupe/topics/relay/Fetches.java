@@ -1,10 +1,10 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,36 +18,55 @@ import org.jspecify.annotations.Nullable;
  * holds that reader's next message, and then without the head, so that the reader fetches again.
  */
 final class Fetches {
-  /** Those who have asked after one position, and their page. */
-  record Served(List<PageWaiter> waiters, FetchedPage page) {}
+  /** Those who have asked after one position. */
+  static final class Group {
+    final Position after;
+    final List<PageWaiter> waiters = new ArrayList<>(1);
+
+    /** Whether live work waits for the page. */
+    boolean isUrgent;
+
+    private Group(Position after) {
+      this.after = after;
+    }
+
+    WorkClass workClass() {
+      return isUrgent ? WorkClass.LIVE : WorkClass.RECOVERY;
+    }
+  }
+
+  /** A page, and whom it is for. */
+  record Served(Group group, FetchedPage page) {}
 
   /** The longest wait first. */
-  private final SequencedMap<Position, List<PageWaiter>> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Position, Group> waiting = new LinkedHashMap<>();
 
-  private Map.@Nullable Entry<Position, List<PageWaiter>> open;
+  private @Nullable Group open;
 
-  void add(Position after, PageWaiter waiter) {
-    waiting.computeIfAbsent(after, _ -> new ArrayList<>(1)).add(waiter);
+  void add(Position after, PageWaiter waiter, boolean isUrgent) {
+    Group group = waiting.computeIfAbsent(after, Group::new);
+    group.waiters.add(waiter);
+    group.isUrgent |= isUrgent;
   }
 
   boolean isEmpty() {
     return open == null && waiting.isEmpty();
   }
 
-  /** The position to fetch after now. Null if a fetch is open, or nobody waits. */
-  @Nullable Position openNext() {
+  /** Whom to fetch for now. Null if a fetch is open, or nobody waits. */
+  @Nullable Group openNext() {
     if (open != null || waiting.isEmpty()) {
       return null;
     }
-    open = waiting.pollFirstEntry();
-    return open.getKey();
+    open = waiting.pollFirstEntry().getValue();
+    return open;
   }
 
   /** The open fetch has been lost with its attachment. */
   void reopen() {
-    if (open instanceof Map.Entry<Position, List<PageWaiter>> lost) {
+    if (open instanceof Group lost) {
       open = null;
-      lost.getValue().forEach(waiter -> add(lost.getKey(), waiter));
+      lost.waiters.forEach(waiter -> add(lost.after, waiter, lost.isUrgent));
     }
   }
 
@@ -57,13 +76,13 @@ final class Fetches {
     if (open == null) {
       return served;
     }
-    FetchedPage page = answer.apply(open.getKey());
-    served.add(new Served(open.getValue(), page));
+    FetchedPage page = answer.apply(open.after);
+    served.add(new Served(open, page));
     open = null;
     for (int index = 0; index < page.entries().size() && !waiting.isEmpty(); index++) {
       var before = new Position(page.after().epoch(), page.after().offset() + index);
-      if (waiting.remove(before) instanceof List<PageWaiter> waiters) {
-        served.add(new Served(waiters, page.forLateReaders(before)));
+      if (waiting.remove(before) instanceof Group late) {
+        served.add(new Served(late, page.forLateReaders(before)));
       }
     }
     return served;
@@ -71,11 +90,13 @@ final class Fetches {
 
   /** Those whose fetch is not open. */
   List<PageWaiter> waiters() {
-    return waiting.values().stream().flatMap(List::stream).toList();
+    var all = new ArrayList<PageWaiter>();
+    waiting.values().forEach(group -> all.addAll(group.waiters));
+    return all;
   }
 
   void dropThoseGone() {
-    waiting.values().forEach(waiters -> waiters.removeIf(PageWaiter::isGone));
-    waiting.values().removeIf(List::isEmpty);
+    waiting.values().forEach(group -> group.waiters.removeIf(PageWaiter::isGone));
+    waiting.values().removeIf(group -> group.waiters.isEmpty());
   }
 }

@@ -114,7 +114,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   @Override
   public void onPage(FetchedPage fetched, Delivery delivery) {
     // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
-    FetchedPage page = process.isCongested() ? fetched.withoutMessages() : fetched;
+    FetchedPage page = fetched.within(kind.engine.roomIn(process).bytes());
     delivery.send(process, page, page.weight(), page::open, toMessage);
   }
 
@@ -169,7 +169,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   private void fetchFor(Cursor cursor) {
     if (openFetches < MOST_OPEN_FETCHES && cursor.beginFetch() instanceof Position after) {
       openFetches++;
-      kind.fetch(cursor.topic(), after, this);
+      cursor.workClass().run(() -> kind.fetch(cursor.topic(), after, this));
     }
   }
 

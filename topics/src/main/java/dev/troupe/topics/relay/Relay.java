@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Relay extends Upstream {
   /** So many subscribers get a frame before the node's other work gets a turn. */
   private static final int SLICE = 256;
-
-  /** A suspension has a deadline, and comes just when a recovery makes every slice wait long. */
-  private static final int URGENT_SLICE = 64 * SLICE;
 
   /** Queued frames are measured in deliveries. This is about a quarter of a second of them. */
   private static final long MOST_QUEUED = 1_000_000;
@@ -112,7 +110,7 @@ final class Relay extends Upstream {
 
   void fetch(Position after, PageWaiter waiter) {
     fetches = fetches != null ? fetches : new Fetches();
-    fetches.add(after, waiter);
+    fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE);
     if (suspension() != null) {
       waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
     }
@@ -198,9 +196,7 @@ final class Relay extends Upstream {
     headIsOwed = true;
     var suspended = new Event.Suspended<>(id, reason);
     inSlices(
-        subscriberList(),
-        URGENT_SLICE,
-        (subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
+        subscriberList(), (subscriber, delivery) -> subscriber.onSuspended(suspended, delivery));
     if (fetches != null) {
       var delayed = new Update.Delayed<>(id);
       inSlices(fetches.waiters(), (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
@@ -222,14 +218,15 @@ final class Relay extends Upstream {
   private void onHead(TopicMessage.Head message) {
     Position head = message.position();
     boolean news = headIsOwed || head.epoch() != epoch || head.offset() != offset;
-    onAttached();
+    WorkClass workClass = onAttached();
     headIsOwed = false;
     epoch = head.epoch();
     offset = head.offset();
     succession = message.succession();
     if (news && size > 0) {
       Update.Head<Object> update = head();
-      inSlices(subscriberList(), (subscriber, delivery) -> subscriber.onHead(update, delivery));
+      workClass.run(
+          () -> inSlices(subscriberList(), (each, delivery) -> each.onHead(update, delivery)));
     }
     sendFetch();
   }
@@ -239,18 +236,27 @@ final class Relay extends Upstream {
       NodeId owner = Objects.requireNonNull(link()).node();
       for (Fetches.Served served :
           fetches.takeServedBy(asked -> new FetchedPage(kind, id, owner, asked, answer))) {
-        inSlices(served.waiters(), (waiter, delivery) -> waiter.onPage(served.page(), delivery));
+        deliver(served.page(), served.group());
       }
       sendFetch();
     }
+  }
+
+  private void deliver(FetchedPage page, Fetches.Group group) {
+    group
+        .workClass()
+        .run(() -> inSlices(group.waiters, (waiter, delivery) -> waiter.onPage(page, delivery)));
   }
 
   private void sendFetch() {
     if (fetches != null && fetches.isEmpty()) {
       fetches = null;
       retireIfUnused();
-    } else if (fetches != null && isAttached() && fetches.openNext() instanceof Position after) {
-      Objects.requireNonNull(link()).send(new TopicMessage.Fetch(name(), attachment(), after));
+    } else if (fetches != null
+        && isAttached()
+        && fetches.openNext() instanceof Fetches.Group next) {
+      Objects.requireNonNull(link())
+          .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent));
     }
   }
 
@@ -300,23 +306,16 @@ final class Relay extends Upstream {
     return Arrays.asList(subscribers).subList(0, size);
   }
 
-  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
-    inSlices(all, SLICE, action);
-  }
-
   /** Acts on each of a list, before any other step runs. */
-  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, Delivery> action) {
+  private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
     var delivery = new Delivery(kind.engine);
     Iterator<T> rest = all.iterator();
     var step =
         new Step() {
           @Override
           boolean run() {
-            for (int count = 0; count < slice && rest.hasNext(); count++) {
+            for (int count = 0; count < SLICE && rest.hasNext(); count++) {
               action.accept(rest.next(), delivery);
-              if (count % SLICE == SLICE - 1) {
-                delivery.finish();
-              }
             }
             delivery.finish();
             return !rest.hasNext();

@@ -1,5 +1,6 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.topics.wire.Entry;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * here, and its high half is new for each attempt to attach. Thread-safe.
  */
 public final class RelayTable {
-  private static final int SLOTS_A_STEP = 1024;
+  private static final int RELAYS_A_SLICE = 256;
 
   private final Engine engine;
   private final BriefLock lock = new BriefLock();
@@ -49,13 +50,16 @@ public final class RelayTable {
 
   /** Tells the relays that used this link, on a worker. */
   public void onEnded(Link link) {
-    engine.execute(() -> tell(relay -> relay.link() == link, relay -> relay.onEnded(link), 0));
+    tell(WorkClass.SIGNAL, relay -> relay.link() == link, relay -> relay.onEnded(link), 0);
   }
 
   /** Tells the relays that have lost their owner on that node, on a worker. */
   public void onOpened(Link link) {
-    engine.execute(
-        () -> tell(relay -> relay.isCutOffFrom(link.node()), relay -> relay.onOpened(link), 0));
+    tell(
+        WorkClass.RECOVERY,
+        relay -> relay.isCutOffFrom(link.node()),
+        relay -> relay.onOpened(link),
+        0);
   }
 
   public int relayCount() {
@@ -96,16 +100,23 @@ public final class RelayTable {
     return slot >= 0 && slot < all.length ? all[slot] : null;
   }
 
-  private void tell(Predicate<Relay> concerned, Consumer<Relay> step, int from) {
-    @Nullable Relay[] all = slots;
-    int to = Math.min(all.length, from + SLOTS_A_STEP);
-    if (to < all.length) {
-      engine.execute(() -> tell(concerned, step, to));
-    }
-    for (int slot = from; slot < to; slot++) {
-      if (all[slot] instanceof Relay relay && concerned.test(relay)) {
-        relay.execute(() -> step.accept(relay));
-      }
-    }
+  /** Each slice of the table waits behind the turns that the last has caused. */
+  private void tell(
+      WorkClass workClass, Predicate<Relay> concerned, Consumer<Relay> step, int from) {
+    engine.execute(
+        workClass,
+        () -> {
+          @Nullable Relay[] all = slots;
+          int slot = from;
+          for (int told = 0; told < RELAYS_A_SLICE && slot < all.length; slot++) {
+            if (all[slot] instanceof Relay relay && concerned.test(relay)) {
+              relay.execute(() -> step.accept(relay));
+              told++;
+            }
+          }
+          if (slot < all.length) {
+            tell(workClass, concerned, step, slot);
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.topics.relay;
 
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.Fields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -11,17 +12,21 @@ import org.jspecify.annotations.Nullable;
  * step at once, and anybody else leaves theirs behind for a worker. So a small topic costs no
  * switch of threads, and nobody ever waits for a large one. It is a superclass to spare each relay
  * an object.
+ *
+ * <p>Steps never give way to other work, since a frame may wait behind any of them. But what a step
+ * sends has the {@link WorkClass} of the thread that made it, so its receivers may.
  */
 abstract class Serial {
   /** A piece of work that runs no code of an application. */
   abstract static class Step {
+    private final WorkClass workClass = WorkClass.current();
     private @Nullable Step next;
 
     /** Returns false to be run again, before any other step but after the node's other work. */
     abstract boolean run();
   }
 
-  private static final int STEPS_A_TURN = 64;
+  private static final int STEPS_A_TURN = 256;
   private static final VarHandle NEWEST =
       Fields.handle(MethodHandles.lookup(), "newest", Object.class);
 
@@ -71,7 +76,7 @@ abstract class Serial {
     try {
       Step step;
       for (int count = 0; count < most && (step = take()) != null; count++) {
-        if (!step.run()) {
+        if (!runInItsClass(step)) {
           continueWith(step);
           break;
         }
@@ -81,6 +86,10 @@ abstract class Serial {
         workers().execute(() -> runSteps(STEPS_A_TURN));
       }
     }
+  }
+
+  private static boolean runInItsClass(Step step) {
+    return step.workClass == WorkClass.current() ? step.run() : step.workClass.call(step::run);
   }
 
   private @Nullable Step take() {

@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicMessage;
@@ -39,6 +40,9 @@ abstract class Upstream extends Serial {
   final int slot;
   private Phase phase = Phase.NEW;
   private byte failures;
+
+  /** Whether a fault has made this attaching necessary, so that it gives way to live work. */
+  private boolean isRecovering;
 
   /** Both are set before {@link TopicMessage.Attach} leaves. Any thread may read them. */
   private volatile @Nullable Link link;
@@ -114,6 +118,7 @@ abstract class Upstream extends Serial {
   final void start() {
     if (phase == Phase.NEW) {
       phase = Phase.ATTACHING;
+      isRecovering = WorkClass.current() != WorkClass.LIVE;
       suspendAfter(SUSPEND_NEW_AFTER);
       locate(null);
     }
@@ -129,14 +134,17 @@ abstract class Upstream extends Serial {
     cancelSearch();
   }
 
-  /** The owner has sent its head. */
-  final void onAttached() {
+  /** The owner has sent its head. Returns the class in which the subscribers are to be told. */
+  final WorkClass onAttached() {
+    WorkClass workClass = workClass();
+    isRecovering = false;
     phase = Phase.ATTACHED;
     failures = 0;
     suspension = null;
     cutOffFrom = null;
     cancelSuspension();
     cancelSearch();
+    return workClass;
   }
 
   final void onEnded(TopicMessage.Ended ended) {
@@ -205,8 +213,13 @@ abstract class Upstream extends Serial {
     if (phase == Phase.ATTACHING && suspension == null) {
       suspension = reason;
       cancelSuspension();
-      onSuspended(reason);
+      isRecovering = true;
+      WorkClass.SIGNAL.run(() -> onSuspended(reason));
     }
+  }
+
+  private WorkClass workClass() {
+    return isRecovering ? WorkClass.RECOVERY : WorkClass.LIVE;
   }
 
   private void cancelSuspension() {
@@ -222,8 +235,8 @@ abstract class Upstream extends Serial {
     }
     CompletableFuture<Optional<NodeId>> begun =
         hasCrowd()
-            ? kind.names.locateFirst(kind.name, id, likely)
-            : kind.names.locate(kind.name, id, likely);
+            ? WorkClass.LIVE.call(() -> kind.names.locateFirst(kind.name, id, likely))
+            : workClass().call(() -> kind.names.locate(kind.name, id, likely));
     search = begun;
     var _ = begun.thenAccept(owner -> execute(() -> onLocated(begun, owner.orElse(null))));
   }

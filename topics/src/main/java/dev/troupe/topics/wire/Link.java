@@ -1,5 +1,6 @@
 package dev.troupe.topics.wire;
 
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -40,7 +41,12 @@ public interface Link {
   NodeId node();
 
   /** Returns false if the link has ended. */
-  boolean send(TopicMessage message);
+  default boolean send(TopicMessage message) {
+    return send(Lane.LIVE, message);
+  }
+
+  /** The same on any lane. Frames travel on the live one, and only that has an order with them. */
+  boolean send(Lane lane, TopicMessage message);
 
   void send(long attachment, Frame frame);
 
@@ -56,8 +62,8 @@ public interface Link {
   boolean isGivenUp();
 
   /** Whether so much waits to be sent that what can be left out should be. */
-  boolean isCongested();
+  boolean isCongested(Lane lane);
 
-  /** Runs a task on a worker once the link is not congested, or has ended. */
-  void whenClear(Runnable task);
+  /** Runs a task on a worker once the lane is not congested, or the link has ended. */
+  void whenClear(Lane lane, Runnable task);
 }

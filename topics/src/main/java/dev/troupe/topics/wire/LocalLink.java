@@ -1,6 +1,7 @@
 package dev.troupe.topics.wire;
 
 import dev.troupe.cluster.protocol.Intake;
+import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import java.util.function.Consumer;
@@ -29,7 +30,7 @@ final class LocalLink implements Link {
   }
 
   @Override
-  public boolean send(TopicMessage message) {
+  public boolean send(Lane lane, TopicMessage message) {
     switch (message) {
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
@@ -63,12 +64,12 @@ final class LocalLink implements Link {
   }
 
   @Override
-  public boolean isCongested() {
+  public boolean isCongested(Lane lane) {
     return false;
   }
 
   @Override
-  public void whenClear(Runnable task) {
+  public void whenClear(Lane lane, Runnable task) {
     engine.execute(task);
   }
 }

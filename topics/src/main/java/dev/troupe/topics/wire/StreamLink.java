@@ -54,19 +54,19 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
-  public boolean send(TopicMessage message) {
+  public boolean send(Lane lane, TopicMessage message) {
     Output out = new Output().writeByte(MESSAGE_TAG);
     codec.encode(message, out);
-    return send(out);
+    return send(lane, out);
   }
 
   @Override
   public void send(long attachment, Frame frame) {
-    send(frame.addressedTo(attachment));
+    send(Lane.LIVE, frame.addressedTo(attachment));
   }
 
-  private boolean send(Output out) {
-    return stream.send(Lane.LIVE, Channel.TOPICS, out.array(), 0, out.size());
+  private boolean send(Lane lane, Output out) {
+    return stream.send(lane, Channel.TOPICS, out.array(), 0, out.size());
   }
 
   @Override
@@ -91,13 +91,13 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
-  public boolean isCongested() {
-    return stream.isCongested(Lane.LIVE);
+  public boolean isCongested(Lane lane) {
+    return stream.isCongested(lane);
   }
 
   @Override
-  public void whenClear(Runnable task) {
-    stream.whenClear(Lane.LIVE, () -> engine.execute(task));
+  public void whenClear(Lane lane, Runnable task) {
+    stream.whenClear(lane, () -> engine.execute(task));
   }
 
   @Override

@@ -21,7 +21,7 @@ public sealed interface TopicMessage {
     long attachment();
   }
 
-  /** From an owner. These and its frames have one order. */
+  /** From an owner. These and its frames have one order, but a page may be overtaken. */
   sealed interface ToRelay extends TopicMessage {
     long attachment();
   }
@@ -40,8 +40,13 @@ public sealed interface TopicMessage {
 
   record Detach(TopicName topic, long attachment) implements ToOwner {}
 
-  /** Asks for a {@link Page}. A relay has one of these open at most. */
-  record Fetch(TopicName topic, long attachment, Position after) implements ToOwner {
+  /**
+   * Asks for a {@link Page}. A relay has one of these open at most.
+   *
+   * @param isUrgent whether live work waits for it
+   */
+  record Fetch(TopicName topic, long attachment, Position after, boolean isUrgent)
+      implements ToOwner {
     /** No topic has this position. The page that follows it has the head, and no messages. */
     public static final Position HEAD_ONLY = new Position(Attach.NO_EPOCH, Long.MAX_VALUE);
   }

@@ -2,6 +2,7 @@ package dev.troupe.topics.simulation;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.MailboxLimit;
@@ -40,7 +41,7 @@ class ManyTopicsTest {
     var cut = cluster.simulation().network().isolate(cluster.machine(2));
     TopicsNode node = TopicsNode.of(cluster.machine(2).node());
     var reader =
-        node.processes().spawn(readSlowly(node), SpawnOptions.DEFAULT.withMailbox(MAILBOX));
+        node.processes().spawn(readSlowly(node, 1), SpawnOptions.DEFAULT.withMailbox(MAILBOX));
     var end = node.processes().whenDown(reader);
     cluster.simulation().runUntil(ofSeconds(45), () -> count(Event.Suspended.class) == TOPICS);
 
@@ -54,12 +55,26 @@ class ManyTopicsTest {
     assertThat(count(Event.Gap.class)).isZero();
   }
 
-  private Script<Update<Post>> readSlowly(TopicsNode node) {
+  @Test
+  void aPageIsCutDownToTheRoomInItsMailbox() {
+    TopicName topic = TopicName.room("lobby");
+    heads.put(topic.id(), cluster.post(0, topic, nCopies(10, TEXT).toArray(String[]::new)));
+    TopicsNode node = TopicsNode.of(cluster.machine(2).node());
+    var small = SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(1000, 5 * TEXT.length()));
+    var end = node.processes().whenDown(node.processes().spawn(readSlowly(node, 10), small));
+
+    cluster.simulation().runUntil(ofSeconds(30), () -> end.isDone() || count(Event.Live.class) > 0);
+
+    assertThat(end).isNotDone();
+    assertThat(count(Event.Published.class)).isEqualTo(10);
+  }
+
+  private Script<Update<Post>> readSlowly(TopicsNode node, int behindBy) {
     return self -> {
       Reader<Post> reader = node.kind(TopicName.Kind.ROOM).reader(self.pid(), update -> update);
       for (var head : heads.entrySet()) {
         Position last = head.getValue();
-        reader.add(head.getKey(), From.after(new Position(last.epoch(), last.offset() - 1)));
+        reader.add(head.getKey(), From.after(new Position(last.epoch(), last.offset() - behindBy)));
         reader.onUpdate(new Update.Head<>(head.getKey(), last), events::add);
       }
       while (true) {

@@ -1,11 +1,14 @@
 package dev.troupe.topics.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Retention;
+import java.util.Collections;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whoever returns with a position gets what it missed, or a gap, and never wrong messages. */
@@ -23,6 +26,25 @@ class ReturningTest {
 
     assertThat(cluster.subscribe(2, LOBBY, From.after(had)).transcript())
         .containsExactly("two", "three", "Live");
+  }
+
+  @Test
+  void aReaderGainsOnATopicThatPublishesMegabytesASecond() {
+    TopicCluster ample = TopicCluster.start(1, 3, TopicCluster.AMPLE);
+    String[] burst = Collections.nCopies(10, "x".repeat(4_000)).toArray(String[]::new);
+    ample.place(LOBBY, 0);
+    ample.forward(2, LOBBY);
+    Position had = ample.post(0, LOBBY, "one");
+    IntStream.range(0, 30).forEach(_ -> ample.post(0, LOBBY, burst));
+    ample.simulation().network().delay(ample.machine(2), ofMillis(10));
+
+    Subscriber behind = ample.addReader(ample.machine(2).node(), LOBBY, From.after(had));
+    for (int round = 0; round < 200 && !behind.isLive(); round++) {
+      ample.post(0, LOBBY, burst);
+      ample.simulation().runFor(ofMillis(10));
+    }
+
+    assertThat(behind.isLive()).isTrue();
   }
 
   @Test
