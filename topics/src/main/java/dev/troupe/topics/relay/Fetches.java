@@ -3,15 +3,20 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who waits for a page at one relay, by position. One fetch is open at a time, so the owner's work
  * follows the nodes and not the readers. A reader has one place here at most.
+ *
+ * <p>If all took turns, each would get so small a share that on a busy topic none would catch up.
+ * So the fetches alternate between the newest position, which is soonest done, and the oldest,
+ * which collects the other readers on its way.
  *
  * <p>A page goes to those for whom its fetch left. What it says about the epoch and the head may be
  * older than what a later reader has heard from its feed. So a later reader gets it only if it
@@ -38,10 +43,12 @@ final class Fetches {
   /** A page, and whom it is for. */
   record Served(Group group, FetchedPage page) {}
 
-  /** The longest wait first. */
-  private final SequencedMap<Position, Group> waiting = new LinkedHashMap<>();
+  private static final Comparator<Position> BY_OFFSET =
+      Comparator.comparingLong(Position::offset).thenComparingLong(Position::epoch);
 
+  private final NavigableMap<Position, Group> waiting = new TreeMap<>(BY_OFFSET);
   private @Nullable Group open;
+  private boolean newestIsNext;
 
   void add(Position after, PageWaiter waiter, boolean isUrgent) {
     Group group = waiting.computeIfAbsent(after, Group::new);
@@ -58,7 +65,8 @@ final class Fetches {
     if (open != null || waiting.isEmpty()) {
       return null;
     }
-    open = waiting.pollFirstEntry().getValue();
+    open = (newestIsNext ? waiting.pollLastEntry() : waiting.pollFirstEntry()).getValue();
+    newestIsNext = !newestIsNext;
     return open;
   }
 

@@ -57,7 +57,7 @@ class SubscribingTest {
     cluster.awaitRest();
 
     cluster.machine(1).crash();
-    cluster.simulation().runUntil(ofSeconds(5), () -> !ada.isLive());
+    cluster.simulation().runUntil(ofSeconds(5), () -> ada.transcript().contains("Suspended"));
     cluster.awaitRest();
     cluster.post(0, LOBBY, "two");
     cluster.awaitRest();
