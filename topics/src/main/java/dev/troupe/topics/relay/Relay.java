@@ -283,6 +283,11 @@ final class Relay extends Upstream {
     }
   }
 
+  /** If so, the step that suspends the subscribers is waiting. */
+  private boolean hasLostItsLink() {
+    return link() instanceof Link owner && !owner.isOpen();
+  }
+
   private boolean isUnused() {
     return size == 0 && fetches == null && absentees == null;
   }
@@ -310,6 +315,7 @@ final class Relay extends Upstream {
   private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
     var delivery = new Delivery(kind.engine);
     Iterator<T> rest = all.iterator();
+    boolean isLive = WorkClass.current() == WorkClass.LIVE;
     var step =
         new Step() {
           @Override
@@ -319,6 +325,11 @@ final class Relay extends Upstream {
             }
             delivery.finish();
             return !rest.hasNext();
+          }
+
+          @Override
+          boolean isAfterAFault() {
+            return !isLive || hasLostItsLink();
           }
         };
     if (!step.run()) {
@@ -357,6 +368,11 @@ final class Relay extends Upstream {
         QUEUED.addAndGet(Relay.this, -cost);
       }
       return true;
+    }
+
+    @Override
+    boolean isAfterAFault() {
+      return hasLostItsLink();
     }
   }
 }

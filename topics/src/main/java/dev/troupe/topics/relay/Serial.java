@@ -1,10 +1,10 @@
 package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.Fields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * switch of threads, and nobody ever waits for a large one. It is a superclass to spare each relay
  * an object.
  *
- * <p>Steps never give way to other work, since a frame may wait behind any of them. But what a step
- * sends has the {@link WorkClass} of the thread that made it, so its receivers may.
+ * <p>What a step sends has the {@link WorkClass} of the thread that made it. The step itself never
+ * waits as recovery, since a frame or a suspension may be behind it.
  */
 abstract class Serial {
   /** A piece of work that runs no code of an application. */
@@ -24,6 +24,15 @@ abstract class Serial {
 
     /** Returns false to be run again, before any other step but after the node's other work. */
     abstract boolean run();
+
+    /**
+     * Whether a fault has caused it, or waits behind it. It then goes with the node's signals,
+     * since a fault can make the live queue long, and a crowd's hundreds of slices would each wait
+     * it out.
+     */
+    boolean isAfterAFault() {
+      return false;
+    }
   }
 
   private static final int STEPS_A_TURN = 256;
@@ -35,7 +44,7 @@ abstract class Serial {
 
   private @Nullable Step oldest;
 
-  abstract Executor workers();
+  abstract Engine engine();
 
   final boolean isIdle() {
     return newest == null;
@@ -83,7 +92,9 @@ abstract class Serial {
       }
     } finally {
       if (oldest != null || !NEWEST.compareAndSet(this, this, null)) {
-        workers().execute(() -> runSteps(STEPS_A_TURN));
+        WorkClass queue =
+            oldest != null && oldest.isAfterAFault() ? WorkClass.SIGNAL : WorkClass.LIVE;
+        engine().execute(queue, () -> runSteps(STEPS_A_TURN));
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
+import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.TopicMessage;
@@ -10,7 +11,6 @@ import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +81,7 @@ abstract class Upstream extends Serial {
   abstract void onStillSearching();
 
   @Override
-  final Executor workers() {
+  final Engine engine() {
     return kind.engine;
   }
 
