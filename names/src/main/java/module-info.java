@@ -2,7 +2,7 @@
 // Open, since messages are read and made by reflection, and its protocols have their own.
 open module dev.troupe.names {
   requires transitive dev.troupe.process;
-  requires dev.troupe.cluster;
+  requires transitive dev.troupe.cluster;
   requires dev.troupe.state;
   requires jdk.jfr;
   requires org.slf4j;

@@ -6,6 +6,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Monitor;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The cluster, from one of its nodes. Thread-safe. */
@@ -41,6 +43,16 @@ public interface Cluster {
    * @param asMessage wraps an event. It runs as part of the subscriber, when that takes the event.
    */
   <M> Monitor subscribe(Pid<M> subscriber, Function<NodeEvent, ? extends M> asMessage);
+
+  /**
+   * Tells {@code listener}, on a worker, of each node that falls silent for 1.5 s just when it is
+   * losing some third node. It is still within reach, and no monitor has fired.
+   *
+   * <p>This is for processes that hear of faults at second hand, such as a topic's reader through
+   * its forwarder. If they take an overdue node's processes as lost, they learn of any fault within
+   * 5 s, even if a second one follows just before the news would have been passed on.
+   */
+  void onOverdue(Consumer<NodeId> listener);
 
   /**
    * Lets any node start processes here.

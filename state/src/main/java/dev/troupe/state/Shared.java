@@ -20,6 +20,17 @@ public interface Shared<V, C> {
   CompletableFuture<V> read();
 
   /**
+   * The whole value, once the key's homes agree on it. Use it where acting on a replica that is
+   * behind would do harm. It costs a read of each home, and suits keys that are seldom written.
+   *
+   * <p>Homes that are out of reach are left out, and so is one that is slow if the other two agree.
+   * But while the replicas are {@linkplain State#isConverging converging}, it takes all three.
+   *
+   * @return fails with {@link StateUnavailableException} if they have not agreed after 4 s
+   */
+  CompletableFuture<Agreed<V>> readAgreed();
+
+  /**
    * Subscribes a process of this node, until it dies or the subscription is closed.
    *
    * @param toMessage makes the process's message; it runs outside the process, for one change at a

@@ -99,6 +99,12 @@ public interface State {
    */
   State replica(String name);
 
+  /**
+   * Whether this node has seen a cut heal in the last 3 s. In that time a replica may still lack
+   * what was written on the other side; see {@link Shared#readAgreed}.
+   */
+  boolean isConverging();
+
   /** This node's figures. */
   StateMetrics metrics();
 }

@@ -3,7 +3,9 @@ package dev.troupe.topics;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /**
  * One process's positions in any number of topics of a kind. It turns the {@linkplain Update
@@ -23,6 +25,28 @@ public interface Reader<E> {
    * @return the position that it had reached, if it had any
    */
   Optional<Position> remove(String topic);
+
+  /**
+   * Reads exactly these topics from now on, such as those of a stored set of memberships. Use this
+   * or {@link #add} and {@link #remove}, not both.
+   *
+   * <p>A topic whose limit has changed was left and joined again. It goes on where it was, with a
+   * gap if that is before the new limit.
+   *
+   * @param limits for each topic, the position up to which it is {@linkplain From#notBefore
+   *     withheld}
+   * @param start says where a new topic begins. It is given the limit, or a later position if the
+   *     reader has lately read beyond that, since it learned of a leave late.
+   * @param onRemoved is told each topic that is no longer read
+   */
+  void follow(
+      Map<String, Position> limits,
+      BiFunction<String, Position, From> start,
+      Context.Callback<String> onRemoved)
+      throws Exception;
+
+  /** Whether the topic's last change of state was to {@link Event.Live}. */
+  boolean isLive(String topic);
 
   /** Whether the topic has been added, and not removed since. */
   boolean contains(String topic);

@@ -3,6 +3,7 @@ package dev.troupe.cluster.remote;
 import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.Monitor;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.message.Messages;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ final class NodeEvents {
   private final Engine engine;
   private final Set<Subscription<?>> subscriptions = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> byName = new TreeMap<>();
+  private final List<Consumer<NodeId>> overdueListeners = new CopyOnWriteArrayList<>();
   private volatile List<Member> reachable = List.of();
 
   NodeEvents(Engine engine) {
@@ -81,6 +85,14 @@ final class NodeEvents {
     }
     reachable = List.copyOf(byName.values());
     subscriptions.forEach(subscription -> subscription.tell(event));
+  }
+
+  void onOverdue(Consumer<NodeId> listener) {
+    overdueListeners.add(listener);
+  }
+
+  void publishOverdue(NodeId node) {
+    overdueListeners.forEach(listener -> engine.execute(() -> listener.accept(node)));
   }
 
   List<Member> reachable() {

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,11 @@ public final class RemoteProcesses implements Cluster {
       throw new IllegalArgumentException(subscriber + " must subscribe on its own node");
     }
     return peers.events.subscribe(AnyPid.of(subscriber), asMessage);
+  }
+
+  @Override
+  public void onOverdue(Consumer<NodeId> listener) {
+    peers.events.onOverdue(listener);
   }
 
   @Override

@@ -113,6 +113,11 @@ final class Session implements Receiver, HeldFrames.Owner {
   }
 
   @Override
+  public void onOverdue() {
+    peers.events.publishOverdue(node);
+  }
+
+  @Override
   public void onEnded(Ending ending) {
     credits.close();
     held.close(() -> fireAll(ending));

@@ -35,6 +35,9 @@ sealed interface Control {
    */
   record Status(long stamp, long echo, long[] received, long newestLiveFrame) implements Control {}
 
+  /** The sender may be about to lose some other peer. See {@link Warnings}. */
+  record Warning() implements Control {}
+
   /** The stream on this connection has ended. */
   record End(String reason) implements Control {}
 

@@ -62,6 +62,8 @@ final class OpenStream implements Stream {
   private long sentAt;
   private long heardAt;
   private long answeredAt;
+  private long warnedAt;
+  private boolean isWarned;
 
   OpenStream(
       Member peer, long number, Carrier carrier, Network network, Budget budget, Owner owner) {
@@ -358,6 +360,31 @@ final class OpenStream implements Stream {
     }
     // The mark moves with what other streams hold.
     releaseWaiters();
+  }
+
+  long unansweredFor(long now) {
+    return now - answeredAt;
+  }
+
+  void warn() {
+    if (isOpen() && !carrier.isClosed()) {
+      carrier.write(new Control.Warning());
+      flush();
+    }
+  }
+
+  void onWarning() {
+    isWarned = true;
+    warnedAt = heardAt;
+  }
+
+  /** Warnings are repeated, so one holds only if the peer has said little since. */
+  void checkOverdue(long now) {
+    isWarned &= heardAt - warnedAt < Timing.SILENCE;
+    if (isWarned && now - heardAt > Timing.OVERDUE && isOpen()) {
+      isWarned = false;
+      Arrays.stream(receivers).filter(Objects::nonNull).forEach(Receiver::onOverdue);
+    }
   }
 
   private void endIfUnanswered(long now) {

@@ -29,6 +29,9 @@ public interface Receiver {
    */
   void onFrame(byte[] bytes, int offset, int length);
 
+  /** The peer has fallen silent just when it was about to lose another; see {@link Warnings}. */
+  default void onOverdue() {}
+
   /**
    * The last call. By now {@link Stream#send} refuses, and the next stream to a node of this name
    * opens only after this returns.

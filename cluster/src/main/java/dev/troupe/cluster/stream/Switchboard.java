@@ -25,6 +25,7 @@ public final class Switchboard implements Streams {
   private final StreamSettings settings;
   private final Network network;
   private final OpenStreams openStreams;
+  private final Warnings warnings;
   private final Handshakes handshakes;
   private final Dialer dialer;
   private final CompletableFuture<String> replaced = new CompletableFuture<>();
@@ -40,6 +41,7 @@ public final class Switchboard implements Streams {
     this.settings = settings;
     this.network = network;
     openStreams = new OpenStreams(settings, network);
+    warnings = new Warnings(network.nanoTime());
     handshakes = new Handshakes(settings, network, openStreams, new KeptMembers());
     dialer = new Dialer(network, connection -> begin(connection, true));
   }
@@ -179,6 +181,9 @@ public final class Switchboard implements Streams {
       } else if (stream.isOpen() && !excusedSilence) {
         dialer.dial(stream.peer().address(), Timing.REDIAL, now);
       }
+    }
+    if (!excusedSilence) {
+      warnings.tick(openStreams.all(), now);
     }
     dialMissing(now);
     handshakes.expire(now);

@@ -32,6 +32,7 @@ final class WireFormat {
   private static final byte ATTACH = 4;
   private static final byte END = 5;
   private static final byte REFUSE = 6;
+  private static final byte WARNING = 7;
 
   private static final int MAX_REASON_CHARACTERS = 500;
 
@@ -54,6 +55,7 @@ final class WireFormat {
         }
         yield out.putLong(newestLiveFrame).array();
       }
+      case Control.Warning _ -> record(WARNING, 0, 0).array();
       case Control.Hello hello -> encodeHello(hello);
       case Control.Ready _ -> record(READY, 0, 0).array();
       case Control.Attach(long stream, long serial) ->
@@ -73,6 +75,7 @@ final class WireFormat {
                 in.getLong(),
                 new long[] {in.getLong(), in.getLong(), in.getLong()},
                 in.getLong());
+        case WARNING -> new Control.Warning();
         case HELLO -> decodeHello(in);
         case READY -> new Control.Ready();
         case ATTACH -> new Control.Attach(in.getLong(), in.getLong());

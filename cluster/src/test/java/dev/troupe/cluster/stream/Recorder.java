@@ -69,6 +69,7 @@ public final class Recorder {
     private final AtomicLongArray sent = new AtomicLongArray(Lane.values().length);
     private final AtomicLongArray received = new AtomicLongArray(Lane.values().length);
     private volatile @Nullable Ending ending;
+    private volatile boolean wasOverdue;
 
     private End(Stream stream) {
       this.stream = stream;
@@ -122,6 +123,15 @@ public final class Recorder {
         violations.add("a stream ended twice, or while it took frames: " + why);
       }
       ending = why;
+    }
+
+    @Override
+    public void onOverdue() {
+      wasOverdue = true;
+    }
+
+    public boolean wasOverdue() {
+      return wasOverdue;
     }
 
     public Stream stream() {

@@ -36,6 +36,7 @@ final class Auditor {
   private final Replica replica;
   private final IntConsumer onAudited;
   private final BitSet pending = new BitSet();
+  private final BitSet audited = new BitSet();
 
   private long[] due = {};
   private @Nullable View last;
@@ -87,6 +88,11 @@ final class Auditor {
     }
   }
 
+  /** Whether it has compared this shard with the ledger since the node started. */
+  boolean hasAudited(int shard) {
+    return audited.get(shard);
+  }
+
   /** One shard at a time, so that the work is spread thin. */
   private void planRoutine(long now) {
     nextRoutine = now + BETWEEN_ROUTINES / due.length;
@@ -107,6 +113,7 @@ final class Auditor {
     running--;
     if (names.isPresent()) {
       names.get().forEach(name -> remember(shard, name));
+      audited.set(shard);
       onAudited.accept(shard);
     } else {
       pending.set(shard);

@@ -10,6 +10,7 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,9 @@ public final class Warden {
    */
   private static final long PER_REMINDER = Duration.ofSeconds(1).toNanos() / 2000;
 
+  /** A process that has its name again may need this long to load what it had. */
+  private static final long TO_RESUME = Duration.ofSeconds(3).toNanos();
+
   private final Site site;
   private final Keeper keeper;
   private final Replica replica;
@@ -45,6 +49,11 @@ public final class Warden {
   /** For each shard in which this seat is first, the orphans that it has had started at once. */
   private final Map<Integer, Set<Object>> announced = new HashMap<>();
 
+  /** The shards whose first seat this node had when it started, until they have no orphan. */
+  private final BitSet unrevived = new BitSet();
+
+  private volatile long revivedAt = NEVER;
+  private boolean hasRevived;
   private long nextReminder;
 
   public Warden(Keeper keeper, Replica replica) {
@@ -59,8 +68,19 @@ public final class Warden {
       due = new long[view.groups().size()];
       doubted = new boolean[due.length];
       Arrays.fill(due, NEVER);
+      unrevived.set(0, due.length);
+    }
+    for (int shard = 0; shard < due.length; shard++) {
+      if (view.group(shard).seats().indexOf(site.self().name()) != 0) {
+        unrevived.clear(shard);
+      }
     }
     auditor.onView(view);
+  }
+
+  /** See {@link dev.troupe.names.resource.Resources#isReviving}. Any thread may ask. */
+  public boolean isReviving() {
+    return site.now() < revivedAt;
   }
 
   /** See {@link Replica.Listener#onLapse}. */
@@ -92,6 +112,9 @@ public final class Warden {
       }
     }
     auditor.tick();
+    if (revivedAt == NEVER && due.length > 0 && unrevived.isEmpty()) {
+      revivedAt = now + (hasRevived ? TO_RESUME : 0);
+    }
   }
 
   private void inspect(int shard) {
@@ -104,8 +127,12 @@ public final class Warden {
     if (found.isEmpty()) {
       doubted[shard] = false;
       announced.remove(shard);
+      if (auditor.hasAudited(shard)) {
+        unrevived.clear(shard);
+      }
       return;
     }
+    hasRevived |= unrevived.get(shard);
     plan(shard, BETWEEN_ROUNDS);
 
     for (Grants.Orphans orphans : found) {

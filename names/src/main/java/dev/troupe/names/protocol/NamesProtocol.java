@@ -37,7 +37,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public final Registrar registrar;
   public final Keeper keeper;
   public final Seeker seeker;
-  private final Warden warden;
+  public final Warden warden;
   private final Cache cache;
 
   public NamesProtocol(Host<NamesMessage> host, Ledger ledger, Cache cache) {

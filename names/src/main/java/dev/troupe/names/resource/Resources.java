@@ -38,6 +38,12 @@ public interface Resources {
    */
   CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
 
+  /**
+   * Whether this node has just started, and kept processes that ran before may still be waiting to
+   * be started again, as after a restart of the whole cluster. It knows only of its own shards.
+   */
+  boolean isReviving();
+
   /** Runs a brief task, on any thread, when this node begins to drain. */
   void onDrain(Runnable task);
 }

@@ -261,6 +261,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   @Override
+  public boolean isReviving() {
+    return desk.protocol.warden.isReviving();
+  }
+
+  @Override
   public void onDrain(Runnable task) {
     var _ = drainHasBegun.thenRun(task);
   }

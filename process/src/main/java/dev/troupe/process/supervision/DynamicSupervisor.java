@@ -11,6 +11,8 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.Spawner;
 import dev.troupe.process.supervision.DynamicSupervisorProcess.Keyed;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,16 +30,18 @@ import java.util.function.Consumer;
  * with {@link CallFailedException} while no supervisor runs.
  */
 public final class DynamicSupervisor<K, M> {
+  private final Processes processes;
   private final LocalName<Request> name;
 
-  private DynamicSupervisor(LocalName<Request> name) {
+  private DynamicSupervisor(Processes processes, LocalName<Request> name) {
+    this.processes = processes;
     this.name = name;
   }
 
   /** The supervisor that runs, or will run, from {@code spec}; see {@link ChildSpec#supervisor}. */
   public static <K, M> DynamicSupervisor<K, M> of(
       Processes processes, DynamicSupervisorSpec<K, M> spec) {
-    return new DynamicSupervisor<>(processes.localName(spec.name(), Request.class));
+    return new DynamicSupervisor<>(processes, processes.localName(spec.name(), Request.class));
   }
 
   /** Starts a supervisor with none above it; see {@link Supervisor#startRoot}. */
@@ -100,6 +104,31 @@ public final class DynamicSupervisor<K, M> {
   /** How many children there are, and up to {@code limit} of them. */
   public CompletableFuture<Children> children(int limit) {
     return Children.of(name, limit);
+  }
+
+  /** The processes of all children that have one. */
+  @SuppressWarnings("unchecked") // A listed pid has lost its type.
+  public CompletableFuture<List<Pid<M>>> pids() {
+    return children(Integer.MAX_VALUE)
+        .thenApply(
+            all ->
+                all.listed().stream()
+                    .map(child -> (Pid<M>) child.pid())
+                    .filter(Objects::nonNull)
+                    .toList());
+  }
+
+  /**
+   * Sends one child after another a message that asks it to end, such as a connection that is to go
+   * to another node in a drain. A child that starts meanwhile gets it too.
+   *
+   * @param between the time from one child to the next
+   * @param within it goes faster if the last child would not be told in this time
+   * @return completes when no child is left, or 3 s after the last of the present ones was told
+   */
+  public CompletableFuture<Void> dismiss(M message, Duration between, Duration within) {
+    var dismissal = new Dismissal<>(this, message, between, within);
+    return processes.whenDown(processes.spawn(dismissal)).thenAccept(_ -> {});
   }
 
   /** Stops all children at once, then the supervisor, with {@link Reason#SHUTDOWN}. */

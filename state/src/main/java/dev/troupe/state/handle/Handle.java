@@ -1,6 +1,7 @@
 package dev.troupe.state.handle;
 
 import dev.troupe.process.Pid;
+import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Shared;
 import dev.troupe.state.Subscription;
@@ -57,6 +58,12 @@ abstract class Handle<V, C> implements Shared<V, C> {
             Scan.all(location.key(), location.readable()),
             location.replica(),
             slice -> value(slice.rows()));
+  }
+
+  @Override
+  public final CompletableFuture<Agreed<V>> readAgreed() {
+    Scan all = Scan.all(location.key(), location.readable());
+    return new AgreedRead<>(location.gateway(), all, slice -> value(slice.rows())).start();
   }
 
   @Override

@@ -99,6 +99,11 @@ public final class NodeState implements State {
   }
 
   @Override
+  public boolean isConverging() {
+    return gateway.protocol().reach().isConverging();
+  }
+
+  @Override
   public StateMetrics metrics() {
     return gateway.metrics();
   }

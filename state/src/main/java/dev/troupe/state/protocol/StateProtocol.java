@@ -32,6 +32,7 @@ import dev.troupe.state.message.StateMessage.Surveyed;
 import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Disturbances;
 import dev.troupe.state.read.Lister;
 import dev.troupe.state.read.Mirrors;
@@ -75,6 +76,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private static final int REVIEWS_TO_CONNECT = 30;
 
   private final Peers peers;
+  private final Reach reach;
   private final StoreQueue queue;
   private final Replica replica;
   private final Feeds feeds;
@@ -124,6 +126,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public StateProtocol(
       Host<StateMessage> host, Storage storage, int copies, Consumer<Pid<?>> watch) {
     peers = new Peers(host.self());
+    reach = new Reach(host);
     queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
     traffic = new Traffic(host);
     catchUp = new CatchUp(host, peers, traffic);
@@ -284,9 +287,15 @@ public final class StateProtocol implements Protocol<StateMessage> {
     }
   }
 
+  /** Thread-safe. */
+  public Reach reach() {
+    return reach;
+  }
+
   @Override
   public void onPeerUp(Member peer) {
     peers.onUp(peer);
+    reach.onUp(peer.id(), peers.view());
     disturbances.onPeerUp();
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
@@ -296,6 +305,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   @Override
   public void onPeerDown(NodeId peer) {
     peers.onDown(peer);
+    reach.onDown(peer);
     feeds.onPeerDown(peer);
     baselines.onPeerDown(peer);
     catchUp.onPeerDown(peer);
@@ -310,6 +320,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onView(View view) {
     surveys.onView(view);
     peers.onView(view);
+    reach.onView(view);
     catchUp.onView();
     feeds.endUnserved();
     offerer.onView();

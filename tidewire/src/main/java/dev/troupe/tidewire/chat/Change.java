@@ -11,6 +11,7 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class Change {
   private final Context<SessionMessage> self;
   private final long tag;
   private final String room;
-  private final Reading reading;
+  private final Reader<Post> reader;
   private final Context.Callback<Answer> onAnswer;
   private final Timer deadline;
   private Stage stage = Stage.PREPARING;
@@ -56,12 +57,12 @@ final class Change {
       Context<SessionMessage> self,
       long tag,
       String room,
-      Reading reading,
+      Reader<Post> reader,
       Context.Callback<Answer> onAnswer) {
     this.self = self;
     this.tag = tag;
     this.room = room;
-    this.reading = reading;
+    this.reader = reader;
     this.onAnswer = onAnswer;
     deadline = self.sendAfter(ANSWER_WITHIN, new Expired(room));
   }
@@ -72,7 +73,7 @@ final class Change {
         chat.hooks().mayJoin(name, room),
         allowed -> {
           if (allowed) {
-            self.onComplete(chat.topicOf(room).head(), this::save, unavailable);
+            self.onComplete(chat.rooms().get(room).head(), this::save, unavailable);
           } else {
             answer(new Refused(tag, Refusal.FORBIDDEN));
           }
@@ -95,7 +96,7 @@ final class Change {
 
   /** Answers, if it is on disk and has taken effect in this session. */
   void review() throws Exception {
-    if (stage == Stage.SAVED && (head != null ? reading.isLive(room) : !reading.isMember(room))) {
+    if (stage == Stage.SAVED && (head != null ? reader.isLive(room) : !reader.contains(room))) {
       answer(new Done(tag));
     }
   }

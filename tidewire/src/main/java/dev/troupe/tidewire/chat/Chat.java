@@ -1,10 +1,12 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.names.Colocator;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.node.Node;
+import dev.troupe.process.LoadShedder;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -13,22 +15,19 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
-import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisor;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Presence;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.State;
 import dev.troupe.state.Write;
-import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
-import dev.troupe.topics.Reader;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -56,6 +55,12 @@ public final class Chat {
   /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
   public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
 
+  /** About as fast as other nodes can sign clients in, beside their other work. */
+  private static final Duration BETWEEN_DISMISSALS = Duration.ofMillis(1);
+
+  /** Long enough for a recovery to end, and for a client that only looks in to leave. */
+  private static final Duration BEFORE_A_MOVE = Duration.ofSeconds(15);
+
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
@@ -67,11 +72,10 @@ public final class Chat {
 
   private final Node node;
   private final Hooks hooks;
-  private final Admission admission = new Admission();
-  private final Strays strays;
-  private final StoredRooms stored;
+  private final LoadShedder shedder = new LoadShedder();
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
+  private final Colocator<UserMessage> colocator;
   private final DynamicSupervisor<Client, SessionMessage> sessions;
   private volatile boolean isDraining;
 
@@ -82,15 +86,13 @@ public final class Chat {
 
   /** The same, with hooks. */
   public Chat(Node node, RestartLimit limit, Hooks hooks) {
-    this(node, limit, hooks, Porter.REST);
+    this(node, limit, hooks, BEFORE_A_MOVE);
   }
 
   /** The same, with a user following its sessions once there has been calm for so long. */
   public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
     this.node = node;
     this.hooks = hooks;
-    strays = new Strays(beforeAMove, node.nanoTime());
-    stored = new StoredRooms(node);
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -105,9 +107,16 @@ public final class Chat {
             Numbering.FROM_TIME_OF_DAY);
     // A user belongs with its sessions, so a new node gets users as it gets clients.
     users = node.keepAlive(USER, name -> new User(this, name), options.withoutRebalancing());
+    colocator =
+        new Colocator<>(
+            node,
+            node.cluster(),
+            users,
+            UserMessage.BelongsHere::new,
+            beforeAMove,
+            () -> shedder.isShedding(node.nanoTime()));
     sessions = node.supervise(sessionSupervisor(limit));
-    node.spawn(new Porter(node.cluster(), users, admission, strays));
-    node.spawn(new PeerCheck(node.cluster(), this::onSilent));
+    node.cluster().onOverdue(this::onOverdue);
     node.onDrain(this::drain);
   }
 
@@ -131,23 +140,11 @@ public final class Chat {
 
   private CompletableFuture<Void> drain() {
     isDraining = true;
-    return CompletableFuture.runAsync(
-        new Dismissal(sessions, TO_DISMISS_ALL), Thread::startVirtualThread);
+    return sessions.dismiss(new Session.Local.Dismiss(), BETWEEN_DISMISSALS, TO_DISMISS_ALL);
   }
 
-  @SuppressWarnings("unchecked") // A listed pid has lost its type.
-  private void onSilent(NodeId peer) {
-    var news = new Session.Local.Silent(peer);
-    var _ =
-        sessions
-            .children(MAX_SESSIONS)
-            .thenAcceptAsync(
-                all ->
-                    all.listed().stream()
-                        .map(Children.Entry::pid)
-                        .filter(Objects::nonNull)
-                        .forEach(pid -> ((Pid<SessionMessage>) pid).send(news)),
-                Thread::startVirtualThread);
+  private void onOverdue(NodeId peer) {
+    var _ = sessions.pids().thenAccept(all -> node.sendAll(all, new Session.Local.Overdue(peer)));
   }
 
   /** The process of a room, for placing or inspecting it. */
@@ -165,17 +162,17 @@ public final class Chat {
    * follows whatever is written here.
    */
   public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return stored.of(user);
+    return state().map("rooms/" + user, String.class, Joins.KIND);
   }
 
   /** Imports a membership, in one write and without asking the room or the hooks. */
   public Write enroll(String user, String room) {
-    return roomsOf(user).at(room).add(Membership.LONG_AGO);
+    return roomsOf(user).at(room).add(Joins.LONG_AGO);
   }
 
   /** The sessions that a user has. */
   public Presence<Boolean> presenceOf(String user) {
-    return node.state().presence("online/" + user, Boolean.class);
+    return state().presence("online/" + user, Boolean.class);
   }
 
   /** How many users and rooms run on this node. */
@@ -195,7 +192,8 @@ public final class Chat {
 
   /** The members whose users have a feed of the room. */
   CompletableFuture<Notice.Members> members(long tag, String room) {
-    return topicOf(room)
+    return rooms
+        .get(room)
         .subscribers(MAX_LISTED)
         .thenApply(
             found -> {
@@ -205,28 +203,24 @@ public final class Chat {
             });
   }
 
-  StoredRooms stored() {
-    return stored;
+  State state() {
+    return node.state();
   }
 
-  Admission admission() {
-    return admission;
+  LoadShedder shedder() {
+    return shedder;
   }
 
-  Strays strays() {
-    return strays;
+  Colocator<UserMessage> colocator() {
+    return colocator;
   }
 
   Hooks hooks() {
     return hooks;
   }
 
-  EntityTopic<Room.Publish, Post> topicOf(String room) {
-    return rooms.get(room);
-  }
-
-  Reader<Post> reader(Pid<SessionMessage> session) {
-    return rooms.reader(session, User.FORWARD);
+  EntityTopics<Room.Publish, Post> rooms() {
+    return rooms;
   }
 
   KeepAlive<UserMessage> users() {

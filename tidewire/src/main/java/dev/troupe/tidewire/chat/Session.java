@@ -6,55 +6,76 @@ import dev.troupe.process.Down;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.tidewire.chat.FromUser.Memberships;
+import dev.troupe.process.Timer;
+import dev.troupe.process.supervision.Backoff;
+import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
+import dev.troupe.topics.Position;
+import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Update;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
 @SuppressWarnings("NullAway.Init") // The reader needs the pid, which comes with onStart.
-final class Session implements Behavior<SessionMessage> {
+final class Session implements Behavior<SessionMessage>, Context.Callback<Event<Post>> {
+  /**
+   * The client hears nothing of a move or a crash of its user that is over in this time, since
+   * nothing is lost. With the 3 s that it takes to notice a cut, it stays within P2's 5 s.
+   */
+  private static final Duration GRACE = Duration.ofMillis(1500);
+
+  private static final Backoff RETRIES =
+      Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
   private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
 
   /** Messages that never leave the node. */
   sealed interface Local extends SessionMessage {
     record FindUser() implements Local {}
 
-    record Reopen() implements Local {}
-
     record GraceOver(Reason reason) implements Local {}
-
-    /** The user's successor may be there, and yet have no word of some room. */
-    record RoomsDue(Reason reason) implements Local {}
 
     record Receipted(long tag, Receipt receipt) implements Local {}
 
     record Dismiss() implements Local {}
 
-    /** See {@link PeerCheck}. */
-    record Silent(NodeId node) implements Local {}
+    /** See {@link dev.troupe.cluster.Cluster#onOverdue}. */
+    record Overdue(NodeId node) implements Local {}
+  }
+
+  private enum Stage {
+    NEW,
+    SIGNED_IN,
+    /** It has lost its user, and the client has not been told. */
+    AWAITING_USER,
+    INTERRUPTED
   }
 
   private final Chat chat;
   private final Client client;
-  private Reading reading;
+  private Reader<Post> reader;
+  private Stage stage = Stage.NEW;
   private @Nullable Pid<UserMessage> user;
-  private @Nullable Recovery recovery;
+  private int failuresToFindUser;
+  private @Nullable Timer grace;
   private @Nullable Watches watches;
 
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
-
-  private boolean signedIn;
 
   Session(Chat chat, Client client) {
     this.chat = chat;
@@ -63,33 +84,20 @@ final class Session implements Behavior<SessionMessage> {
 
   @Override
   public void onStart(Context<SessionMessage> self) {
-    reading = new Reading(client, chat.reader(self.pid()));
+    reader = chat.rooms().reader(self.pid(), User.FORWARD);
     client.onStart(self.pid());
-    // A new session has nothing to compare its first list of rooms with, so that must be current.
-    Duration wait = chat.stored().untilSettled();
-    if (wait.isPositive()) {
-      self.sendAfter(wait, new Local.FindUser());
-    } else {
-      findUser(self);
-    }
+    findUser(self);
   }
 
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
       // The user may have left that room meanwhile.
-      case FromUser.Forwarded(Update.Page<Post> _) when !signedIn -> self.postpone();
-      case FromUser.Forwarded(var update) -> {
-        if (signedIn) { // No room may turn live before that.
-          reading.onUpdate(update);
-        }
-        if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
-          change.review();
-        }
-      }
+      case Forwarded(Update.Page<Post> _) when stage != Stage.SIGNED_IN -> self.postpone();
+      case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
       case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
-      case Memberships news -> onMemberships(self, news);
+      case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
@@ -98,13 +106,11 @@ final class Session implements Behavior<SessionMessage> {
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
       case Local.FindUser _ -> findUser(self);
-      case Local.Reopen _ -> open(self);
-      case Local.GraceOver(var reason) -> interrupt(reason);
-      case Local.RoomsDue(var reason) -> reading.suspendBehind(reason);
-      case Local.Silent(var node) -> {
+      case Local.GraceOver(var reason) -> onGraceOver(reason);
+      case Local.Overdue(var node) -> {
         if (user != null && user.node().equals(node)) {
           interrupt(Reason.TIMEOUT);
-          open(self); // If that node is only slow, its answer signs the session in again.
+          open(self, user); // If that node is only slow, its answer signs the session in again.
         }
       }
       case Local.Dismiss _ -> client.onDismissed();
@@ -115,16 +121,62 @@ final class Session implements Behavior<SessionMessage> {
     }
   }
 
+  private void onUpdate(Update<Post> update) throws Exception {
+    if (isSignedIn()) { // No room may turn live before that.
+      reader.onUpdate(update, update instanceof Update.Page ? this::replay : this);
+    }
+    if (!changes.isEmpty() && changes.get(update.topic()) instanceof Change change) {
+      change.review();
+    }
+  }
+
+  private void replay(Event<Post> event) throws Exception {
+    client.awaitCapacity();
+    accept(event);
+  }
+
+  @Override
+  public void accept(Event<Post> event) throws Exception {
+    client.onEvent(event);
+  }
+
+  /** The user has ended, or is out of reach. */
   @Override
   public void onDown(Context<SessionMessage> self, Down down) throws Exception {
     setUser(null);
     if (down.reason() == Reason.NO_CONNECTION || down.reason() == Reason.NAME_LOST) {
       interrupt(down.reason()); // Noticing a cut has taken 3 of the promised 5 s.
-    } else {
-      recovery(self).beginGrace(down.reason());
-      reading.awaitUser(self, down.reason());
+    } else if (isSignedIn()) {
+      beginGrace(self, down.reason());
     }
-    recovery(self).retry(new Local.FindUser());
+    findUserAgain(self);
+  }
+
+  /** A grace that is running begins anew only if the session had caught up in it. */
+  private void beginGrace(Context<SessionMessage> self, Reason reason) {
+    boolean hadCaughtUp = reader.awaitForwarder() && stage == Stage.SIGNED_IN;
+    stage = Stage.AWAITING_USER;
+    if (grace == null || (hadCaughtUp && grace.cancel())) {
+      grace = self.sendAfter(GRACE, new Local.GraceOver(reason));
+    }
+  }
+
+  private void onGraceOver(Reason reason) throws Exception {
+    grace = null;
+    if (stage == Stage.AWAITING_USER) {
+      interrupt(reason);
+    } else {
+      reader.suspendBehind(reason, this);
+    }
+  }
+
+  /** The client is told once, and not for each room. */
+  private void interrupt(Reason reason) throws Exception {
+    if (isSignedIn()) {
+      stage = Stage.INTERRUPTED;
+      reader.suspendAll(reason, _ -> {});
+      client.onNotice(new Notice.Interrupted(reason));
+    }
   }
 
   /** The monitor comes first, so the session learns of it if the user stops sending. */
@@ -134,18 +186,27 @@ final class Session implements Behavior<SessionMessage> {
         found -> {
           self.monitor(found);
           setUser(found);
-          open(self);
+          open(self, found);
           if (!found.node().equals(self.pid().node())) {
-            chat.strays().add(client.user(), self.processes().nanoTime());
+            chat.colocator().invite(client.user());
           }
         },
-        _ -> recovery(self).retry(new Local.FindUser()));
+        _ -> findUserAgain(self));
   }
 
-  private void open(Context<SessionMessage> self) {
-    if (user != null) {
-      user.send(new UserMessage.Open(self.pid()));
+  private void findUserAgain(Context<SessionMessage> self) {
+    if (failuresToFindUser++ == 0) {
+      findUser(self);
+    } else {
+      self.sendAfter(
+          RETRIES.delay(failuresToFindUser, ThreadLocalRandom.current()), new Local.FindUser());
     }
+  }
+
+  private void open(Context<SessionMessage> self, Pid<UserMessage> present) {
+    Optional<Collection<String>> expected =
+        stage == Stage.NEW ? client.positions().map(Map::keySet) : Optional.of(reader.topics());
+    present.send(new UserMessage.Open(self.pid(), expected.map(Set::copyOf).orElse(null)));
   }
 
   private void setUser(@Nullable Pid<UserMessage> present) {
@@ -153,49 +214,32 @@ final class Session implements Behavior<SessionMessage> {
     changes.values().forEach(change -> change.onUser(present));
   }
 
-  /**
-   * A replica that is behind could take back a join or a leave. So a difference that the user has
-   * not made itself is believed only once the replicas agree with it.
-   */
-  private void onMemberships(Context<SessionMessage> self, Memberships news) throws Exception {
-    List<Membership> all = news.all();
-    boolean vouchedFor = recovery == null ? news.byOwnWrites() : recovery.hasConfirmed(all);
-    if (!vouchedFor && !reading.expects(all)) {
-      recovery(self).beginGrace(Reason.TIMEOUT);
-      recovery(self).check(chat.stored(), client.user(), all);
-      return;
-    }
-    if (recovery != null) {
-      recovery.end();
-      recovery = null;
-    }
-    if (!reading.hasBegun()) { // The entry goes by itself when this process does.
+  private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
+      throws Exception {
+    Optional<Map<String, Position>> brought = client.positions();
+    boolean fromNow = stage == Stage.NEW && brought.isEmpty();
+    reader.follow(
+        joinedAt,
+        (room, unread) ->
+            fromNow ? From.now() : From.after(brought.orElse(Map.of()).getOrDefault(room, unread)),
+        room -> client.onNotice(new Notice.Left(room)));
+    if (stage == Stage.NEW) { // The entry goes by itself when this process does.
       var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
     }
-    reading.follow(all);
-    if (!signedIn) {
-      signedIn = true;
-      client.onNotice(new Notice.SignedIn(all.stream().map(Membership::room).toList()));
-      self.become(this); // Takes up the pages that have come meanwhile.
+    if (!isSignedIn()) {
+      client.onNotice(new Notice.SignedIn(List.copyOf(joinedAt.keySet())));
     }
+    stage = Stage.SIGNED_IN;
+    failuresToFindUser = 0;
+    self.become(this); // Takes up the pages that have come meanwhile.
     for (Change change : List.copyOf(changes.values())) {
       change.review();
     }
   }
 
-  private void interrupt(Reason reason) throws Exception {
-    if (signedIn) {
-      signedIn = false;
-      reading.suspendAll(reason);
-      client.onNotice(new Notice.Interrupted(reason));
-    }
-  }
-
-  private Recovery recovery(Context<SessionMessage> self) {
-    if (recovery == null) {
-      recovery = new Recovery(self);
-    }
-    return recovery;
+  /** As far as the client knows. */
+  private boolean isSignedIn() {
+    return stage == Stage.SIGNED_IN || stage == Stage.AWAITING_USER;
   }
 
   private void say(Context<SessionMessage> self, Request.Say say) throws Exception {
@@ -203,17 +247,24 @@ final class Session implements Behavior<SessionMessage> {
     if (!admits(tag, say.room())) {
       return;
     }
-    if (!reading.isMember(say.room())) {
+    if (!reader.contains(say.room())) { // A join may be stored that has yet to get here.
       self.onComplete(
-          chat.stored().isSurelyOutside(client.user(), say.room()),
-          outside -> refuse(tag, outside ? Refusal.NOT_IN_ROOM : Refusal.UNAVAILABLE));
-    } else if (!reading.isLive(say.room())) {
+          chat.roomsOf(client.user()).at(say.room()).readAgreed(),
+          joins ->
+              refuse(
+                  tag,
+                  joins.byAllHomes() && joins.value().isEmpty()
+                      ? Refusal.NOT_IN_ROOM
+                      : Refusal.UNAVAILABLE),
+          _ -> refuse(tag, Refusal.UNAVAILABLE));
+    } else if (!reader.isLive(say.room())) {
       refuse(tag, Refusal.UNAVAILABLE);
-    } else if (chat.admission().isTooLate(say.madeAt(), self.processes().nanoTime())) {
+    } else if (chat.shedder().isTooLate(say.madeAt(), self.processes().nanoTime())) {
       refuse(tag, Refusal.OVERLOADED);
     } else {
       var post = new Post(client.user(), say.text(), tag);
-      chat.topicOf(say.room())
+      chat.rooms()
+          .get(say.room())
           .submit(
               say.key() == null ? null : new Key(client.user(), say.key()),
               ticket -> new Room.Publish(post, ticket),
@@ -237,7 +288,7 @@ final class Session implements Behavior<SessionMessage> {
     if (changes.containsKey(room)) {
       self.postpone();
     } else if (admits(tag, room)) {
-      var change = new Change(self, tag, room, reading, answer -> onChanged(self, room, answer));
+      var change = new Change(self, tag, room, reader, answer -> onChanged(self, room, answer));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onUser(user);
@@ -266,10 +317,10 @@ final class Session implements Behavior<SessionMessage> {
 
   /** Whether a request may go ahead. If not, it has been refused. */
   private boolean admits(long tag, String room) throws Exception {
-    if (signedIn && Chat.isName(room)) {
+    if (isSignedIn() && Chat.isName(room)) {
       return true;
     }
-    refuse(tag, signedIn ? Refusal.BAD_NAME : Refusal.UNAVAILABLE);
+    refuse(tag, isSignedIn() ? Refusal.BAD_NAME : Refusal.UNAVAILABLE);
     return false;
   }
 

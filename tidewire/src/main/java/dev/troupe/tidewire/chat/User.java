@@ -1,8 +1,5 @@
 package dev.troupe.tidewire.chat;
 
-import static java.util.function.Predicate.not;
-import static java.util.stream.Collectors.toUnmodifiableList;
-
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -13,7 +10,7 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
-import dev.troupe.tidewire.chat.FromUser.Memberships;
+import dev.troupe.tidewire.chat.FromUser.Rooms;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
@@ -21,59 +18,81 @@ import dev.troupe.tidewire.chat.UserMessage.BelongsHere;
 import dev.troupe.tidewire.chat.UserMessage.Open;
 import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.tidewire.chat.UserMessage.Stored;
-import dev.troupe.topics.Feed;
+import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a feed of each of a user's rooms, and passes their updates to its sessions. It holds no
- * position, so it may crash or move at any time.
+ * position, so it may crash or move at any time. Shared state alone says which rooms those are.
  *
- * <p>Shared state alone says which rooms those are. The user subscribes instead of reading once,
- * since a join may have been saved on the other side of a partition.
+ * <p>Invariant: a session can believe every list of rooms that it gets. The user hears from one
+ * replica, which may be behind. So it <i>doubts</i> a change that it has not written itself, a list
+ * that a session does not expect, and one that it loads just after a heal. While in doubt it tells
+ * and admits nobody, until the replicas agree with what it has heard.
  */
 final class User implements Behavior<UserMessage> {
   /** One object, so that all of a room's users on a node share each message. */
   static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
+  private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
+
+  /** Messages that never leave the node. */
+  sealed interface Local extends UserMessage {
+    record Admit(Pid<SessionMessage> session) implements Local {}
+
+    record Confirm() implements Local {}
+  }
+
   private final Chat chat;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
+  private final Feeds<Post, UserMessage> feeds;
   private List<Pid<SessionMessage>> sessions = List.of();
-  private List<Membership> memberships = List.of();
 
-  /** In the order of the memberships. */
-  private List<Feed> feeds = List.of();
+  /** The rooms as the replica has them. Null before its first word. */
+  private @Nullable Map<String, Position> heard;
 
-  /** The rooms that it has joined or left, where shared state has yet to show that. */
+  /** The rooms that it has joined or left, where the replica has yet to show that. */
   private Set<String> written = Set.of();
 
-  private boolean knowsRooms;
+  private boolean inDoubt;
 
   User(Chat chat, String name) {
     this.chat = chat;
     joins = chat.roomsOf(name);
+    feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 
   @Override
   public void onStart(Context<UserMessage> self) {
+    if (chat.state().isConverging()) {
+      doubt(self);
+    }
     joins.subscribe(
-        self.pid(), change -> new Stored(Membership.listOf(change.updated()), change.removed()));
+        self.pid(), news -> new Stored(Joins.firstByRoom(news.updated()), news.removed()));
   }
 
   @Override
   public void onMessage(Context<UserMessage> self, UserMessage message) {
     switch (message) {
       case Forwarded update -> self.sendAll(sessions, update);
-      case Open _, Save _ when !knowsRooms -> self.postpone();
-      case Open(var session) -> open(self, session);
+      case Open _, Save _, Local.Confirm _ when heard == null -> self.postpone();
+      case Open(var session, var expected) -> open(self, session, expected);
+      case Local.Admit _ when inDoubt -> self.postpone();
+      case Local.Admit(var session) -> admit(self, session);
       case Save save -> save(self, save);
-      case Stored stored -> follow(self, stored);
+      case Stored news -> onStored(self, news);
+      case Local.Confirm _ -> confirm(self);
       case BelongsHere(var reply) ->
           reply.send(
               !sessions.isEmpty()
@@ -83,45 +102,83 @@ final class User implements Behavior<UserMessage> {
 
   @Override
   public void onDown(Context<UserMessage> self, Down down) {
-    sessions = sessions.stream().filter(not(down.pid()::equals)).collect(toUnmodifiableList());
+    var rest = new ArrayList<>(sessions);
+    rest.remove(down.pid());
+    sessions = List.copyOf(rest);
   }
 
-  private void open(Context<UserMessage> self, Pid<SessionMessage> session) {
+  private void open(
+      Context<UserMessage> self, Pid<SessionMessage> session, @Nullable Set<String> expected) {
+    if (expected == null
+        ? chat.state().isConverging()
+        : !expected.equals(feeds.limits().keySet())) {
+      doubt(self);
+    }
+    self.continueWith(new Local.Admit(session));
+  }
+
+  private void admit(Context<UserMessage> self, Pid<SessionMessage> session) {
     if (!sessions.contains(session)) {
-      sessions = Stream.concat(sessions.stream(), Stream.of(session)).collect(toUnmodifiableList());
+      var all = new ArrayList<>(sessions);
+      all.add(session);
+      sessions = List.copyOf(all);
       self.monitor(session);
     }
-    session.send(new Memberships(memberships, false));
-    feeds.forEach(Feed::repeatHead);
+    session.send(new Rooms(feeds.limits()));
+    feeds.repeatHeads();
   }
 
-  private void follow(Context<UserMessage> self, Stored stored) {
-    var updated = new LinkedHashMap<String, Membership>();
-    stored.updated().forEach(each -> updated.put(each.room(), each));
-    var changed = new HashSet<>(stored.left());
-    changed.addAll(updated.keySet());
-    var rooms = new LinkedHashMap<Membership, Feed>();
-    for (int i = 0; i < memberships.size(); i++) {
-      Membership known = memberships.get(i);
-      if (!changed.contains(known.room())) {
-        rooms.put(known, feeds.get(i));
-      } else if (updated.remove(known.room()) instanceof Membership again) {
-        rooms.put(again, feeds.get(i));
-        feeds.get(i).repeatHead(); // If it has left and joined again, the sessions begin afresh.
-      } else {
-        feeds.get(i).cancel();
-      }
+  private void onStored(Context<UserMessage> self, Stored news) {
+    boolean isFirst = heard == null;
+    var rooms = new HashMap<>(Objects.requireNonNullElse(heard, Map.of()));
+    var changed = new HashSet<>(news.left());
+    rooms.keySet().removeAll(news.left());
+    news.joinedAt()
+        .forEach(
+            (room, position) -> {
+              if (!position.equals(rooms.put(room, position))) {
+                changed.add(room);
+              }
+            });
+    heard = Map.copyOf(rooms);
+    if (isFirst ? chat.state().isConverging() : !written.containsAll(changed)) {
+      doubt(self);
     }
-    updated.forEach(
-        (room, joined) -> rooms.put(joined, chat.topicOf(room).feed(self.pid(), FORWARD)));
-    memberships = List.copyOf(rooms.keySet());
-    feeds = List.copyOf(rooms.values());
-    self.sendAll(sessions, new Memberships(memberships, written.containsAll(changed)));
-    forgetWrites(changed);
-    if (!knowsRooms) {
-      knowsRooms = true;
-      self.become(this); // Takes up what was postponed.
+    changed.forEach(this::forgetWrite);
+    if (!inDoubt) {
+      believe(self, heard);
     }
+    self.become(this); // Takes up what has waited for the first word.
+  }
+
+  private void doubt(Context<UserMessage> self) {
+    if (!inDoubt) {
+      inDoubt = true;
+      self.pid().send(new Local.Confirm());
+    }
+  }
+
+  private void confirm(Context<UserMessage> self) {
+    self.onComplete(
+        joins.readAgreed().thenApply(agreed -> Joins.firstByRoom(agreed.value())),
+        agreed -> {
+          if (agreed.equals(heard)) {
+            inDoubt = false;
+            believe(self, agreed);
+            self.become(this); // Admits the sessions that have waited.
+          } else {
+            self.sendAfter(BEFORE_ASKING_AGAIN, new Local.Confirm());
+          }
+        },
+        _ -> self.sendAfter(BEFORE_ASKING_AGAIN, new Local.Confirm()));
+  }
+
+  private void believe(Context<UserMessage> self, Map<String, Position> rooms) {
+    if (!rooms.equals(feeds.limits())) {
+      feeds.follow(self.pid(), rooms);
+      self.sendAll(sessions, new Rooms(rooms));
+    }
+    heard = feeds.limits(); // The same again, which saves a copy.
   }
 
   /**
@@ -130,8 +187,8 @@ final class User implements Behavior<UserMessage> {
   private void save(Context<UserMessage> self, Save save) {
     String room = save.room();
     Position head = save.head();
-    boolean isMember = memberships.stream().anyMatch(each -> each.room().equals(room));
-    if (head != null && !isMember && memberships.size() >= Chat.MAX_ROOMS_OF_USER) {
+    boolean isMember = Objects.requireNonNull(heard).containsKey(room);
+    if (head != null && !isMember && heard.size() >= Chat.MAX_ROOMS_OF_USER) {
       save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
       return;
     }
@@ -139,35 +196,24 @@ final class User implements Behavior<UserMessage> {
       written = written.isEmpty() ? new HashSet<>() : written;
       written.add(room);
     } else {
-      forgetWrites(Set.of(room)); // What shared state shows next may be a write that this cancels.
+      forgetWrite(room); // What the replica shows next may be a write that this cancels.
     }
     Write write = head == null ? joins.remove(room) : joins.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
-            forgetWrites(Set.of(room));
+            forgetWrite(room);
           } else if (isMember && head != null) {
-            self.onComplete(joins.at(room).read(), all -> prune(room, all, head), _ -> {});
+            self.onComplete(
+                joins.at(room).read(), all -> Joins.prune(joins.at(room), all, head), _ -> {});
           }
           save.reply().send(answer(save.tag(), outcome));
         });
   }
 
-  /**
-   * A repeated join has stored its own position, since a leave that is in doubt may yet remove the
-   * first. Those in between are of no more use.
-   */
-  private void prune(String room, Set<Position> all, Position latest) {
-    all.stream()
-        .filter(join -> join.offset() < latest.offset())
-        .sorted(Membership.IN_TIME)
-        .skip(1)
-        .forEach(joins.at(room)::remove);
-  }
-
-  private void forgetWrites(Set<String> rooms) {
-    if (!written.isEmpty() && written.removeAll(rooms) && written.isEmpty()) {
+  private void forgetWrite(String room) {
+    if (written.contains(room) && written.remove(room) && written.isEmpty()) {
       written = Set.of();
     }
   }

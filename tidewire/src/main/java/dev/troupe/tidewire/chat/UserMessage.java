@@ -3,7 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.topics.Position;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -12,18 +12,23 @@ sealed interface UserMessage
     permits FromUser.Forwarded,
         UserMessage.Open,
         UserMessage.Save,
+        UserMessage.BelongsHere,
         UserMessage.Stored,
-        UserMessage.BelongsHere {
-  /** Asks for {@link FromUser.Memberships} now and at every change, and for all updates. */
-  record Open(Pid<SessionMessage> session) implements UserMessage {}
+        User.Local {
+  /**
+   * Asks for {@link FromUser.Rooms} now and at every change, and for all updates.
+   *
+   * @param expected the rooms that the session or its client last knew of; null if it is new
+   */
+  record Open(Pid<SessionMessage> session, @Nullable Set<String> expected) implements UserMessage {}
 
   /** Stores a join at the room's position {@code head}, or a leave if that is null. */
   record Save(long tag, String room, @Nullable Position head, Pid<Answer> reply)
       implements UserMessage {}
 
-  /** News from shared state. */
-  record Stored(List<Membership> updated, Set<String> left) implements UserMessage {}
-
   /** Asks whether the user has sessions, and all of them on the asker's node. */
   record BelongsHere(Pid<Boolean> reply) implements UserMessage {}
+
+  /** News from shared state. */
+  record Stored(Map<String, Position> joinedAt, Set<String> left) implements UserMessage {}
 }

@@ -8,6 +8,7 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.State;
 import dev.troupe.tidewire.chat.Notice.Accepted;
 import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
@@ -18,14 +19,18 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -91,7 +96,7 @@ class ChatTest {
   @Test
   void aMemberWhoseSessionDoesNotKnowItYetIsNotToldThatItIsNotInTheRoom() {
     Person lu = person("lu", "study");
-    lu.session().send(new FromUser.Memberships(List.of(), true));
+    lu.session().send(new FromUser.Rooms(Map.of()));
 
     assertThat(lu.say("study", "hello")).isEqualTo(new Refused(7, Refusal.UNAVAILABLE));
   }
@@ -100,7 +105,7 @@ class ChatTest {
   void aReplicaThatIsBehindTakesBackNeitherAJoinNorALeave() {
     Person host = person("rex", "stay", "gone");
     Person rae = person("rae", "stay", "gone");
-    List<Membership> both = Membership.listOf(chat.roomsOf("rae").read().join());
+    Map<String, Position> both = Joins.firstByRoom(chat.roomsOf("rae").read().join());
     rae.send(new Request.Leave(1, "gone"));
     rae.next(Done.class);
     host.say("gone", "not for outsiders");
@@ -109,8 +114,8 @@ class ChatTest {
 
     // What the user is told if it changes to such a replica, and when that has caught up.
     Pid<UserMessage> user = chat.users().get("rae").reach().join();
-    List<Membership> stay = both.stream().filter(each -> each.room().equals("stay")).toList();
-    List<Membership> gone = both.stream().filter(each -> each.room().equals("gone")).toList();
+    Map<String, Position> stay = Map.of("stay", Objects.requireNonNull(both.get("stay")));
+    Map<String, Position> gone = Map.of("gone", Objects.requireNonNull(both.get("gone")));
     user.send(new UserMessage.Stored(gone, Set.of("stay")));
     host.say("stay", "second");
     await().during(Duration.ofMillis(300)).until(rae.notices::isEmpty);
@@ -119,6 +124,33 @@ class ChatTest {
 
     assertThat(rae.hearUpTo("third")).containsExactly("second", "third");
     assertThat(rae.notices).isEmpty();
+  }
+
+  @Test
+  void aUserThatStartsJustAfterAHealDoesNotBelieveItsFirstReplica() {
+    try (Node healed = startNode()) {
+      State converging = answering(State.class, healed.state(), "isConverging", true);
+      var service = new Chat(answering(Node.class, healed, "state", converging), LIMIT);
+      var user = new User(service, "wes");
+      var told = new LinkedBlockingQueue<SessionMessage>();
+      Pid<SessionMessage> session = healed.spawn((_, message) -> told.add(message));
+      Pid<UserMessage> started =
+          healed.spawn(
+              (self, behind) -> {
+                user.onStart(self);
+                self.continueWith(behind);
+                self.become(user);
+              });
+
+      // Neither the replica nor the session, which was cut off, knows that the user has left.
+      started.send(new UserMessage.Stored(Map.of("gone", Joins.LONG_AGO), Set.of()));
+      started.send(new UserMessage.Open(session, Set.of("gone")));
+      await().during(Duration.ofMillis(300)).until(told::isEmpty);
+      started.send(new UserMessage.Stored(Map.of(), Set.of("gone")));
+
+      await().until(() -> !told.isEmpty());
+      assertThat(told).containsExactly(new FromUser.Rooms(Map.of()));
+    }
   }
 
   @Test
@@ -228,10 +260,9 @@ class ChatTest {
     host.say("attic", "second");
     assertThat(uli.hearUpTo("second")).containsExactly("first", "second");
 
-    uli.session().send(new FromUser.Memberships(List.of(), true));
+    uli.session().send(new FromUser.Rooms(Map.of()));
     uli.next(Notice.Left.class);
-    uli.session()
-        .send(new FromUser.Memberships(List.of(new Membership("attic", joinedAgainAt)), true));
+    uli.session().send(new FromUser.Rooms(Map.of("attic", joinedAgainAt)));
     host.say("attic", "third");
 
     assertThat(uli.hearUpTo("third")).containsExactly("third");
@@ -244,8 +275,7 @@ class ChatTest {
     Person host = person("vic", "cellar");
     val.hearUpTo("first");
 
-    val.session()
-        .send(new FromUser.Memberships(List.of(new Membership("cellar", joinedAgainAt)), true));
+    val.session().send(new FromUser.Rooms(Map.of("cellar", joinedAgainAt)));
     host.say("cellar", "second");
 
     assertThat(val.hearUpTo("second")).containsExactly("second");
@@ -383,6 +413,14 @@ class ChatTest {
   private static Node startNode() {
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     return Node.builder().unsafeSingleCopy().messages(messages).start().awaitReady(PATIENCE);
+  }
+
+  /** The real thing, but for the result of one method. */
+  private static <T> T answering(Class<T> type, T real, String method, Object result) {
+    InvocationHandler handler =
+        (_, called, arguments) ->
+            called.getName().equals(method) ? result : called.invoke(real, arguments);
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static long number(Answer accepted) {

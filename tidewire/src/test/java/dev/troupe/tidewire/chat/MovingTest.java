@@ -279,7 +279,7 @@ class MovingTest {
 
   /** Does what node 0 would, if it moved users by itself. */
   private CompletableFuture<Boolean> invite(String user) {
-    return Porter.move(chats.getFirst().users().get(user), "n0");
+    return chats.getFirst().colocator().moveHere(user);
   }
 
   private String nodeOf(String user) {

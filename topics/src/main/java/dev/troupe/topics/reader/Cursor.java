@@ -57,6 +57,15 @@ public final class Cursor {
     return topic;
   }
 
+  public @Nullable Position limit() {
+    return limit;
+  }
+
+  /** Whether the reader has been told that it is live, and nothing else since. */
+  public boolean isLive() {
+    return toldLive;
+  }
+
   /** Nothing if it is to begin when it turns live, and has not yet. */
   public Optional<Position> reached() {
     return offset == UNPLACED ? Optional.empty() : Optional.of(position());

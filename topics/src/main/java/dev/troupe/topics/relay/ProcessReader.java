@@ -10,9 +10,13 @@ import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
 import dev.troupe.topics.reader.Cursors;
+import dev.troupe.topics.reader.LeftTopics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Reader}. Its cursors belong to its process, and it fetches through that node's relays.
@@ -25,6 +29,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   private final AnyPid<Object> process;
   private final Function<Update<Object>, ?> toMessage;
   private int openFetches;
+  private @Nullable LeftTopics left;
 
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     this.kind = kind;
@@ -52,6 +57,36 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     removeCursor(topic);
     fetchForAll();
     return reached;
+  }
+
+  @Override
+  public void follow(
+      Map<String, Position> limits,
+      BiFunction<String, Position, From> start,
+      Context.Callback<String> onRemoved)
+      throws Exception {
+    for (Cursor cursor : cursors()) {
+      String topic = cursor.topic();
+      Position limit = limits.get(topic);
+      if (limit == null) {
+        remove(topic).ifPresent(reached -> left = new LeftTopics(topic, reached, left));
+        onRemoved.accept(topic);
+      } else if (!limit.equals(cursor.limit())) {
+        add(topic, From.after(remove(topic).orElse(limit)).notBefore(limit));
+      }
+    }
+    limits.forEach(
+        (topic, limit) -> {
+          if (!contains(topic)) {
+            Position unread = left == null ? limit : left.laterOf(topic, limit);
+            addCursor(new Cursor(topic, start.apply(topic, unread).notBefore(limit)));
+          }
+        });
+  }
+
+  @Override
+  public boolean isLive(String topic) {
+    return cursorOf(topic) instanceof Cursor cursor && cursor.isLive();
   }
 
   @Override

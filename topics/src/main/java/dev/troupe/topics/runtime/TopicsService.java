@@ -75,7 +75,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
       Retention retention,
       LongSupplier random) {
     this.names = names;
-    var links = new Links(engine, codec.register(PlainEntity.Publish.class), view);
+    var links =
+        new Links(engine, codec.register(PlainEntity.Publish.class), view, names::isReviving);
     var submissions = new Submissions(engine, links);
     parts =
         new OwnedKind.Parts(

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class Links {
   private final Codec codec;
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
   private final Supplier<Optional<View>> view;
+  private final BooleanSupplier isReviving;
 
   /** Until then this node has not recovered from a member's link that has ended or come back. */
   private volatile long recoversAt;
@@ -36,8 +38,10 @@ public final class Links {
 
   private volatile boolean isDraining;
 
-  public Links(Engine engine, Codec codec, Supplier<Optional<View>> view) {
+  public Links(
+      Engine engine, Codec codec, Supplier<Optional<View>> view, BooleanSupplier isReviving) {
     this.view = view;
+    this.isReviving = isReviving;
     recoversAt = engine.nanoTime();
     this.engine = engine;
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
@@ -73,9 +77,14 @@ public final class Links {
     byNode.remove(link.node(), link);
   }
 
-  /** Whether all members are within reach, and none has been away for {@link Link#TO_RECOVER}. */
+  /**
+   * Whether all members are within reach, none has been away for {@link Link#TO_RECOVER}, and the
+   * processes that ran before this node's start run again.
+   */
   public boolean areSettled() {
-    return view.get().filter(this::reachesAll).isPresent() && engine.nanoTime() - recoversAt >= 0;
+    return view.get().filter(this::reachesAll).isPresent()
+        && engine.nanoTime() - recoversAt >= 0
+        && !isReviving.getAsBoolean();
   }
 
   private boolean reachesAll(View current) {

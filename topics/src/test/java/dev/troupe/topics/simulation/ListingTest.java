@@ -5,12 +5,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Subscribers;
 import dev.troupe.topics.TopicUnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +89,25 @@ class ListingTest {
     cut(0, 3);
 
     repeatFor(ofSeconds(30), this::assertNoList);
+  }
+
+  @Test
+  void afterARestartOfAllNoListIsCalledCompleteUntilTheKeptProcessesRunAgain() {
+    List<TopicName> kept = IntStream.range(0, 20).mapToObj(i -> TopicName.room("r" + i)).toList();
+    kept.forEach(room -> cluster.place(room, 2));
+    cluster.simulation().machines().forEach(Machine::crash);
+    cluster.simulation().machines().forEach(Machine::start);
+    cluster.nodes.awaitReady();
+
+    repeatFor(
+        ofSeconds(20),
+        () -> {
+          var listing = cluster.topic(0, LOBBY).subscribers(10);
+          if (cluster.await(listing.handle((list, _) -> list != null && list.complete()))) {
+            assertThat(kept).allMatch(room -> cluster.entityStarts(room) == 2);
+          }
+        });
+    assertThat(list().complete()).isTrue();
   }
 
   private Network.Damage cut(int one, int other) {

@@ -1,13 +1,13 @@
-package dev.troupe.tidewire.chat;
+package dev.troupe.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class AdmissionTest {
+class LoadShedderTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final Admission admission = new Admission();
+  private final LoadShedder shedder = new LoadShedder();
   private long now;
 
   @Test
@@ -40,7 +40,7 @@ class AdmissionTest {
     int admitted = 0;
     for (int i = 0; i < posts; i++) {
       now += MILLISECOND;
-      admitted += admission.isTooLate(now - waitedMillis * MILLISECOND, now) ? 0 : 1;
+      admitted += shedder.isTooLate(now - waitedMillis * MILLISECOND, now) ? 0 : 1;
     }
     return admitted;
   }

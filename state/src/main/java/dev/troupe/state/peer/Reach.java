@@ -1,0 +1,62 @@
+package dev.troupe.state.peer;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.NodeId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Who is in reach, and whether a cut has just healed. Any thread may ask. */
+public final class Reach {
+  /** P4: connected replicas converge within this time. */
+  private static final long CONVERGENCE = Duration.ofSeconds(3).toNanos();
+
+  private final Host<?> host;
+  private final Set<String> inReach = ConcurrentHashMap.newKeySet();
+  private final Map<String, NodeId> lastSeen = new HashMap<>();
+  private volatile long convergesAt;
+
+  /** Before any stream. */
+  public Reach(Host<?> host) {
+    this.host = host;
+    inReach.add(host.self().name());
+    convergesAt = host.nanoTime();
+  }
+
+  /**
+   * A node that has restarted or is joining heals no cut, since it answers no read before it has
+   * caught up. A member that this node has never reached may have been beyond one.
+   */
+  public void onUp(NodeId peer, View view) {
+    NodeId earlier = lastSeen.put(peer.name(), peer);
+    if (earlier == null ? view.members().containsKey(peer.name()) : earlier.equals(peer)) {
+      convergesAt = host.nanoTime() + CONVERGENCE;
+    }
+    inReach.add(peer.name());
+  }
+
+  /** A stream has ended. */
+  public void onDown(NodeId peer) {
+    if (peer.equals(lastSeen.get(peer.name()))) {
+      inReach.remove(peer.name());
+    }
+  }
+
+  /** Forgets the nodes that have left. */
+  public void onView(View view) {
+    lastSeen.keySet().removeIf(name -> !view.members().containsKey(name) && !includes(name));
+  }
+
+  /** Whether the node of this name is this one, or has a stream to it. */
+  public boolean includes(String name) {
+    return inReach.contains(name);
+  }
+
+  /** See {@link dev.troupe.state.State#isConverging}. */
+  public boolean isConverging() {
+    return convergesAt - host.nanoTime() > 0;
+  }
+}

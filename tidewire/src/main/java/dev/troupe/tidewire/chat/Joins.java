@@ -1,0 +1,47 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.state.Kind;
+import dev.troupe.state.SharedSet;
+import dev.troupe.topics.Position;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What is stored of a user in a room: the room's position at each join since the last leave. The
+ * first counts. A room's offsets begin at the time of day, so they compare across epochs too.
+ */
+final class Joins {
+  static final Kind<SharedSet<Position>, Set<Position>> KIND = Kind.set(Position.class);
+
+  /** Of no epoch, so a member who has joined here may read all that is retained. */
+  static final Position LONG_AGO = new Position(0, 0);
+
+  private static final Comparator<Position> IN_TIME = Comparator.comparingLong(Position::offset);
+
+  private Joins() {}
+
+  /** All members on a node share one copy of a name, and all that were imported one position. */
+  static Map<String, Position> firstByRoom(Map<String, Set<Position>> stored) {
+    var first = new HashMap<String, Position>();
+    stored.forEach(
+        (room, all) ->
+            first.put(
+                room.intern(), all.contains(LONG_AGO) ? LONG_AGO : Collections.min(all, IN_TIME)));
+    return Map.copyOf(first);
+  }
+
+  /**
+   * A repeated join stores its own position, since a leave that is in doubt may yet remove the
+   * first. Those in between are of no more use.
+   */
+  static void prune(SharedSet<Position> joins, Set<Position> all, Position latest) {
+    all.stream()
+        .filter(join -> join.offset() < latest.offset())
+        .sorted(IN_TIME)
+        .skip(1)
+        .forEach(joins::remove);
+  }
+}
