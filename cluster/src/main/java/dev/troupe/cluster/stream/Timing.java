@@ -16,15 +16,6 @@ final class Timing {
   /** A stream ends after this long without an answer, or without progress on a lane. */
   static final long PATIENCE = 3_000 * MILLISECOND;
 
-  /** After this long without an answer from one peer, the others get {@link Warnings}. */
-  static final long WARNING = 1_200 * MILLISECOND;
-
-  /** They go on for this long after that stream has ended, while processes pass on the news. */
-  static final long PASSING_ON = 1_000 * MILLISECOND;
-
-  /** A peer that is silent for this long after a warning is overdue. */
-  static final long OVERDUE = 1_500 * MILLISECOND;
-
   /** An answer that was held up restarts that wait, but not this one, which runs from its ping. */
   static final long STALENESS = 4_500 * MILLISECOND;
 
@@ -45,6 +36,15 @@ final class Timing {
 
   /** For TLS's handshake and ours, with room for a hundred nodes that start at once. */
   static final long HANDSHAKE = 10_000 * MILLISECOND;
+
+  /** After this long without an answer from one peer, the others get {@link Warnings}. */
+  static final long WARNING = 1_200 * MILLISECOND;
+
+  /** They go on for this long after that stream has ended, while processes pass on the news. */
+  static final long PASSING_ON = 1_000 * MILLISECOND;
+
+  /** A peer that is silent for this long after a warning is overdue. */
+  static final long OVERDUE = 1_500 * MILLISECOND;
 
   private Timing() {}
 }
