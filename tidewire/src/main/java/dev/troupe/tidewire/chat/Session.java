@@ -7,6 +7,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Timer;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.Notice.Answer;
@@ -182,7 +183,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** The monitor comes first, so the session learns of it if the user stops sending. */
   private void findUser(Context<SessionMessage> self) {
     self.onComplete(
-        chat.users().get(client.user()).reach(),
+        urgency().call(chat.users().get(client.user())::reach),
         found -> {
           self.monitor(found);
           setUser(found);
@@ -206,7 +207,13 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void open(Context<SessionMessage> self, Pid<UserMessage> present) {
     Optional<Collection<String>> expected =
         stage == Stage.NEW ? client.positions().map(Map::keySet) : Optional.of(reader.topics());
-    present.send(new UserMessage.Open(self.pid(), expected.map(Set::copyOf).orElse(null)));
+    var open = new UserMessage.Open(self.pid(), expected.map(Set::copyOf).orElse(null));
+    urgency().run(() -> present.send(open));
+  }
+
+  /** Sign-ins come in crowds, and give way to posts. But a client that is signed in is waiting. */
+  private WorkClass urgency() {
+    return isSignedIn() ? WorkClass.LIVE : WorkClass.RECOVERY;
   }
 
   private void setUser(@Nullable Pid<UserMessage> present) {
@@ -224,7 +231,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
             fromNow ? From.now() : From.after(brought.orElse(Map.of()).getOrDefault(room, unread)),
         room -> client.onNotice(new Notice.Left(room)));
     if (stage == Stage.NEW) { // The entry goes by itself when this process does.
-      var _ = chat.presenceOf(client.user()).track(self.pid(), true).retrying(PRESENCE_PATIENCE);
+      var presence = chat.presenceOf(client.user());
+      WorkClass.RECOVERY.run(() -> presence.track(self.pid(), true).retrying(PRESENCE_PATIENCE));
     }
     if (!isSignedIn()) {
       client.onNotice(new Notice.SignedIn(List.copyOf(joinedAt.keySet())));
@@ -287,6 +295,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       throws Exception {
     if (changes.containsKey(room)) {
       self.postpone();
+    } else if (chat.shedder().isShedding(self.processes().nanoTime())) {
+      refuse(tag, Refusal.OVERLOADED);
     } else if (admits(tag, room)) {
       var change = new Change(self, tag, room, reader, answer -> onChanged(self, room, answer));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
