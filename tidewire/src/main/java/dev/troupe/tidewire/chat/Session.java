@@ -153,6 +153,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     findUserAgain(self);
   }
 
+  /** The news of a crash may wait for seconds behind a post whose room is being looked for. */
+  @Override
+  public void onStop(Context<SessionMessage> self, Reason reason) throws Exception {
+    if (!reason.isOrderly()) {
+      interrupt(reason);
+    }
+  }
+
   /** A grace that is running begins anew only if the session had caught up in it. */
   private void beginGrace(Context<SessionMessage> self, Reason reason) {
     boolean hadCaughtUp = reader.awaitForwarder() && stage == Stage.SIGNED_IN;

@@ -232,6 +232,16 @@ class ChatTest {
   }
 
   @Test
+  void aSessionThatCrashesTellsItsClientItself() {
+    Person xi = person("xi", "nook");
+
+    xi.session().send(new Change.Expired("a change that it never began"));
+
+    assertThat(xi.next(Notice.Interrupted.class).reason()).isInstanceOf(Reason.Crashed.class);
+    assertThat(xi.next(Notice.class)).isEqualTo(new Notice.SignedIn(List.of("nook")));
+  }
+
+  @Test
   void joiningAgainMovesNothingButLeavingAndJoiningDoes() {
     Person host = person("nat", "salon");
     Person away = person("ned", "salon");
