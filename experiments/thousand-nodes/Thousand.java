@@ -63,7 +63,7 @@ class Thousand {
       byId.put(member.id(), this);
       state = new StateService(this, new MemoryStorage(), 3, codec, noProcesses());
       names = install(NamesProtocol.NAME, NamesMessage.class,
-          host -> new NamesProtocol(host, new StateLedger(state.ownState(), () -> Shards.DEFAULT_COUNT), (_, _, then) -> then.run()));
+          host -> new NamesProtocol(host, new StateLedger(state.ownState(), () -> Shards.DEFAULT_COUNT), (_, _, then) -> then.run(), Runnable::run));
       var kind = new Kind("room", KeepAliveOptions.DEFAULT, (name, _) -> new Puppet(this, name), _ -> {});
       names.site.soon(() -> names.keeper.declare(kind));
       var settings = MembershipSettings.of(List.of(address(0), address(1), address(2)));

@@ -29,6 +29,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   private Runnable whenConnected = () -> {};
   private boolean connected;
   private boolean closed;
+  private boolean refused;
   private @Nullable Member peer;
   private @Nullable OpenStream stream;
 
@@ -69,6 +70,11 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   @Override
   public void onClosed(String why) {
     closed = true;
+  }
+
+  @Override
+  public void onRefused() {
+    refused = true;
   }
 
   @Override
@@ -154,6 +160,11 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
 
   boolean isConnected() {
     return connected;
+  }
+
+  /** See {@link Connection.Listener#onRefused}. */
+  boolean wasRefused() {
+    return refused;
   }
 
   boolean isDialed() {

@@ -12,6 +12,9 @@ public interface Connection {
 
     /** The attempt failed, the connection broke or the other end closed it. */
     void onClosed(String why);
+
+    /** The other machine has answered the attempt: nothing listens there. It also closes. */
+    default void onRefused() {}
   }
 
   /**

@@ -14,6 +14,10 @@ final class Dialer {
 
   private static final class Target {
     final List<Carrier> attempts = new ArrayList<>();
+
+    /** The attempts of the last dial: one for each address that the host resolved to. */
+    List<Carrier> latest = List.of();
+
     long dialedAt;
     long pause;
   }
@@ -40,14 +44,25 @@ final class Dialer {
     Target target = targets.computeIfAbsent(address, _ -> new Target());
     target.dialedAt = now;
     target.pause = pause;
+    List<Carrier> latest = new ArrayList<>();
+    target.latest = latest;
     network.connect(
         address,
         connection -> {
           Carrier carrier = newCarrier.apply(connection);
           target.attempts.add(carrier);
+          latest.add(carrier);
           carrier.whenConnected(() -> dropUnconnected(target));
           return carrier;
         });
+  }
+
+  /** Whether the last dial began after {@code since}, and every attempt of it was refused. */
+  boolean isRefused(Address address, long since) {
+    return targets.get(address) instanceof Target target
+        && target.dialedAt - since > 0
+        && !target.latest.isEmpty()
+        && target.latest.stream().allMatch(Carrier::wasRefused);
   }
 
   /** After a cut each of them would get through at its next SYN, and cost a handshake. */

@@ -6,6 +6,8 @@ public record Ending(Cause cause, String detail) {
   public enum Cause {
     /** The peer did not answer in time: it died, paused or is cut off. */
     SILENT,
+    /** The connection closed, and nothing listens at the peer's address: its process has ended. */
+    REFUSED,
     /** The peer answered, but frames did not get through in time. */
     STUCK,
     /** More was waiting to be sent, or was half received, than the budget allows. */

@@ -245,6 +245,11 @@ final class Handshakes implements Carrier.Reception {
     pending.removeIf(carrier -> !carrier.isPending());
   }
 
+  /** Whether somebody who has dialed this node is still shaking hands. */
+  boolean isAccepting() {
+    return pending.stream().anyMatch(carrier -> carrier.isPending() && !carrier.isDialed());
+  }
+
   void closeAll() {
     pending.stream().filter(Carrier::isPending).forEach(Carrier::close);
     pending.clear();

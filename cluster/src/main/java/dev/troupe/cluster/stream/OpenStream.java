@@ -419,6 +419,19 @@ final class OpenStream implements Stream {
     return isOpen() && !carrier.isClosed() && now - heardAt < Timing.SILENCE;
   }
 
+  /** Whether its connection has closed. One that is merely silent may yet be heard again. */
+  boolean isDisconnected() {
+    return carrier.isClosed();
+  }
+
+  boolean wasDialedFromHere() {
+    return carrier.isDialed();
+  }
+
+  long heardAt() {
+    return heardAt;
+  }
+
   long number() {
     return number;
   }

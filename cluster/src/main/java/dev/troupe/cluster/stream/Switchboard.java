@@ -176,10 +176,14 @@ public final class Switchboard implements Streams {
     tickedAt = now;
     for (OpenStream stream : openStreams.all()) {
       stream.tick(now);
+      Address address = stream.peer().address();
       if (stream.isHealthy(now)) {
-        dialer.hangUp(stream.peer().address());
+        dialer.hangUp(address);
+      } else if (!excusedSilence && hasStoppedListening(stream, now)) {
+        stream.finish(
+            new Ending(Ending.Cause.REFUSED, "nothing listens at " + address + " any more"));
       } else if (stream.isOpen() && !excusedSilence) {
-        dialer.dial(stream.peer().address(), Timing.REDIAL, now);
+        dialer.dial(address, Timing.REDIAL, now);
       }
     }
     if (!excusedSilence) {
@@ -188,6 +192,18 @@ public final class Switchboard implements Streams {
     dialMissing(now);
     handshakes.expire(now);
     dialer.forgetFinished(now);
+  }
+
+  /**
+   * Whether the peer's connection has closed, and its address refuses another. A firewall may
+   * refuse as well, so this proves no death, and leases still run their full term. If it was the
+   * peer that dialed, that may be the only direction that works, so it gets time to dial again.
+   */
+  private boolean hasStoppedListening(OpenStream stream, long now) {
+    return stream.isDisconnected()
+        && dialer.isRefused(stream.peer().address(), stream.heardAt())
+        && (stream.wasDialedFromHere()
+            || (now - stream.heardAt() > Timing.PEERS_REDIAL && !handshakes.isAccepting()));
   }
 
   private void dialMissing(long now) {

@@ -28,6 +28,9 @@ final class Timing {
   /** TCP takes a second to repeat a lost SYN; a fresh attempt sees a healed cut sooner. */
   static final long REDIAL = 200 * MILLISECOND;
 
+  /** From a peer's last ping until it has surely dialed again, if it lives. */
+  static final long PEERS_REDIAL = PING + 3 * REDIAL;
+
   /** Between attempts to reach a node to which there is no stream to save. */
   static final long DIAL = 500 * MILLISECOND;
 

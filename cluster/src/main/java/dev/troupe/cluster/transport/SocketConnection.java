@@ -47,6 +47,10 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     channel.closeFuture().addListener(_ -> network.execute(() -> made.onClosed("it was closed")));
   }
 
+  void onRefused() {
+    listener().onRefused();
+  }
+
   @Override
   public void write(byte[] bytes, int offset, int length) {
     unflushed.add(ByteBuffer.wrap(bytes, offset, length));

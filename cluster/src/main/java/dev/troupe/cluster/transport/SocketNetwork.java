@@ -29,6 +29,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
@@ -113,13 +114,14 @@ final class SocketNetwork implements Network {
         .addListener(
             registered -> {
               if (registered.isSuccess()) {
-                prepare(channel, to, true).start(dialing);
-                execute(() -> dial(channel, to));
+                SocketConnection connection = prepare(channel, to, true);
+                connection.start(dialing);
+                execute(() -> dial(channel, to, connection));
               }
             });
   }
 
-  private void dial(SocketChannel channel, InetSocketAddress to) {
+  private void dial(SocketChannel channel, InetSocketAddress to, SocketConnection connection) {
     // Leaving from the address that it listens on lets firewalls tell a machine's nodes apart.
     boolean bind = !local.isAnyLocalAddress() && local.getClass() == to.getAddress().getClass();
     channel
@@ -128,9 +130,18 @@ final class SocketNetwork implements Network {
             connected -> {
               if (!connected.isSuccess()) {
                 LOG.debug("Cannot connect to {}: {}", to, connected.cause().toString());
+                if (isRefusal(connected.cause())) {
+                  execute(connection::onRefused);
+                }
                 channel.close();
               }
             });
+  }
+
+  /** Other failures, such as an unreachable network, have the same class. */
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof ConnectException
+        && String.valueOf(failure.getMessage()).contains("Connection refused");
   }
 
   private SocketConnection prepare(

@@ -62,6 +62,7 @@ final class SimulatedSocket implements Connection {
       return;
     }
     if (!remote.isRunning()) {
+      tell(() -> listener().onRefused());
       fail("connection refused");
       return;
     }

@@ -195,6 +195,17 @@ class StreamStoriesTest {
   }
 
   @Test
+  void aProcessThatDiesOnALivingMachineIsNoticedAtOnce() {
+    world.run(500);
+    End end = near.to(far);
+
+    far.kill();
+    world.run(near.member.name().equals("a") ? 150 : 900); // The leader has dialed.
+
+    assertThat(end.ending().cause()).isEqualTo(Cause.REFUSED);
+  }
+
+  @Test
   void aQuickRestartEndsTheOldStreamWithoutWaitingForItsDeadline() {
     End old = near.to(far);
     far.kill();

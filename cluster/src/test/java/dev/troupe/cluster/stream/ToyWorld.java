@@ -142,6 +142,7 @@ final class ToyWorld {
     private final long clockOffset = random.nextLong();
     private final ArrayDeque<Runnable> postponed = new ArrayDeque<>();
     private boolean paused;
+    private boolean hasPower = true;
     boolean dead;
 
     private Node(Member member, Channel recorded) {
@@ -182,10 +183,11 @@ final class ToyWorld {
     /** Its connections close, as when a process is killed. */
     void kill() {
       sockets.stream().filter(socket -> socket.owner == this).forEach(Socket::close);
-      losePower();
+      dead = true;
     }
 
     void losePower() {
+      hasPower = false;
       dead = true;
     }
 
@@ -252,8 +254,16 @@ final class ToyWorld {
       if (isCut() || cuts.contains(new Route(remote, owner.address()))) {
         after(1_000 * MILLISECOND, this::arriveAtListener);
       } else {
-        target.findFirst().ifPresentOrElse(this::establish, this::onReset);
+        target.findFirst().ifPresentOrElse(this::establish, this::onNobodyListening);
       }
+    }
+
+    /** A machine without power answers nothing. */
+    private void onNobodyListening() {
+      if (nodes.stream().noneMatch(node -> node.address().equals(remote) && !node.hasPower)) {
+        tell(Listener::onRefused);
+      }
+      onReset();
     }
 
     private void establish(Node target) {

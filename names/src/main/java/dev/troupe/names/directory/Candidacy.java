@@ -1,53 +1,96 @@
 package dev.troupe.names.directory;
 
+import dev.troupe.names.site.Backlog;
 import dev.troupe.names.wire.Question.Parting;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tries of one resident to win its name. Rivals often split a group between them, so a loser
  * gives back what it got, looks for a winner, and tries again after a random pause.
+ *
+ * <p>Each try waits for its turn in a {@link Backlog}. The claim of a kept process never times out
+ * there, nor while replicas are working on it: it is given up only when a try has failed, and the
+ * first was {@link Directory#PATIENCE} ago.
  */
-final class Candidacy {
-  final Resident resident;
-  private final Directory directory;
-  private final Candidacies all;
-  private int failures;
-  long deadline;
-  boolean tried;
-  boolean urgent;
-  boolean queued;
-  boolean claiming;
+final class Candidacy implements Backlog.Job {
+  private static final long NOT_BEGUN = Long.MAX_VALUE;
 
-  Candidacy(Directory directory, Candidacies all, Resident resident, long deadline) {
+  private final Directory directory;
+  private final Resident resident;
+  private Backlog backlog;
+  private Backlog.@Nullable Slot slot;
+  private long deadline = NOT_BEGUN;
+  private int failures;
+  private boolean queued;
+
+  Candidacy(Directory directory, Resident resident, Backlog backlog) {
     this.directory = directory;
-    this.all = all;
     this.resident = resident;
-    this.deadline = deadline;
+    this.backlog = backlog;
   }
 
-  void claim() {
+  void enqueue() {
+    queued = true;
+    backlog.add(this);
+  }
+
+  /** From now on it stands in that line. Its place in the other is skipped. */
+  void moveTo(Backlog faster) {
+    if (backlog != faster) {
+      backlog = faster;
+      if (queued) {
+        enqueue();
+      }
+    }
+  }
+
+  @Override
+  public void begin(Backlog.Slot slot) {
+    if (!queued || isOver()) {
+      slot.free();
+      return;
+    }
+    queued = false;
+    this.slot = slot;
+    if (deadline == NOT_BEGUN) {
+      deadline = directory.site.now() + Directory.PATIENCE.toNanos();
+    }
     resident.hold = directory.holder.claim(resident);
     if (resident.hold == null) {
-      retry();
-    } else {
-      all.onClaiming(this);
+      endTry();
+      retry(this::enqueue);
     }
   }
 
   void onRefused() {
     directory.holder.release(resident.hold(), Parting.WITHDRAW);
     resident.hold = null;
-    all.onDecided(this);
+    endTry();
     lookForWinner();
   }
 
   /** There will be no more tries. */
   void withdraw() {
     resident.candidacy = null;
-    all.remove(this);
+    endTry();
   }
 
-  boolean isOver() {
+  /** Ends it, unless it has ended. */
+  void giveUp() {
+    if (!isOver()) {
+      resident.onNoMajority();
+    }
+  }
+
+  private boolean isOver() {
     return resident.candidacy != this;
+  }
+
+  private void endTry() {
+    if (slot != null) {
+      slot.free();
+      slot = null;
+    }
   }
 
   private void lookForWinner() {
@@ -59,17 +102,15 @@ final class Candidacy {
       return;
     }
     resident.onRival(sighting);
-    if (sighting instanceof Sighting.Busy && !isOver()) {
-      // To claim again would only take seats that the winner is waiting for.
-      directory.site.retry(failures++, this::lookForWinner);
-    } else {
-      retry();
-    }
+    // To claim again would only take seats that a busy winner is waiting for.
+    retry(sighting instanceof Sighting.Busy ? this::lookForWinner : this::enqueue);
   }
 
-  private void retry() {
-    if (!isOver()) {
-      directory.site.retry(failures++, () -> all.enqueue(this));
+  private void retry(Runnable next) {
+    if (directory.site.now() >= deadline) {
+      giveUp();
+    } else if (!isOver()) {
+      directory.site.retry(failures++, next);
     }
   }
 }

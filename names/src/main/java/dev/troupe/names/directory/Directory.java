@@ -3,6 +3,7 @@ package dev.troupe.names.directory;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.lock.Holder;
+import dev.troupe.names.site.Backlog;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -16,6 +17,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +26,25 @@ public final class Directory {
   /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
   public static final Duration PATIENCE = Duration.ofMillis(4800);
 
+  private static final int CLAIMS_AT_ONCE = 4096;
   private static final int FENCING_TRIES = 8;
   private static final long FOR_ONE_REPLICA = Duration.ofMillis(50).toNanos();
 
   final Site site;
   final Holder holder;
-  private final Candidacies candidacies;
+  private final Backlog awaitedClaims;
+  private final Backlog otherClaims;
   private final Map<String, Resident> residents = new HashMap<>();
 
   /** Look-ups that may so far have asked only one replica, oldest first. */
   private final ArrayDeque<Lookup> narrow = new ArrayDeque<>();
 
-  public Directory(Site site, Holder holder) {
+  /** For {@code workers}, see {@link Backlog#recovery}. */
+  public Directory(Site site, Holder holder, Executor workers) {
     this.site = site;
     this.holder = holder;
-    candidacies = new Candidacies(site);
+    awaitedClaims = Backlog.live(site, CLAIMS_AT_ONCE);
+    otherClaims = Backlog.recovery(site, CLAIMS_AT_ONCE, workers);
   }
 
   public @Nullable Resident get(String name) {
@@ -49,18 +55,21 @@ public final class Directory {
     return residents.values();
   }
 
-  /** Starts to claim a name that has no resident. */
-  public void admit(Resident resident) {
+  /** Starts to claim a name that has no resident, ahead of others if somebody {@code awaits} it. */
+  public void admit(Resident resident, boolean awaited) {
     residents.put(resident.name(), resident);
-    var candidacy = new Candidacy(this, candidacies, resident, site.now() + PATIENCE.toNanos());
+    var candidacy = new Candidacy(this, resident, awaited ? awaitedClaims : otherClaims);
     resident.candidacy = candidacy;
-    candidacies.add(candidacy);
+    candidacy.enqueue();
+    if (!Keys.isKept(resident.name())) {
+      site.afterAbout(PATIENCE.toNanos(), candidacy::giveUp);
+    }
   }
 
   /** Puts the resident's claim ahead of those that nobody is waiting for. */
   public void hurry(Resident resident) {
     if (resident.candidacy != null) {
-      candidacies.hurry(resident.candidacy);
+      resident.candidacy.moveTo(awaitedClaims);
     }
   }
 
@@ -174,7 +183,8 @@ public final class Directory {
   }
 
   public void tick() {
-    candidacies.tick();
+    awaitedClaims.tick();
+    otherClaims.tick();
     long now = site.now();
     while (!narrow.isEmpty() && now - narrow.getFirst().startedAt >= FOR_ONE_REPLICA) {
       narrow.remove().widen();

@@ -1,5 +1,7 @@
 package dev.troupe.names.directory;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.Holder;
@@ -33,6 +35,8 @@ final class Lookup {
 
   private final List<NodeId> denied = new ArrayList<>(0);
   private @Nullable NodeId first;
+  private @Nullable NodeId lostHolder;
+  private long lapsesAt = Long.MAX_VALUE;
   private boolean wide;
   private int outstanding;
   private int vacancies;
@@ -97,7 +101,11 @@ final class Lookup {
     if (answer instanceof Answer.Free free && free.view() <= view.number()) {
       vacancies++;
       orphan |= free.orphan();
-    } else if (answer instanceof Answer.GrantedTo(NodeId node)) {
+    } else if (answer instanceof Answer.GrantedTo(NodeId node, int millisLeft)) {
+      if (!site.isUp(node)) {
+        lostHolder = node;
+        lapsesAt = Math.min(lapsesAt, site.now() + MILLISECONDS.toNanos(millisLeft));
+      }
       onNamed(node);
     }
     review();
@@ -137,7 +145,7 @@ final class Lookup {
     } else if (outstanding == 0 && !wide) {
       widen();
     } else if (outstanding == 0) {
-      finish(new Sighting.Unsure());
+      finish(new Sighting.Unsure(lostHolder, lapsesAt));
     }
   }
 

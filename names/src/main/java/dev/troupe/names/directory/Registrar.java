@@ -63,7 +63,7 @@ public final class Registrar {
     if (!applicant.isAlive()) {
       applicant.onDenied(new Sighting.Unsure());
     } else if (directory.get(name) == null) {
-      directory.admit(new Registered(name, applicant));
+      directory.admit(new Registered(name, applicant), true);
     } else if (directory.confirm(directory.site.self(), name, false) instanceof Answer.Here here) {
       applicant.onDenied(new Sighting.Found(directory.site.self(), here.process()));
     } else {

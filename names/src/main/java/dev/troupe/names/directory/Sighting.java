@@ -3,6 +3,7 @@ package dev.troupe.names.directory;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a search for a name's holder found. */
 public sealed interface Sighting {
@@ -42,6 +43,16 @@ public sealed interface Sighting {
    */
   record Vacant(boolean orphan, boolean certain) implements Sighting {}
 
-  /** Too few nodes answered. */
-  record Unsure() implements Sighting {}
+  /**
+   * Too few nodes answered.
+   *
+   * @param lostHolder a node that has the name according to a replica, but to which there is no
+   *     stream
+   * @param lapsesAt when its lease ends unless it is renewed, by the site's clock
+   */
+  record Unsure(@Nullable NodeId lostHolder, long lapsesAt) implements Sighting {
+    public Unsure() {
+      this(null, 0);
+    }
+  }
 }

@@ -126,7 +126,7 @@ final class Auditor {
   private void remember(int shard, String name) {
     NodeId holder = replica.grants(shard).remember(name);
     if (holder != null) {
-      site.tellIfRoom(holder, new Question.Summon(name, Purpose.REVIVE));
+      site.tellIfRoom(holder, new Question.Summon(name, Purpose.REVIVE, false));
     }
   }
 

@@ -106,7 +106,7 @@ final class Departure implements Phase {
   /** The summons goes after the release, or the heir would find the name taken. */
   private void handOver(NodeId node) {
     ward.leave(Parting.ABANDON, new Answer.Elsewhere(node), new Release.Moved(node));
-    var summon = new Question.Summon(ward.name(), Purpose.REVIVE);
+    var summon = new Question.Summon(ward.name(), Purpose.REVIVE, false);
     keeper.site.soon(() -> keeper.site.tell(node, summon));
     then.accept(true);
   }

@@ -6,6 +6,7 @@ import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.lock.SharedTokens;
 import dev.troupe.names.site.Asker;
+import dev.troupe.names.site.Backlog;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** Starts, supervises and stops the kept processes of this node. */
@@ -29,6 +31,7 @@ public final class Keeper {
   /** Two checks in a row with no activity span the idle timeout. */
   private static final int CHECKS_PER_IDLE_TIMEOUT = 2;
 
+  private static final int RESTARTS_AT_ONCE = 256;
   private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
 
   public final OpenWrites writes;
@@ -40,6 +43,7 @@ public final class Keeper {
   final Bookkeeper bookkeeper;
   final Reviewer reviewer;
   final Market market;
+  final Backlog restarts;
   private final Mover mover;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
   private List<Load> offered = List.of();
@@ -47,7 +51,8 @@ public final class Keeper {
   private boolean draining;
   private boolean closing;
 
-  public Keeper(Site site, Holder holder, Directory directory, Ledger ledger) {
+  /** For {@code workers}, see {@link Backlog#recovery}. */
+  public Keeper(Site site, Holder holder, Directory directory, Ledger ledger, Executor workers) {
     this.site = site;
     this.holder = holder;
     this.directory = directory;
@@ -57,6 +62,7 @@ public final class Keeper {
     bookkeeper = new Bookkeeper(site, directory, ledger);
     reviewer = new Reviewer(site::now, calm::prevails);
     market = new Market(site, holder);
+    restarts = Backlog.recovery(site, RESTARTS_AT_ONCE, workers);
     mover = new Mover(this);
   }
 
@@ -110,8 +116,8 @@ public final class Keeper {
 
   public void onQuestion(Asker asker, Question.ToKeeper question) {
     switch (question) {
-      case Question.Summon(String name, Purpose purpose) ->
-          summon(name, new Ward.Summons(asker, purpose));
+      case Question.Summon(String name, Purpose purpose, boolean live) ->
+          summon(name, new Ward.Summons(asker, purpose, live));
       case Question.Hurry(String name) -> {
         if (directory.get(name) instanceof Ward ward) {
           ward.onNeededBy(asker.node());
@@ -168,6 +174,7 @@ public final class Keeper {
     calm.tick();
     reviewer.tick();
     mover.tick();
+    restarts.tick();
     if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
       offer();
     }
@@ -214,7 +221,7 @@ public final class Keeper {
     Resident resident = directory.get(name);
     if (resident == null && kind != null && !draining) {
       resident = new Ward(this, kind, name);
-      directory.admit(resident);
+      directory.admit(resident, summons.live());
     }
     if (!(resident instanceof Ward ward)) {
       if (resident instanceof Eraser eraser && summons.purpose() == Purpose.USE) {
@@ -227,7 +234,7 @@ public final class Keeper {
       ward.doubtIfDormant();
     } else {
       ward.summon(summons);
-      if (summons.purpose() == Purpose.USE || summons.purpose() == Purpose.LOCATE) {
+      if (summons.live()) {
         directory.hurry(ward);
       }
     }
@@ -251,7 +258,7 @@ public final class Keeper {
   private void dismiss(String name, Asker asker) {
     Resident resident = directory.get(name);
     if (resident == null) {
-      directory.admit(new Eraser(this, name, asker));
+      directory.admit(new Eraser(this, name, asker), true);
     } else if (resident instanceof Ward ward && ward.mayLeave()) {
       // A start that comes between the question and its answer may be the later request.
       int starts = ward.startsAsked();

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class KeptName extends Enrolment {
   /** Somebody who waits to hear that the process runs, or that the name has its resource. */
-  record Summons(Asker asker, Purpose purpose) {}
+  record Summons(Asker asker, Purpose purpose, boolean live) {}
 
   private static final Duration BETWEEN_CONSULTATIONS = Duration.ofSeconds(1);
 

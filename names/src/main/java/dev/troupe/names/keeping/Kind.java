@@ -27,7 +27,6 @@ public final class Kind {
 
   final Map<String, Reason> givenUp = new ConcurrentHashMap<>();
   final AtomicInteger running = new AtomicInteger();
-  final RestartQueue restarts;
   RestartBudget budget;
 
   private final Consumer<Escalation> owner;
@@ -46,7 +45,6 @@ public final class Kind {
     this.factory = factory;
     this.resources = resources;
     this.owner = owner;
-    restarts = new RestartQueue(factory);
     budget = new RestartBudget(options.limitForAll());
   }
 

@@ -1,46 +1,101 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.names.site.Backlog;
 import dev.troupe.names.site.Request;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Something that is tried again and again, until it has a result or its time is up. */
-final class Quest<T> {
+/**
+ * Something that is tried again and again, until it has a result or its time is up. Each attempt
+ * waits for its turn in a {@link Backlog}. The time counts from the first attempt, so a long line
+ * makes no quest fail, unless its clock has been {@linkplain #startClock started} earlier.
+ */
+final class Quest<T> implements Backlog.Job {
   /** What to do with an answer that names no other node. */
   interface Reader {
     void onAnswer(NodeId from, Answer answer);
   }
 
   private static final int FREE_REDIRECTS = 2;
-  private static final long REST = Duration.ofSeconds(3).toNanos();
+  private static final long NOT_BEGUN = Long.MAX_VALUE;
 
   private final Site site;
+  private final Duration patience;
+  private final T otherwise;
   private final Consumer<Quest<T>> attempt;
   private final Consumer<T> then;
-  private final Host.Scheduled timeout;
+  private Backlog backlog;
+  private Backlog onceBlocked;
+  private Backlog.@Nullable Slot slot;
+  private Host.@Nullable Scheduled timeout;
+  private long deadline = NOT_BEGUN;
   private int attempts;
   private int failures;
   private int redirects;
   private boolean done;
 
-  private Quest(
-      Site site, Duration patience, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+  /** {@code attempt} must lead to {@link #finish}, to {@link #retry} or to {@link Obstacles}. */
+  Quest(
+      Site site,
+      Backlog backlog,
+      Duration patience,
+      T otherwise,
+      Consumer<Quest<T>> attempt,
+      Consumer<T> then) {
     this.site = site;
+    this.backlog = backlog;
+    onceBlocked = backlog;
+    this.patience = patience;
+    this.otherwise = otherwise;
     this.attempt = attempt;
     this.then = then;
-    timeout = site.after(patience, () -> finish(otherwise));
   }
 
-  /** Runs {@code attempt}, which must lead to {@link #finish} or {@link #retry}. */
-  static <T> void start(
-      Site site, Duration patience, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
-    new Quest<>(site, patience, otherwise, attempt, then).attemptUnlessDone();
+  /** Has it end within its patience from now, whatever it is waiting for then. */
+  Quest<T> startClock() {
+    deadline = site.now() + patience.toNanos();
+    setTimer();
+    return this;
+  }
+
+  /** Names the line in which it stands once it has met one of the {@link Obstacles}. */
+  Quest<T> onceBlocked(Backlog slower) {
+    onceBlocked = slower;
+    return this;
+  }
+
+  /** Puts it in line for an attempt. */
+  void enqueue() {
+    if (!done) {
+      backlog.add(this);
+    }
+  }
+
+  @Override
+  public void begin(Backlog.Slot slot) {
+    this.slot = slot;
+    if (deadline == NOT_BEGUN) {
+      deadline = site.now() + patience.toNanos();
+    }
+    if (done || site.now() >= deadline) {
+      finish(otherwise);
+    } else {
+      attempts++;
+      attempt.accept(this);
+    }
+  }
+
+  /** Nearly all attempts are answered at once, so only the others cost a timer. */
+  @Override
+  public void onOverdue() {
+    setTimer();
   }
 
   /** Asks {@code node}, and then whichever node that one points to. Retries if there is none. */
@@ -61,20 +116,32 @@ final class Quest<T> {
     } else if (redirects++ < FREE_REDIRECTS) {
       ask(next, question, reader);
     } else {
+      endAttempt();
+      setTimer();
       site.retry(failures++, () -> ask(next, question, reader));
     }
   }
 
   void retry() {
+    endAttempt();
     if (!done) {
-      site.retry(failures++, this::attemptUnlessDone);
+      site.retry(failures++, this::enqueue);
     }
   }
 
-  /** For when nothing will change until a cut heals, and half of all names may be in that state. */
-  void retryAfterRest() {
-    if (!done) {
-      site.afterAbout(site.random().nextLong(REST / 2, REST), this::attemptUnlessDone);
+  void onBlocked() {
+    endAttempt();
+    backlog = onceBlocked;
+  }
+
+  boolean isLive() {
+    return backlog.workClass() == WorkClass.LIVE;
+  }
+
+  private void endAttempt() {
+    if (slot != null) {
+      slot.free();
+      slot = null;
     }
   }
 
@@ -82,22 +149,21 @@ final class Quest<T> {
     return attempts == 1;
   }
 
-  boolean isDone() {
-    return done;
-  }
-
-  private void attemptUnlessDone() {
-    if (!done) {
-      attempts++;
-      attempt.accept(this);
-    }
-  }
-
   void finish(T result) {
     if (!done) {
       done = true;
-      timeout.cancel();
-      then.accept(result);
+      if (timeout != null) {
+        timeout.cancel();
+      }
+      backlog.workClass().run(() -> then.accept(result));
+    }
+    endAttempt();
+  }
+
+  private void setTimer() {
+    if (timeout == null && !done) {
+      timeout =
+          site.after(Duration.ofNanos(Math.max(0, deadline - site.now())), () -> finish(otherwise));
     }
   }
 }

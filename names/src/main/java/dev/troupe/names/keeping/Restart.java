@@ -1,9 +1,13 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.site.Backlog;
 import java.time.Duration;
 
-/** A failed process waits for its backoff, and then for its turn in the {@link RestartQueue}. */
-final class Restart implements Phase {
+/**
+ * A failed process waits for its backoff, and then for its turn. A lost node can end all processes
+ * of a kind at once through their links, and they must not all come back at once.
+ */
+final class Restart implements Phase, Backlog.Job {
   private final Ward ward;
   private final boolean repeated;
   private boolean due;
@@ -28,12 +32,21 @@ final class Restart implements Phase {
     }
   }
 
+  @Override
+  public void begin(Backlog.Slot slot) {
+    ward.runIfStill(this);
+    slot.free();
+  }
+
   private void onDue() {
     due = true;
     if (ward.hasWaitingSenders()) {
       hurry();
+    } else if (repeated) {
+      // In a long line it would fail too seldom to pass its limit, and loop for ever.
+      ward.keeper.restarts.addFirst(this);
     } else {
-      ward.kind.restarts.add(() -> ward.runIfStill(this), repeated);
+      ward.keeper.restarts.add(this);
     }
   }
 }

@@ -1,9 +1,9 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.cluster.view.Group;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.site.Backlog;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
@@ -13,27 +13,52 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, starts, moves and stops processes by name, wherever they are. Each request keeps trying
  * while nodes fail and processes move, and ends as unsure when its time is up.
+ *
+ * <p>Requests stand in one of three lines, so that a message's look-up never waits for a crowd that
+ * is recovering, or for starts that wait for disks.
  */
 public final class Seeker {
   /** Long enough for a node to be lost, and then the one that was to take over. */
   public static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  /** Long enough to sit out a partition. */
+  public static final Duration LONG_PATIENCE = Duration.ofMinutes(1);
+
+  private static final Sighting UNSURE = new Sighting.Unsure();
+  private static final int LOOKUPS_AT_ONCE = 4096;
+
+  /** The starts of one shard share a write, and there are hundreds of shards. */
+  private static final int COMMANDS_AT_ONCE = 16_384;
+
   private final Site site;
+  private final Keeper keeper;
   private final Directory directory;
   private final Market market;
-  private final Turnstile turnstile;
+  private final Backlog live;
+  private final Backlog recovery;
+  private final Backlog commands;
+  private final Obstacles briefObstacles;
+  private final Obstacles longObstacles;
 
-  public Seeker(Keeper keeper) {
+  /** For {@code workers}, see {@link Backlog#recovery}. */
+  public Seeker(Keeper keeper, Executor workers) {
+    this.keeper = keeper;
     site = keeper.site;
     directory = keeper.directory;
     market = keeper.market;
-    turnstile = new Turnstile(site);
+    live = Backlog.live(site, LOOKUPS_AT_ONCE);
+    recovery = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
+    commands = Backlog.live(site, COMMANDS_AT_ONCE);
+    briefObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(1));
+    longObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(5));
   }
 
   /** Looks for the holder, and starts nothing. See {@link Directory#lookUp}. */
@@ -43,12 +68,9 @@ public final class Seeker {
 
   /** The same, within another time. */
   public void find(String name, boolean caching, Duration patience, Consumer<Sighting> then) {
-    Quest.start(
-        site,
-        patience,
-        new Sighting.Unsure(),
-        quest -> lookUp(quest, name, caching, found -> conclude(quest, found)),
-        then);
+    Consumer<Quest<Sighting>> attempt =
+        quest -> lookUp(quest, briefObstacles, name, caching, found -> conclude(quest, found));
+    new Quest<>(site, live, patience, UNSURE, attempt, then).startClock().enqueue();
   }
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
@@ -58,33 +80,50 @@ public final class Seeker {
 
   /** The same, within another time. */
   public void use(String name, Placement placement, Duration patience, Consumer<Sighting> then) {
-    Quest.start(
-        site,
-        patience,
-        new Sighting.Unsure(),
-        quest -> lookUp(quest, name, true, found -> use(quest, name, placement, found)),
-        then);
+    Consumer<Quest<Sighting>> attempt =
+        quest ->
+            lookUp(quest, briefObstacles, name, true, found -> use(quest, name, placement, found));
+    new Quest<>(site, live, patience, UNSURE, attempt, then).startClock().enqueue();
   }
 
   /**
-   * Finds the node that has a name's resource, and has one take the name if none holds it.
+   * Like {@link #use}, for somebody who has nothing to send yet, and waits for as long as a
+   * partition may last.
+   */
+  public void reach(String name, Placement placement, Urgency urgency, Consumer<Sighting> then) {
+    Consumer<Quest<Sighting>> attempt =
+        quest -> lookUpPatiently(quest, name, true, found -> use(quest, name, placement, found));
+    search(urgency, UNSURE, attempt, then);
+  }
+
+  /**
+   * Finds the node that has a name's resource, and has one take the name if none holds it. It waits
+   * as {@link #reach} does.
    *
    * @param likely is asked first
    */
   public void locate(
-      String name, Placement placement, @Nullable NodeId likely, Consumer<Optional<NodeId>> then) {
-    Quest.start(
-        site,
-        PATIENCE,
-        Optional.empty(),
+      String name,
+      Placement placement,
+      @Nullable NodeId likely,
+      Urgency urgency,
+      BooleanSupplier cancelled,
+      Consumer<Optional<NodeId>> then) {
+    Consumer<Quest<Optional<NodeId>>> attempt =
         quest -> {
-          if (likely != null && quest.isFirstAttempt() && market.hosts(likely, Keys.kind(name))) {
+          if (cancelled.getAsBoolean()) {
+            quest.finish(Optional.empty());
+          } else if (keeper.hasResource(name)) {
+            quest.finish(Optional.of(site.self()));
+          } else if (likely != null
+              && quest.isFirstAttempt()
+              && market.hosts(likely, Keys.kind(name))) {
             askToHold(quest, likely, name);
           } else {
-            lookUp(quest, name, false, found -> locate(quest, name, placement, found));
+            lookUpPatiently(quest, name, false, found -> locate(quest, name, placement, found));
           }
-        },
-        then);
+        };
+    search(urgency, Optional.empty(), attempt, then);
   }
 
   /** See {@link Question.Hurry}. It is tried once, since it only saves time. */
@@ -97,19 +136,13 @@ public final class Seeker {
 
   /** Starts a kept process unless it runs, and reports it once its id is on disk. */
   public void start(String name, Placement placement, Consumer<Sighting> then) {
-    Quest.start(
-        site,
-        PATIENCE,
-        new Sighting.Unsure(),
-        quest -> summon(quest, market.place(name, placement), name, Purpose.START),
-        then);
+    command(
+        UNSURE, quest -> summon(quest, market.place(name, placement), name, Purpose.START), then);
   }
 
   /** Stops a kept process for good, and tells whether it was running; nothing if that is unsure. */
   public void stop(String name, Consumer<Optional<Boolean>> then) {
-    Quest.start(
-        site,
-        PATIENCE,
+    command(
         Optional.empty(),
         quest -> askYesOrNo(quest, site.self(), new Question.Dismiss(name)),
         then);
@@ -117,49 +150,63 @@ public final class Seeker {
 
   /** Has a kept process handed to a node, and tells whether it was; nothing if that is unsure. */
   public void move(String name, String heir, Consumer<Optional<Boolean>> then) {
-    Quest.start(
-        site,
-        PATIENCE,
+    command(
         Optional.empty(),
-        quest -> lookUp(quest, name, false, found -> move(quest, name, heir, found)),
+        quest ->
+            lookUp(quest, briefObstacles, name, false, found -> move(quest, name, heir, found)),
         then);
   }
 
   public void tick() {
-    turnstile.tick();
+    briefObstacles.tick();
+    longObstacles.tick();
+    live.tick();
+    recovery.tick();
+    commands.tick();
+  }
+
+  private <T> void search(
+      Urgency urgency, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+    new Quest<>(
+            site,
+            urgency == Urgency.RECOVERY ? recovery : live,
+            LONG_PATIENCE,
+            otherwise,
+            attempt,
+            then)
+        .onceBlocked(urgency == Urgency.LIVE ? live : recovery)
+        .enqueue();
+  }
+
+  private <T> void command(T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+    new Quest<>(site, commands, PATIENCE, otherwise, attempt, then).enqueue();
+  }
+
+  /** One replica may still know the holder, but that is not worth asking for a crowd. */
+  private void lookUpPatiently(
+      Quest<?> quest, String name, boolean caching, Consumer<Sighting> then) {
+    if (directory.get(name) != null || !longObstacles.blockIfCutOff(quest, name)) {
+      lookUp(quest, longObstacles, name, caching, then);
+    }
   }
 
   /** Passes on any sighting but an unsure one, after which the quest is tried again. */
-  private void lookUp(Quest<?> quest, String name, boolean caching, Consumer<Sighting> then) {
-    turnstile.pass(
-        endTurn -> {
-          if (quest.isDone()) {
-            endTurn.run();
+  private void lookUp(
+      Quest<?> quest, Obstacles obstacles, String name, boolean caching, Consumer<Sighting> then) {
+    directory.lookUp(
+        name,
+        caching,
+        sighting -> {
+          if (!(sighting instanceof Sighting.Unsure(var lostHolder, long lapsesAt))) {
+            then.accept(sighting);
+          } else if (obstacles.blockIfCutOff(quest, name)) {
             return;
+          } else if (lostHolder != null && !site.isUp(lostHolder)) {
+            obstacles.blockUntilLapse(quest, lostHolder, lapsesAt);
+          } else {
+            quest.retry();
           }
-          directory.lookUp(
-              name,
-              caching,
-              sighting -> {
-                if (!(sighting instanceof Sighting.Unsure)) {
-                  then.accept(sighting);
-                } else if (isCutOffFrom(name)) {
-                  quest.retryAfterRest();
-                } else {
-                  quest.retry();
-                }
-                endTurn.run();
-              });
         });
-  }
-
-  private boolean isCutOffFrom(String name) {
-    if (!site.hasView()) {
-      return false;
-    }
-    Group group = site.view().group(site.view().shardOf(name));
-    return group.seats().stream().filter(seat -> site.reachable(seat) != null).count()
-        < group.majority();
   }
 
   private static void conclude(Quest<Sighting> quest, Sighting sighting) {
@@ -201,7 +248,7 @@ public final class Seeker {
   private static void askToHold(Quest<Optional<NodeId>> quest, @Nullable NodeId host, String name) {
     quest.ask(
         host,
-        new Question.Summon(name, Purpose.LOCATE),
+        new Question.Summon(name, Purpose.LOCATE, quest.isLive()),
         (node, answer) -> {
           if (answer == Plain.YES) {
             quest.finish(Optional.of(node));
@@ -239,7 +286,7 @@ public final class Seeker {
   private void summon(Quest<Sighting> quest, @Nullable NodeId host, String name, Purpose purpose) {
     quest.ask(
         host,
-        new Question.Summon(name, purpose),
+        new Question.Summon(name, purpose, quest.isLive()),
         (node, answer) -> {
           switch (answer) {
             case Answer.Here(long process) -> quest.finish(new Sighting.Found(node, process));

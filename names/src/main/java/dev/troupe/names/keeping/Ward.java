@@ -13,6 +13,7 @@ import dev.troupe.names.wire.Question.Parting;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.function.Consumer;
@@ -372,7 +373,11 @@ final class Ward extends KeptName {
       restarts.onStart(keeper.site.now());
     }
     Resource resource = resourceHold == null ? null : resourceHold.resource();
-    worker = kind.factory.spawn(name(), hold(), resource);
+    // A live message wakes the process at once, whichever class its start has.
+    boolean awaited = waiting != null && waiting.stream().anyMatch(Summons::live);
+    worker =
+        (awaited ? WorkClass.LIVE : WorkClass.RECOVERY)
+            .call(() -> kind.factory.spawn(name(), hold(), resource));
     kind.running.incrementAndGet();
     serve();
   }

@@ -174,7 +174,7 @@ public final class Warden {
   private void revive(String name) {
     NodeId heir = keeper.market.heir(name);
     if (heir != null) {
-      site.tellIfRoom(heir, new Question.Summon(name, Purpose.REVIVE));
+      site.tellIfRoom(heir, new Question.Summon(name, Purpose.REVIVE, false));
     }
   }
 

@@ -17,9 +17,6 @@ public interface Worker extends Occupant {
     /** Spawns a process that may act only while {@code hold} is valid. */
     Worker spawn(String name, Hold hold, @Nullable Resource resource);
 
-    /** Runs a step of the protocol once the processes spawned so far have been given a turn. */
-    void afterSpawned(Runnable then);
-
     /** A worker has died, and another will take its place on this node. */
     default void onRestart(String name, Reason reason) {}
   }

@@ -1,5 +1,7 @@
 package dev.troupe.names.lock;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,10 @@ final class Tenant {
 
   boolean isLive(long now) {
     return now < expiresAt;
+  }
+
+  int millisLeft(long now) {
+    return (int) Math.ceilDiv(expiresAt - now, MILLISECONDS.toNanos(1));
   }
 
   /** Returns false if it is too late: some of its names may have gone to others by now. */

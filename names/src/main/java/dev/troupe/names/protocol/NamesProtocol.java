@@ -18,6 +18,7 @@ import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.NamesMessage;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
+import java.util.concurrent.Executor;
 
 /** Hands each event to the parts that it concerns. The parts may be used only within a step. */
 public final class NamesProtocol implements Protocol<NamesMessage> {
@@ -40,15 +41,20 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public final Warden warden;
   private final Cache cache;
 
-  public NamesProtocol(Host<NamesMessage> host, Ledger ledger, Cache cache) {
+  /**
+   * Makes the parts.
+   *
+   * @param workers runs a task on any thread, after the work of recovery that is waiting now
+   */
+  public NamesProtocol(Host<NamesMessage> host, Ledger ledger, Cache cache, Executor workers) {
     this.cache = cache;
     site = new Site(host, this::onQuestion);
     holder = new Holder(site);
     replica = new Replica(site, new Orphanage());
-    directory = new Directory(site, holder);
+    directory = new Directory(site, holder, workers);
     registrar = new Registrar(directory);
-    keeper = new Keeper(site, holder, directory, ledger);
-    seeker = new Seeker(keeper);
+    keeper = new Keeper(site, holder, directory, ledger, workers);
+    seeker = new Seeker(keeper, workers);
     warden = new Warden(keeper, replica);
   }
 

@@ -28,13 +28,13 @@ public interface Resources {
    *
    * @param likely the heir of a move, which is asked first
    * @return a node that held the name a moment ago; nothing if none was found in about a minute, or
-   *     this node is closed. It completes on a worker.
+   *     this node is closed. It completes on a worker. Cancel it to give up the place in line.
    */
   CompletableFuture<Optional<NodeId>> locate(String kind, String id, @Nullable NodeId likely);
 
   /**
-   * The same for a name that a crowd is waiting for. It goes ahead of the others, and gives up
-   * after 10 s. Callers keep these few.
+   * The same for a name that a crowd is waiting for. It goes ahead of the others. Callers keep
+   * these few.
    */
   CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
 

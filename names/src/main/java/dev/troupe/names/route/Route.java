@@ -1,13 +1,11 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A name as a recipient. Any number of these may stand for one name; they share its slot. */
@@ -63,11 +61,6 @@ public abstract class Route<M> extends Destination<M> {
   public final @Nullable Pid<M> cachedHolder() {
     Binding binding = binding();
     return binding == null ? null : typed(binding.holder);
-  }
-
-  /** Looks for the holder as a message would. One callback runs, and must be brief. */
-  protected final void seekHolder(Consumer<Pid<M>> found, Consumer<Reason> failed) {
-    dispatch(new Inquiry(deadline(), holder -> found.accept(typed(holder)), failed));
   }
 
   @Override

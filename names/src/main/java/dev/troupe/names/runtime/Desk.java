@@ -1,9 +1,9 @@
 package dev.troupe.names.runtime;
 
-import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Engine;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,22 +19,27 @@ import java.util.function.Consumer;
 final class Desk {
   private static final int MOST_OPEN_REQUESTS = 1_000_000;
 
-  /** One request, to be ended once. */
+  /** One request, to be ended once. Its result has the lower of its own class and the search's. */
   final class Request<T> {
     private final CompletableFuture<T> future = new CompletableFuture<>();
+    private final WorkClass asked = WorkClass.current();
 
     void succeed(T result) {
       open.remove(this);
-      engine.execute(() -> future.complete(result));
+      engine.execute(workClass(), () -> future.complete(result));
     }
 
     void fail(RuntimeException failure) {
       open.remove(this);
-      engine.execute(() -> future.completeExceptionally(failure));
+      engine.execute(workClass(), () -> future.completeExceptionally(failure));
     }
 
     void fail(String problem, Reason reason) {
       fail(new NameUnavailableException(problem, reason));
+    }
+
+    private WorkClass workClass() {
+      return asked == WorkClass.LIVE ? WorkClass.current() : WorkClass.RECOVERY;
     }
   }
 
@@ -44,7 +49,6 @@ final class Desk {
   /** Its parts may be used only inside a task, unless they say that they are thread-safe. */
   final NamesProtocol protocol;
 
-  private final Intake intake;
   private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
   private volatile boolean closed;
@@ -52,7 +56,6 @@ final class Desk {
   Desk(Engine engine, NamesProtocol protocol) {
     this.engine = engine;
     this.protocol = protocol;
-    intake = new Intake(protocol.site::soon);
   }
 
   /**
@@ -61,7 +64,7 @@ final class Desk {
    */
   void post(Runnable task) {
     if (!isClosed()) {
-      intake.add(task);
+      protocol.site.soon(task);
     }
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Answers the routes' questions from the protocol, and turns its sightings into pids. */
 record Finder(
     Desk desk,
-    WaitingList waitingList,
+    Reaches reaches,
     BiFunction<NodeId, Long, Pid<?>> pids,
     Function<String, Placement> placementOfKind)
     implements Resolver {

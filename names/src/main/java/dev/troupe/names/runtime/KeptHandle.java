@@ -3,6 +3,7 @@ package dev.troupe.names.runtime;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.keeping.Urgency;
 import dev.troupe.names.route.Routes;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Pid;
@@ -50,9 +51,18 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   @Override
   public CompletableFuture<Pid<M>> reach() {
     Pid<M> cached = cachedHolder();
-    return cached != null
-        ? CompletableFuture.completedFuture(cached)
-        : finder.desk().request(request -> finder.waitingList().add(name(), new Reaching(request)));
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    Urgency urgency = Urgency.ofCaller();
+    Placement placement = finder.placementOfKind().apply(Keys.kind(name()));
+    return finder
+        .desk()
+        .request(
+            request ->
+                finder
+                    .reaches()
+                    .add(name(), placement, urgency, found -> onReached(found, request)));
   }
 
   @Override
@@ -92,32 +102,14 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
         reason);
   }
 
-  private final class Reaching implements WaitingList.Waiter {
-    private final Desk.Request<Pid<M>> request;
-
-    Reaching(Desk.Request<Pid<M>> request) {
-      this.request = request;
-    }
-
-    @Override
-    public void seek(Consumer<Boolean> done) {
-      seekHolder(
-          holder -> {
-            request.succeed(holder);
-            done.accept(false);
-          },
-          reason -> {
-            if (reason != Reason.NO_CONNECTION) {
-              request.fail(KeptHandle.this + " is not running: " + reason, reason);
-            }
-            done.accept(reason == Reason.NO_CONNECTION);
-          });
-    }
-
-    @Override
-    public void giveUp() {
-      request.fail(
-          KeptHandle.this + " has been out of reach for a minute; try again", Reason.NO_CONNECTION);
+  private void onReached(Sighting sighting, Desk.Request<Pid<M>> request) {
+    Reason reason = Finder.reasonOf(sighting);
+    switch (sighting) {
+      case Sighting.Found found -> request.succeed(finder.pid(found));
+      case Sighting.Leaving(var found) -> request.succeed(finder.pid(found));
+      case Sighting.Unsure _ ->
+          request.fail(this + " has been out of reach for a minute; try again", reason);
+      default -> request.fail(this + " is not running: " + reason, reason);
     }
   }
 }

@@ -48,11 +48,6 @@ final class KeptRun extends Tenure implements Worker, Author {
       }
 
       @Override
-      public void afterSpawned(Runnable then) {
-        desk.engine.execute(() -> desk.post(then));
-      }
-
-      @Override
       public Worker spawn(String name, Hold hold, @Nullable Resource resource) {
         var run = new KeptRun(desk, name, hold);
         try {

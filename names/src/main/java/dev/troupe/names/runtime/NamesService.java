@@ -12,6 +12,7 @@ import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.keeping.Keeper;
 import dev.troupe.names.keeping.Kind;
 import dev.troupe.names.keeping.Ledger;
+import dev.troupe.names.keeping.Urgency;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.names.resource.Resources;
@@ -26,6 +27,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import java.time.Duration;
@@ -38,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -107,9 +110,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         hosts.install(
             NamesProtocol.NAME,
             NamesMessage.class,
-            host -> new NamesProtocol(host, ledger, this::recall));
+            host ->
+                new NamesProtocol(
+                    host, ledger, this::recall, task -> engine.execute(WorkClass.RECOVERY, task)));
     desk = new Desk(engine, protocol);
-    finder = new Finder(desk, new WaitingList(desk), pids, this::placementOf);
+    finder = new Finder(desk, new Reaches(desk.protocol.seeker), pids, this::placementOf);
     router = new Router(engine, finder);
   }
 
@@ -139,29 +144,34 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   @Override
   public CompletableFuture<Optional<NodeId>> locate(
       String kind, String id, @Nullable NodeId likely) {
-    String name = Keys.kept(kind, Handle.checked("An id", id));
-    Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
-    return desk.<Optional<NodeId>>request(
-            request -> {
-              if (protocol.keeper.hasResource(name)) {
-                request.succeed(Optional.of(protocol.site.self()));
-              } else {
-                finder
-                    .waitingList()
-                    .add(name, new Locating(desk, name, placement, likely, request));
-              }
-            })
-        .exceptionally(_ -> Optional.empty());
+    return locate(kind, id, likely, Urgency.ofCaller());
   }
 
   @Override
   public CompletableFuture<Optional<NodeId>> locateFirst(
       String kind, String id, @Nullable NodeId likely) {
+    return locate(kind, id, likely, Urgency.LIVE);
+  }
+
+  private CompletableFuture<Optional<NodeId>> locate(
+      String kind, String id, @Nullable NodeId likely, Urgency urgency) {
     String name = Keys.kept(kind, Handle.checked("An id", id));
     Placement placement = declared.getOrDefault(kind, KeepAliveOptions.DEFAULT).placement();
-    return desk.<Optional<NodeId>>request(
-            request -> protocol.seeker.locate(name, placement, likely, request::succeed))
-        .exceptionally(_ -> Optional.empty());
+    var holder = new CompletableFuture<Optional<NodeId>>();
+    Consumer<Desk.Request<Optional<NodeId>>> task =
+        request -> {
+          if (protocol.keeper.hasResource(name)) {
+            request.succeed(Optional.of(protocol.site.self()));
+          } else {
+            protocol.seeker.locate(
+                name, placement, likely, urgency, holder::isDone, request::succeed);
+          }
+        };
+    var _ =
+        desk.request(task)
+            .whenComplete(
+                (node, failure) -> holder.complete(failure == null ? node : Optional.empty()));
+    return holder;
   }
 
   private <M> KeepAlive<M> declare(

@@ -21,13 +21,17 @@ import java.util.function.Consumer;
 /**
  * Numbered questions and their answers on one stream, in order.
  *
- * <p>They leave in batches, of which only a few may be unhandled at the peer. A burst therefore
- * waits here, and not at the peer or in front of this node's live traffic.
+ * <p>They leave in batches, and only so many may be unhandled at the peer. A burst therefore waits
+ * here, and not at the peer or in front of this node's live traffic.
  */
 final class Conversation {
   private static final int NOTES_PER_BATCH = 256;
-  private static final int BATCHES_IN_FLIGHT = 8;
-  private static final int BATCHES_PER_RECEIPT = BATCHES_IN_FLIGHT / 2;
+  private static final int BATCHES_PER_RECEIPT = 4;
+  private static final int NOTES_IN_FLIGHT = 2 * BATCHES_PER_RECEIPT * NOTES_PER_BATCH;
+
+  /** So that a trickle of small batches is gathered into larger ones when the peer lags. */
+  private static final int LEAST_WEIGHT = 32;
+
   private static final int BYTES_PER_NOTE = 128;
   private static final int MOST_BEHIND = 32_768;
   private static final long NO_ANSWER = 0;
@@ -39,10 +43,14 @@ final class Conversation {
   private final ArrayDeque<Note> unsent = new ArrayDeque<>();
   private final Map<Long, Consumer<Answer>> unanswered = new HashMap<>();
   private final ArrayDeque<Batch> unread = new ArrayDeque<>();
+
+  /** The weights of the batches that the peer has not yet handled, and their sum. */
+  private final ArrayDeque<Integer> weights = new ArrayDeque<>();
+
+  private int inFlight;
   private int counted;
   private long questions;
   private long batchesSent;
-  private long batchesHandled;
   private boolean flushDue;
   private boolean ended;
 
@@ -72,11 +80,6 @@ final class Conversation {
   /** Whether so much waits that more would only make the peer slower. */
   boolean isBehind() {
     return Math.max(unsent.size(), counted) >= MOST_BEHIND;
-  }
-
-  /** Whether more waits to be sent than the peer may have unhandled. */
-  boolean isBackedUp() {
-    return unsent.size() > NOTES_PER_BATCH * BATCHES_IN_FLIGHT;
   }
 
   void tell(Question question) {
@@ -113,7 +116,9 @@ final class Conversation {
   }
 
   void onReceipt(long number) {
-    batchesHandled = number;
+    while (batchesSent - weights.size() < number && !weights.isEmpty()) {
+      inFlight -= weights.remove();
+    }
     if (!unsent.isEmpty()) {
       agenda.add(this::flush);
     }
@@ -146,12 +151,15 @@ final class Conversation {
   }
 
   private void flush() {
-    while (!unsent.isEmpty() && batchesSent - batchesHandled < BATCHES_IN_FLIGHT) {
+    while (!unsent.isEmpty() && inFlight < NOTES_IN_FLIGHT) {
       List<Note> notes = new ArrayList<>();
-      for (int weight = 0; weight < NOTES_PER_BATCH && !unsent.isEmpty(); ) {
+      int weight = 0;
+      while (weight < NOTES_PER_BATCH && !unsent.isEmpty()) {
         notes.add(unsent.remove());
         weight += weightOf(notes.getLast());
       }
+      weights.add(Math.max(weight, LEAST_WEIGHT));
+      inFlight += weights.getLast();
       host.send(peer, Lane.LIVE, new Batch(++batchesSent, List.copyOf(notes)));
     }
     flushDue = !unsent.isEmpty();

@@ -147,11 +147,6 @@ public final class Site {
     }
   }
 
-  /** Whether questions come faster than some node, perhaps this one, answers them. */
-  public boolean isBackedUp() {
-    return conversations.values().stream().anyMatch(Conversation::isBackedUp);
-  }
-
   /** Asks a node, and wants no answer. */
   public void tell(NodeId to, Question question) {
     Conversation conversation = conversations.get(to);

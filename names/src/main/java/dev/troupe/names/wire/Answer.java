@@ -75,8 +75,8 @@ public sealed interface Answer {
     }
   }
 
-  /** A replica has granted the name to {@code node}. */
-  record GrantedTo(NodeId node) implements Answer {}
+  /** A replica has granted the name to {@code node}, whose lease has so long to run. */
+  record GrantedTo(NodeId node, int millisLeft) implements Answer {}
 
   /**
    * A replica, in its {@code view}, has granted the name to nobody. An orphan's process should be

@@ -5,7 +5,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The pleas of a {@link Question.Petition}, packed end to end: after a heal a node makes hundreds
- * of thousands. Each is a verb and a name, and the shard comes before it if that has changed.
+ * of thousands. Each is a verb and a name, and the shard and its group come before it if they have
+ * changed.
  */
 public final class Pleas {
   /** What a replica is asked to do about a name. The order is part of the protocol. */
@@ -43,7 +44,8 @@ public final class Pleas {
 
   private static final Verb[] VERBS = Verb.values();
   private static final byte NEW_SHARD = -1;
-  private static final int MOST_BESIDE_A_NAME = 2 + Integer.BYTES + Long.BYTES + Short.BYTES;
+  private static final byte NEW_GROUP = -2;
+  private static final int MOST_BESIDE_A_NAME = 3 + Character.BYTES + Long.BYTES + Short.BYTES;
 
   private ByteBuffer packed = ByteBuffer.allocate(128);
   private int shard = -1;
@@ -51,10 +53,13 @@ public final class Pleas {
 
   public void add(Verb verb, int shard, long since, Spelling name) {
     makeRoom(MOST_BESIDE_A_NAME + name.length());
-    if (shard != this.shard || since != this.since) {
+    if (shard != this.shard) {
       this.shard = shard;
+      packed.put(NEW_SHARD).putChar((char) shard);
+    }
+    if (since != this.since) {
       this.since = since;
-      packed.put(NEW_SHARD).putInt(shard).putLong(since);
+      packed.put(NEW_GROUP).putLong(since);
     }
     packed.put((byte) verb.ordinal()).putShort((short) name.length());
     packed.put(name.bytes, name.from, name.length());
@@ -77,7 +82,8 @@ public final class Pleas {
     while (in.hasRemaining()) {
       byte verb = in.get();
       if (verb == NEW_SHARD) {
-        shard = in.getInt();
+        shard = in.getChar();
+      } else if (verb == NEW_GROUP) {
         since = in.getLong();
       } else {
         int length = in.getShort();

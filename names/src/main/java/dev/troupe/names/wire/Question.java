@@ -42,8 +42,8 @@ public sealed interface Question {
   /** For a node that keeps processes alive. */
   sealed interface ToKeeper extends Question {}
 
-  /** Run this process, unless another node does. */
-  record Summon(String name, Purpose purpose) implements ToKeeper {}
+  /** Run this process, unless another node does. It is {@code live} if live work waits for it. */
+  record Summon(String name, Purpose purpose, boolean live) implements ToKeeper {}
 
   /**
    * A message for this process of yours is holding up a process that is finishing its work, or a

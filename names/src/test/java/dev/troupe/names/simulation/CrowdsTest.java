@@ -15,6 +15,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
+import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.directory.Sighting;
 import dev.troupe.names.lock.Memory;
@@ -35,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -100,12 +102,15 @@ class CrowdsTest implements Scenario {
   }
 
   @Test
-  void aKeptProcessWhoseClaimLeavesALongQueueLateStillHasTimeToWin() {
+  void theClaimOfAKeptProcessNeverTimesOutInALongQueue() {
+    var wonInTenSeconds = new AtomicInteger();
+    simulation.after(ofSeconds(10), () -> wonInTenSeconds.set(won));
     Duration taken = claimOverASlowNetwork(id -> Keys.kept("lamp", id));
+    simulation.runFor(ofSeconds(10));
 
-    assertThat(lateThoughSent).isZero();
-    assertThat(late).as("never left the queue").isPositive();
-    assertThat(taken).isLessThan(ofSeconds(10));
+    assertThat(late).isZero();
+    assertThat(taken).isGreaterThan(Directory.PATIENCE);
+    assertThat(wonInTenSeconds.get()).isGreaterThan(CROWD * 3 / 4);
   }
 
   @Test
@@ -147,7 +152,8 @@ class CrowdsTest implements Scenario {
         HOST,
         host ->
             IntStream.range(0, CROWD)
-                .forEach(id -> host.directory.admit(new Claimant(host, nameOf.apply("" + id)))));
+                .forEach(
+                    id -> host.directory.admit(new Claimant(host, nameOf.apply("" + id)), false)));
     simulation.runUntil(ofSeconds(60), () -> won + late == CROWD);
     return Duration.ofNanos(simulation.now() - start);
   }

@@ -132,6 +132,18 @@ class RemoteFaultsTest {
   }
 
   @Test
+  void aProcessThatIsKilledOnALivingMachineIsSignalledWithoutTheTimeout() {
+    long killedAt = System.currentTimeMillis();
+    n(1).kill();
+    try {
+      assertSignalled(0, victims, PAIRS, killedAt, 2_500);
+    } finally {
+      cluster.node(1).restart(LocalNode.Disk.KEPT);
+    }
+    awaitMesh();
+  }
+
+  @Test
   void aRestartQuickerThanTheTimeoutStillFires() {
     long killedAt = System.currentTimeMillis();
     n(1).kill();

@@ -41,7 +41,7 @@ final class Claimants {
     return node.install(
         NamesProtocol.NAME,
         NamesMessage.class,
-        host -> new NamesProtocol(host, unused, (_, _, then) -> then.run()));
+        host -> new NamesProtocol(host, unused, (_, _, then) -> then.run(), Runnable::run));
   }
 
   /** The node tries briefly, unless it is trying already. */
