@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
  * inside the JVM, and every other thread queues behind them, for a time slice each. Nothing helps
  * but to have few of them running, so {@link #pauseBetweenStartsOf} holds the rest back.
  *
- * <p>It is at work only while there is such a crowd, and only on Linux.
+ * <p>The cores are split only once over two carriers a core are busy. A node that is merely short
+ * of CPU shows the first signs of a crowd too, and must not lose half of its cores.
+ *
+ * <p>It is at work only while there are such signs, and only on Linux.
  */
 final class BusyCarriers {
   private static final Logger LOG = LoggerFactory.getLogger(BusyCarriers.class);
@@ -90,6 +93,7 @@ final class BusyCarriers {
   private final Allocators allocators = new Allocators();
   private volatile Set<Class<?>> crowds = Set.of();
   private volatile long pause;
+  private boolean isSplit;
   private long lastCrowded = System.nanoTime();
   private long lastLook = lastCrowded;
   private long lastListing = lastCrowded;
@@ -221,6 +225,10 @@ final class BusyCarriers {
     }
     carriers.values().forEach(this::measure);
     busy.removeIf(carrier -> !carrier.busy);
+    if (isSplit ? busy.size() <= cores / 2 : busy.size() > 2 * cores) {
+      isSplit = !isSplit;
+      threads.ids().stream().filter(id -> !carriers.containsKey(id)).forEach(this::moveAside);
+    }
     // Enough stay free to use the other cores. One on each delays a worker by milliseconds at most.
     int free = cores - crowdedCores.cardinality();
     for (Carrier carrier : busy) {
@@ -252,11 +260,15 @@ final class BusyCarriers {
   }
 
   private void confine(Carrier carrier, boolean confined) {
-    BitSet wanted = confined ? crowdedCores : freeCores;
+    BitSet wanted = !isSplit ? allCores : confined ? crowdedCores : freeCores;
     if (carrier.cores != wanted) {
       carrier.cores = wanted;
       move(carrier.id, wanted);
     }
+  }
+
+  private void moveAside(int id) {
+    move(id, isSplit ? freeCores : allCores);
   }
 
   /** A thread to which the application has given cores of its own choice is left alone. */
@@ -272,7 +284,7 @@ final class BusyCarriers {
     List<Integer> unnamed = new ArrayList<>();
     for (int id : ids) {
       if (!carriers.containsKey(id) && !otherThreads.contains(id)) {
-        move(id, freeCores);
+        moveAside(id);
         if (threads.name(id).startsWith(CARRIER_NAME)) {
           carriers.computeIfAbsent(id, Carrier::new);
         } else {
