@@ -4,22 +4,20 @@ import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
-import dev.troupe.process.Reason;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whoever goes by one node name, over all its incarnations and streams.
  *
+ * <p>A process of an earlier incarnation is out of reach, and never called dead: a node can be
+ * replaced while it runs on beyond a cut.
+ *
  * <p>Its lock guards the tables of its session, and the change from one session to the next. A
  * process's lock may be taken inside it, but no watch is fired there, since that can lead to
  * another peer. Messages take no lock here.
  */
 final class Peer {
-  private static final int REMEMBERED_INCARNATIONS = 64;
-
   final Peers peers;
 
   /** Differs between the peers of one node. */
@@ -30,7 +28,6 @@ final class Peer {
   /** Watches that found no session and are firing now. The next session must not overtake them. */
   final AtomicInteger refusals = new AtomicInteger();
 
-  private final SequencedSet<Long> incarnations = new LinkedHashSet<>();
   private volatile @Nullable Session session;
 
   /** Whether the other node is known to have opened its end of the session's stream. */
@@ -63,17 +60,6 @@ final class Peer {
   }
 
   /**
-   * Why there is no session with an incarnation. Only one that is known to have been replaced is
-   * called dead: an unknown one may be newer than the one that this node still has a stream to.
-   */
-  synchronized Reason whyUnreachable(NodeId node) {
-    boolean replaced =
-        node.name().equals(peers.engine.id().name())
-            || (established && incarnations.contains(node.incarnation()));
-    return replaced ? Reason.NO_PROCESS : Reason.NO_CONNECTION;
-  }
-
-  /**
    * From now on messages are sent, since the other end may take watches before this one does. The
    * network's thread only.
    */
@@ -92,10 +78,6 @@ final class Peer {
   /** From now on links and monitors hold. The network's thread only, before the first frame. */
   void establish(Member member) {
     synchronized (this) {
-      incarnations.addLast(member.id().incarnation());
-      if (incarnations.size() > REMEMBERED_INCARNATIONS) {
-        incarnations.removeFirst();
-      }
       established = true;
     }
     while (refusals.get() > 0) {

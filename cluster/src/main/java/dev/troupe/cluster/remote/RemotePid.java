@@ -117,18 +117,16 @@ sealed class RemotePid<M> extends AnyPid<M> {
     if (likely != null && likely.watched.join(this, watch)) {
       return;
     }
-    Reason unreachable;
     synchronized (peer) {
       Session session = peer.establishedWith(node);
       if (session != null) {
         session.watched.add(this, watch);
         return;
       }
-      unreachable = peer.whyUnreachable(node);
       peer.refusals.incrementAndGet();
     }
     try {
-      watch.fire(this, unreachable);
+      watch.fire(this, Reason.NO_CONNECTION);
     } finally {
       peer.refusals.decrementAndGet();
     }
@@ -149,7 +147,7 @@ sealed class RemotePid<M> extends AnyPid<M> {
       if (session != null) {
         session.links.link(local, this);
       } else {
-        local.linkBroken(this, peer.whyUnreachable(node));
+        local.linkBroken(this, Reason.NO_CONNECTION);
       }
     }
     return true;

@@ -155,8 +155,11 @@ class RemoteSignalsTest extends TwoNodes {
     a.engine.sendAll(List.of(sameNumber, ann.see(successor)), "fresh");
     a.engine.kill(sameNumber);
     assertThat(arrivals(successor)).containsExactly("fresh");
-    assertThat(network.await(a.engine.whenDown(sameNumber))).isEqualTo(NO_PROCESS);
-    assertThat(network.await(restarted.engine.whenDown(successor.see(bob)))).isEqualTo(NO_PROCESS);
+    assertThat(network.await(a.engine.whenDown(sameNumber)))
+        .as("the earlier incarnation still runs, beyond the cut")
+        .isEqualTo(NO_CONNECTION);
+    assertThat(network.await(restarted.engine.whenDown(successor.see(bob))))
+        .isEqualTo(NO_CONNECTION);
   }
 
   @Test

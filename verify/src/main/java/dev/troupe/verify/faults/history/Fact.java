@@ -18,6 +18,9 @@ public sealed interface Fact {
   /** A node has a new view, of which {@code digest} is a hash. */
   record SawView(long number, int digest, String members) implements Fact {}
 
+  /** A node is stopping its processes. If it has been removed or replaced, it hands over next. */
+  record ProcessesStopped() implements Fact {}
+
   /** A node stopped by itself. */
   record NodeFailed(String why) implements Fact {}
 

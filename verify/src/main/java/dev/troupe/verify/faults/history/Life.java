@@ -14,6 +14,8 @@ public final class Life {
   private long began = Long.MAX_VALUE;
   private long ended = Long.MIN_VALUE;
   private long lastBeat = Long.MAX_VALUE;
+  private long processesStopped = Long.MAX_VALUE;
+  private boolean failed;
 
   Life(String name) {
     this.name = name;
@@ -24,6 +26,10 @@ public final class Life {
     ended = Math.max(ended, time);
     if (fact instanceof Fact.Starved starved) {
       starvation.add(new Span(starved.since(), time));
+    } else if (fact instanceof Fact.ProcessesStopped) {
+      processesStopped = time;
+    } else if (fact instanceof Fact.NodeFailed) {
+      failed = true;
     } else if (fact instanceof Fact.Beat) {
       if (time - PUNCTUAL > lastBeat) {
         stalls.add(new Span(lastBeat + Recorder.BEAT, time));
@@ -52,9 +58,12 @@ public final class Life {
     return began;
   }
 
-  /** The time of its last entry. */
+  /**
+   * The time of its last entry. A node that has failed ends with its processes, although its JVM
+   * may stay to hand over.
+   */
   public long ended() {
-    return ended;
+    return failed ? Math.min(ended, processesStopped) : ended;
   }
 
   /** When it did not run at all. */
