@@ -3,7 +3,6 @@
 open module dev.troupe.state {
   requires transitive dev.troupe.cluster;
   requires org.slf4j;
-  requires roaringbitmap;
   requires rocksdbjni;
 
   exports dev.troupe.state;

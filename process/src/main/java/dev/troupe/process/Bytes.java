@@ -36,6 +36,12 @@ public final class Bytes implements Comparable<Bytes> {
     return bytes[index];
   }
 
+  /** Whether these begin with all of {@code prefix}. */
+  public boolean startsWith(Bytes prefix) {
+    int length = prefix.bytes.length;
+    return bytes.length >= length && Arrays.equals(bytes, 0, length, prefix.bytes, 0, length);
+  }
+
   /** Copies all bytes into {@code target} from {@code offset} on. */
   public void copyTo(byte[] target, int offset) {
     System.arraycopy(bytes, 0, target, offset, bytes.length);

@@ -13,10 +13,10 @@ import java.util.Arrays;
 public record Attendee(NodeId node, long number) {
   /** Whose row this is. */
   public static Attendee of(Row row) {
-    var in = ByteBuffer.wrap(Places.segment(row.place(), Places.rootLength(row.place())));
-    long incarnation = in.getLong();
-    long number = in.getLong();
-    return new Attendee(new NodeId(UTF_8.decode(in).toString(), incarnation), number);
+    byte[] segment = Places.segment(row.place(), Places.rootLength(row.place()));
+    var in = ByteBuffer.wrap(segment);
+    var name = new String(segment, 2 * Long.BYTES, segment.length - 2 * Long.BYTES, UTF_8);
+    return new Attendee(new NodeId(name, in.getLong(0)), in.getLong(Long.BYTES));
   }
 
   /** Its place under the root of a type. */

@@ -21,6 +21,11 @@ public record Delta(int shard, List<Row> rows, Bytes removed) {
     return Row.bytes(rows) + removed.length();
   }
 
+  /** Whether its rows are entries of processes. */
+  public boolean addsPresence() {
+    return !rows.isEmpty() && Row.isEphemeral(rows.getFirst().writer());
+  }
+
   /** The work of storing it, for bounding queues. */
   public int weight() {
     return weight(rows.size(), bytes());

@@ -3,7 +3,6 @@ package dev.troupe.state.fact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -36,11 +35,7 @@ public final class Places {
 
   /** One step down. */
   public static Bytes child(Bytes parent, byte[] segment) {
-    var out = new ByteArrayOutputStream(parent.length() + segment.length + 2);
-    out.writeBytes(parent.toArray());
-    Varints.write(out, segment.length);
-    out.writeBytes(segment);
-    return Bytes.copyOf(out.toByteArray());
+    return new ByteSink().write(parent).writeVarint(segment.length).write(segment).toBytes();
   }
 
   /** The segment of {@code place} that follows a parent of the given length. */
@@ -60,8 +55,7 @@ public final class Places {
 
   /** Whether {@code place} is {@code scope} or lies within it. */
   public static boolean isWithin(Bytes place, Bytes scope) {
-    return place.length() >= scope.length()
-        && place.asBuffer().limit(scope.length()).equals(scope.asBuffer());
+    return place.startsWith(scope);
   }
 
   /** The least position after everything within a place other than the empty one. */
@@ -82,7 +76,9 @@ public final class Places {
 
   /** A place followed by eight bytes. */
   public static Bytes withNumber(Bytes place, long number) {
-    var out = ByteBuffer.allocate(place.length() + Long.BYTES);
-    return Bytes.copyOf(out.put(place.asBuffer()).putLong(number).array());
+    byte[] longer = new byte[place.length() + Long.BYTES];
+    place.copyTo(longer, 0);
+    ByteBuffer.wrap(longer).putLong(place.length(), number);
+    return Bytes.copyOf(longer);
   }
 }

@@ -41,7 +41,11 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
 
   /** What readers heed: each writer's latest row at each place, as it was written. */
   public static List<Row> latest(List<Row> rows) {
-    if (rows.stream().noneMatch(Row::isDisplaced)) {
+    boolean anyDisplaced = false;
+    for (int i = 0; i < rows.size() && !anyDisplaced; i++) {
+      anyDisplaced = rows.get(i).isDisplaced();
+    }
+    if (!anyDisplaced) {
       return rows;
     }
     var latest = new LinkedHashMap<Bytes, Row>();
@@ -78,8 +82,8 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
   /** The size of many. */
   public static int bytes(List<Row> rows) {
     int bytes = 0;
-    for (Row row : rows) {
-      bytes += row.bytes();
+    for (int i = 0; i < rows.size(); i++) {
+      bytes += rows.get(i).bytes();
     }
     return bytes;
   }

@@ -21,9 +21,15 @@ public record Share(String key, Bytes place, long writer) {
       end--;
     }
     int start = end - COUNTER.length();
-    return (start == 0 || (start > 0 && place.get(start - 1) == ','))
-        && place.asBuffer().slice(start, COUNTER.length()).equals(COUNTER.asBuffer())
-        && !Baseline.is(row);
+    if (start < 0 || (start > 0 && place.get(start - 1) != ',')) {
+      return false;
+    }
+    for (int i = 0; i < COUNTER.length(); i++) {
+      if (place.get(start + i) != COUNTER.get(i)) {
+        return false;
+      }
+    }
+    return !Baseline.is(row);
   }
 
   /** The share that a counter's row belongs to. */

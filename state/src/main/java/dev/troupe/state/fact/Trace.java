@@ -2,7 +2,6 @@ package dev.troupe.state.fact;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.State;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,15 +49,14 @@ public final class Trace {
 
   /** The value of a trace: the dots that a delta removes, and the baselines that go with that. */
   private static Bytes value(Dots dots, List<Row> baselines) {
-    var out = new ByteArrayOutputStream();
+    var out = new ByteSink();
     write(out, dots.encode());
     for (Row baseline : baselines) {
       write(out, baseline.place());
-      Varints.writeFixed(out, baseline.writer());
-      Varints.write(out, baseline.counter());
+      out.writeLong(baseline.writer()).writeVarint(baseline.counter());
       write(out, baseline.value());
     }
-    return Bytes.copyOf(out.toByteArray());
+    return out.toBytes();
   }
 
   /** The dots that a trace names. */
@@ -78,9 +76,8 @@ public final class Trace {
     return baselines;
   }
 
-  private static void write(ByteArrayOutputStream out, Bytes bytes) {
-    Varints.write(out, bytes.length());
-    out.writeBytes(bytes.toArray());
+  private static void write(ByteSink out, Bytes bytes) {
+    out.writeVarint(bytes.length()).write(bytes);
   }
 
   private static Bytes read(ByteBuffer in) {

@@ -1,20 +1,10 @@
 package dev.troupe.state.fact;
 
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 
-/** Natural numbers in seven bits a byte. */
+/** Natural numbers in seven bits a byte, as {@link ByteSink#writeVarint} writes them. */
 public final class Varints {
   private Varints() {}
-
-  /** Writes one. */
-  public static void write(ByteArrayOutputStream out, int number) {
-    int rest = number;
-    for (; rest >= 0x80; rest >>>= 7) {
-      out.write(rest | 0x80);
-    }
-    out.write(rest);
-  }
 
   /** Reads one. */
   public static int read(ByteBuffer in) {
@@ -26,9 +16,5 @@ public final class Varints {
         return number;
       }
     }
-  }
-
-  static void writeFixed(ByteArrayOutputStream out, long number) {
-    out.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.state.gateway;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.index.Index;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway {
   private static final int MAX_WRITE_WEIGHT = 250_000;
+
+  /** Retries wait while more is in flight. So much starts well within its deadline. */
+  private static final int WRITE_WEIGHT_FOR_RETRIES = 16_384;
+
   private static final int MAX_READS = 250_000;
   private static final int MAX_FOLLOWERS = 1_000_000;
   private static final Duration BETWEEN_RETRIES = Duration.ofNanos(25_000);
@@ -52,6 +57,7 @@ public final class Gateway {
   private final Host<StateMessage> host;
   private final Intake intake;
   private final ProcessPort processes;
+  private final RetryQueue overloaded;
   private final StateProtocol protocol;
   private final Set<Runnable> onClose = ConcurrentHashMap.newKeySet();
   private final AtomicLong writeWeight = new AtomicLong();
@@ -73,6 +79,11 @@ public final class Gateway {
     this.host = host;
     intake = new Intake(host::execute);
     this.processes = processes;
+    overloaded =
+        new RetryQueue(
+            host::nanoTime,
+            () -> writeWeight.get() < WRITE_WEIGHT_FOR_RETRIES,
+            (delay, task) -> intake.add(() -> host.schedule(delay, () -> processes.execute(task))));
     protocol = new StateProtocol(host, storage, copies, pid -> processes.watch(pid, onDeath));
   }
 
@@ -89,8 +100,9 @@ public final class Gateway {
   /** Starts a write, unless too many are in flight. */
   public Write write(Mutation mutation) {
     // A presence entry belongs to its process, so no successor writes the same one.
-    boolean isPresence = mutation instanceof Mutation.Track || mutation instanceof Mutation.Untrack;
-    return isPresence ? write(mutation, null) : processes.asCaller(by -> write(mutation, by));
+    return mutation.isPresence()
+        ? write(mutation, null)
+        : processes.asCaller(by -> write(mutation, by));
   }
 
   Write write(Mutation mutation, @Nullable Author author) {
@@ -116,6 +128,7 @@ public final class Gateway {
 
   private void submit(Mutation mutation, @Nullable Author author, int weight, PendingWrite write) {
     long madeAt = host.nanoTime();
+    WorkClass workClass = WorkClass.current();
     writes.incrementAndGet();
     Runnable abort = () -> end(write, new Ending(new WriteOutcome.Unknown(STOPPED), null));
     Consumer<Ending> done =
@@ -125,7 +138,13 @@ public final class Gateway {
           if (author != null) {
             author.endWrite();
           }
-          finish(abort, () -> end(write, ending));
+          finish(
+              workClass,
+              abort,
+              () -> {
+                end(write, ending);
+                overloaded.onRoom();
+              });
         };
     enter(abort, () -> protocol.admission().submit(mutation, author, madeAt, done));
   }
@@ -203,12 +222,13 @@ public final class Gateway {
           new StateUnavailableException("Too many reads are in flight. Wait for some to end"));
     }
     var future = new CompletableFuture<T>();
+    WorkClass workClass = WorkClass.current();
     Runnable abort =
         () -> future.completeExceptionally(new StateUnavailableException("Not read: " + STOPPED));
     Consumer<Supplier<T>> result =
         value -> {
           reads.decrementAndGet();
-          finish(abort, () -> future.completeAsync(value, Runnable::run));
+          finish(workClass, abort, () -> future.completeAsync(value, Runnable::run));
         };
     enter(abort, () -> start.accept(result));
     return future;
@@ -244,7 +264,8 @@ public final class Gateway {
   /** Runs a task off the protocol's thread after a delay, or at once if the node stops. */
   public void after(Duration delay, Runnable task) {
     Runnable unique = task::run;
-    enter(unique, () -> host.schedule(delay, () -> finish(unique, task)));
+    WorkClass workClass = WorkClass.current();
+    enter(unique, () -> host.schedule(delay, () -> finish(workClass, unique, task)));
   }
 
   /**
@@ -260,6 +281,14 @@ public final class Gateway {
           pausing.decrementAndGet();
           retry.run();
         });
+  }
+
+  /** Runs a retry once there is room for it, or after {@code patience}, or when the node stops. */
+  void whenThereIsRoom(Duration patience, Runnable retry) {
+    overloaded.add(patience, WorkClass.inherit(retry));
+    if (closed) {
+      overloaded.drain();
+    }
   }
 
   /** The protocol's clock. */
@@ -295,6 +324,7 @@ public final class Gateway {
   public void close() {
     closed = true;
     onClose.forEach(this::abort);
+    overloaded.drain();
     List<Follower> all;
     synchronized (followers) {
       all = followers.values().toList();
@@ -317,12 +347,15 @@ public final class Gateway {
     }
   }
 
-  /** The request stays registered until this runs, since a closing node may drop the task. */
-  private void finish(Runnable abort, Runnable completion) {
+  /**
+   * The request stays registered until this runs, since a closing node may drop the task. It runs
+   * at once, for its deadline, but what it sends has the class of the request.
+   */
+  private void finish(WorkClass workClass, Runnable abort, Runnable completion) {
     processes.execute(
         () -> {
           if (onClose.remove(abort)) {
-            completion.run();
+            workClass.run(completion);
           }
         });
   }

@@ -75,10 +75,13 @@ final class PendingWrite extends Write {
     Duration left = patience.minusNanos(gateway.nanoTime() - start);
     if (left.isPositive() && isWorthRetrying(attempt.ending)) {
       Duration longer = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
-      gateway.beforeRetry(
-          pause,
-          left,
-          () -> next(attempt).thenAccept(next -> persist(next, start, patience, longer)));
+      Runnable retry =
+          () -> next(attempt).thenAccept(next -> persist(next, start, patience, longer));
+      if (isRefused(attempt.ending, WriteOutcome.Why.OVERLOADED)) {
+        gateway.whenThereIsRoom(left, retry);
+      } else {
+        gateway.beforeRetry(pause, left, retry);
+      }
     } else {
       end(attempt);
     }
@@ -105,9 +108,12 @@ final class PendingWrite extends Write {
   }
 
   private boolean isWorthRetrying(Ending ending) {
-    boolean wrongType =
-        ending.outcome() instanceof WriteOutcome.Refused(var why, var _)
-            && why == WriteOutcome.Why.WRONG_TYPE;
-    return ending.retry() != null && !wrongType && !gateway.isClosed();
+    return ending.retry() != null
+        && !isRefused(ending, WriteOutcome.Why.WRONG_TYPE)
+        && !gateway.isClosed();
+  }
+
+  private static boolean isRefused(Ending ending, WriteOutcome.Why reason) {
+    return ending.outcome() instanceof WriteOutcome.Refused(var why, var _) && why == reason;
   }
 }

@@ -18,7 +18,11 @@ abstract class ElementsHandle<E> extends Handle<Set<E>, SharedSet.Change<E>> {
 
   @Override
   final Set<E> value(List<Row> rows) {
-    return IndexedSet.copyOf(rows.stream().map(this::element).toList());
+    var elements = new ArrayList<E>(rows.size());
+    for (Row row : rows) {
+      elements.add(element(row));
+    }
+    return IndexedSet.copyOf(elements);
   }
 
   @Override

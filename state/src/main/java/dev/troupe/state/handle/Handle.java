@@ -1,6 +1,8 @@
 package dev.troupe.state.handle;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.Shared;
@@ -9,6 +11,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Transition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,9 +45,16 @@ abstract class Handle<V, C> implements Shared<V, C> {
 
   /** Copies what {@link #change} needs of a transition, and decodes nothing. */
   List<Difference> differences(Transition transition) {
-    return location.changedChildren(transition).stream()
-        .map(child -> Difference.at(child, transition))
-        .toList();
+    var differences = new ArrayList<Difference>(1);
+    for (Bytes child : location.changedChildren(transition)) {
+      differences.add(Difference.at(child, transition));
+    }
+    return differences;
+  }
+
+  /** The class of the messages that tell a subscriber of changes. */
+  WorkClass classOfChanges() {
+    return WorkClass.LIVE;
   }
 
   /** What a subscriber is told of them, unless the value is the same as before. */

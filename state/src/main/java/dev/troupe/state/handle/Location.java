@@ -14,10 +14,10 @@ import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import dev.troupe.state.write.Mutation;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +56,11 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
 
   /** The children under which anything changed. */
   Set<Bytes> changedChildren(Transition transition) {
-    return transition.changedPlaces().stream()
-        .map(below -> Places.childToward(below, place.length()))
-        .collect(Collectors.toSet());
+    var children = new LinkedHashSet<Bytes>(4);
+    for (Bytes below : transition.changedPlaces()) {
+      children.add(Places.childToward(below, place.length()));
+    }
+    return children;
   }
 
   /** The process of an ephemeral row. */
@@ -73,7 +75,10 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
 
   /** Adds a row at each of some places. */
   Write add(List<Bytes> places) {
-    int longest = places.stream().mapToInt(Bytes::length).max().orElse(0);
+    int longest = 0;
+    for (Bytes each : places) {
+      longest = Math.max(longest, each.length());
+    }
     return write(new Mutation.Add(key, places), longest);
   }
 

@@ -2,6 +2,7 @@ package dev.troupe.state.handle;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Attendee;
@@ -46,6 +47,12 @@ final class PresenceHandle<T> extends Handle<Map<Pid<?>, T>, Presence.Change<T>>
                     location.owner(row),
                     location.codec().decodeStored(Attendee.metadata(row), type)));
     return Map.copyOf(entries);
+  }
+
+  /** A fault changes the presence of all of a node's processes at once. */
+  @Override
+  WorkClass classOfChanges() {
+    return WorkClass.RECOVERY;
   }
 
   @Override

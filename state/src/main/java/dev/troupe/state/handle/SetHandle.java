@@ -21,7 +21,7 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
 
   @Override
   public Write add(E element) {
-    return addAll(List.of(element));
+    return location.add(List.of(locationOf(requireNonNull(element)).place()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.troupe.state.handle;
 
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Places;
@@ -35,6 +36,10 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private final Pid<M> process;
   private final Function<? super C, ? extends M> toMessage;
   private final boolean ownsProcess;
+
+  /** The snapshot has the class of the work that subscribed. */
+  private final WorkClass madeIn = WorkClass.current();
+
   private @Nullable Runnable unwatch;
   private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
@@ -91,7 +96,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> onWorker(() -> convertAndSend(handle.snapshot(rows))));
+    guard(() -> onWorker(() -> madeIn.run(() -> convertAndSend(handle.snapshot(rows)))));
   }
 
   @Override
@@ -99,7 +104,11 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
     guard(
         () -> {
           List<Difference> differences = handle.differences(transition);
-          onWorker(() -> handle.change(differences).ifPresent(this::convertAndSend));
+          onWorker(
+              () ->
+                  handle
+                      .classOfChanges()
+                      .run(() -> handle.change(differences).ifPresent(this::convertAndSend)));
         });
   }
 

@@ -22,6 +22,7 @@ public final class Cells {
   private ByteBuffer[] slabs = {};
   private long cut = UNIT;
   private long used;
+  private long contentBytes;
 
   /** A budget of less than 1 MiB, as in a simulation, is taken from the heap. */
   public Cells(long budget) {
@@ -34,11 +35,21 @@ public final class Cells {
     return budget;
   }
 
+  /** The size of the entries and values of all rows. */
+  public long contentBytes() {
+    return contentBytes;
+  }
+
+  void countContent(int change) {
+    contentBytes += change;
+  }
+
   /** Frees every cell. */
   public void clear() {
     Arrays.fill(firstFree, NONE);
     cut = UNIT;
     used = 0;
+    contentBytes = 0;
   }
 
   /** Whether less than a quarter of the budget is free. */

@@ -6,19 +6,19 @@ import static dev.troupe.state.memory.RowCells.PARENT;
 import static dev.troupe.state.memory.RowCells.RIGHT;
 
 /**
- * Rows in the order of their entries, as a treap. A row's priority is a hash of its cell's number,
- * so it takes no room and does not depend on what is written.
+ * Keeps rows in the order of their entries, in treaps that are known by their roots. A row's
+ * priority is a hash of its cell's number, so it takes no room and does not depend on what is
+ * written.
  */
 final class EntryOrder {
   private final RowCells rows;
-  private int root = NONE;
 
   EntryOrder(RowCells rows) {
     this.rows = rows;
   }
 
   /** The first row whose entry is not before {@code bytes}. */
-  int ceiling(byte[] bytes) {
+  int ceiling(int root, byte[] bytes) {
     int found = NONE;
     for (int row = root; row != NONE; ) {
       boolean isCandidate = rows.compare(bytes, row) <= 0;
@@ -46,8 +46,8 @@ final class EntryOrder {
     return row;
   }
 
-  /** Adds a row that has no links yet, and whose entry no other has. */
-  void add(int row, byte[] entry) {
+  /** Adds a row that has no links yet, and whose entry no other has. Returns the root. */
+  int add(int root, int row, byte[] entry) {
     int parent = NONE;
     int side = LEFT;
     for (int below = root; below != NONE; below = rows.link(parent, side)) {
@@ -59,17 +59,24 @@ final class EntryOrder {
       lift(row);
       parent = rows.link(row, PARENT);
     }
+    return parent == NONE ? row : root;
   }
 
-  void remove(int row) {
+  /** Takes a row out, and returns the root of the rest. */
+  int remove(int root, int row) {
+    int newRoot = root;
     int left = rows.link(row, LEFT);
     int right = rows.link(row, RIGHT);
     while (left != NONE && right != NONE) {
-      lift(priority(left) > priority(right) ? left : right);
+      int child = priority(left) > priority(right) ? left : right;
+      lift(child);
+      newRoot = newRoot == row ? child : newRoot;
       left = rows.link(row, LEFT);
       right = rows.link(row, RIGHT);
     }
-    replace(row, left == NONE ? right : left);
+    int child = left == NONE ? right : left;
+    replace(row, child);
+    return newRoot == row ? child : newRoot;
   }
 
   /** Rotates a row above its parent. */
@@ -92,9 +99,7 @@ final class EntryOrder {
   }
 
   private void attach(int parent, int side, int child) {
-    if (parent == NONE) {
-      root = child;
-    } else {
+    if (parent != NONE) {
       rows.setLink(parent, side, child);
     }
     if (child != NONE) {

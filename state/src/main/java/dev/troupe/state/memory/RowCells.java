@@ -28,6 +28,7 @@ record RowCells(Cells cells) {
   /** A row without links. */
   int create(byte[] entry, byte[] value) {
     int row = cells.take(ENTRY + entry.length + value.length);
+    cells.countContent(entry.length + value.length);
     int start = cells.start(row);
     cells
         .slab(row)
@@ -41,6 +42,7 @@ record RowCells(Cells cells) {
   }
 
   void free(int row) {
+    cells.countContent(-bytes(row));
     cells.free(row, ENTRY + bytes(row));
   }
 
@@ -83,10 +85,19 @@ record RowCells(Cells cells) {
 
   /** Orders some bytes against a row's entry, as unsigned. */
   int compare(byte[] bytes, int row) {
+    int length = length(row, ENTRY_LENGTH);
+    int order = compareFirst(Math.min(bytes.length, length), bytes, row);
+    return order != 0 ? order : bytes.length - length;
+  }
+
+  /** Whether a row's entry begins with the first {@code length} of some bytes. */
+  boolean startsWith(int row, byte[] bytes, int length) {
+    return length(row, ENTRY_LENGTH) >= length && compareFirst(length, bytes, row) == 0;
+  }
+
+  private int compareFirst(int common, byte[] bytes, int row) {
     ByteBuffer slab = cells.slab(row);
     int start = cells.start(row) + ENTRY;
-    int length = length(row, ENTRY_LENGTH);
-    int common = Math.min(bytes.length, length);
     int at = 0;
     for (; at + Long.BYTES <= common; at += Long.BYTES) {
       long ours = (long) LONGS.get(bytes, at);
@@ -101,7 +112,7 @@ record RowCells(Cells cells) {
         return order;
       }
     }
-    return bytes.length - length;
+    return 0;
   }
 
   private int valueStart(int row) {

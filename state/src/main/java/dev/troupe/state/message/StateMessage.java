@@ -10,8 +10,8 @@ import java.util.List;
 
 /** A message of the state protocol. Each request is answered, unless the stream ends first. */
 public sealed interface StateMessage {
-  /** Asks for writes to be synced. If {@code unhurried}, they may wait to share a sync. */
-  record Put(long batch, List<Entry> entries, boolean unhurried) implements StateMessage {
+  /** Asks for writes to be synced. */
+  record Put(long batch, List<Entry> entries, Urgency urgency) implements StateMessage {
     /** If {@code checked}, the delta is declined when its key holds another type. */
     public record Entry(Delta delta, boolean checked) {}
   }

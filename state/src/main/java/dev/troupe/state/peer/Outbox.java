@@ -2,7 +2,7 @@ package dev.troupe.state.peer;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
-import java.time.Duration;
+import dev.troupe.state.message.Urgency;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,9 +14,6 @@ import java.util.function.BiConsumer;
  * that are already waiting have run. So batching adds no delay on an idle node.
  */
 public final class Outbox<T> {
-  /** How long unhurried work waits for company: once at its writer, and once at each store. */
-  public static final Duration LINGER = Duration.ofMillis(10);
-
   private static final int FULL = 256;
 
   private static final class Parcel<T> {
@@ -27,28 +24,26 @@ public final class Outbox<T> {
   private final Host<?> host;
   private final BiConsumer<NodeId, List<T>> send;
   private final Map<NodeId, Parcel<T>> parcels = new LinkedHashMap<>();
-  private final Alarm lateFlush;
+  private final BatchTimer timer;
   private boolean flushDue;
 
   /** {@code send} must not call back into the outbox. */
   public Outbox(Host<?> host, BiConsumer<NodeId, List<T>> send) {
     this.host = host;
     this.send = send;
-    lateFlush = new Alarm(host, LINGER, this::flush);
+    timer = new BatchTimer(host, this::flush);
   }
 
   /** Adds an item, whose weight is 1 for about every 500 bytes. */
   public void add(NodeId to, T item, int weight) {
-    if (isLeftWaiting(to, item, weight) && !flushDue) {
-      flushDue = true;
-      host.execute(this::flush);
-    }
+    add(to, item, weight, Urgency.NOW);
   }
 
-  /** Adds an item that may {@linkplain #LINGER linger}. It keeps its place in the order. */
-  public void addUnhurried(NodeId to, T item, int weight) {
-    if (isLeftWaiting(to, item, weight)) {
-      lateFlush.set();
+  /** Adds an item that may wait for others. It keeps its place in the order. */
+  public void add(NodeId to, T item, int weight, Urgency urgency) {
+    if (isLeftWaiting(to, item, weight) && !flushDue && timer.add(urgency)) {
+      flushDue = true;
+      host.execute(this::flush);
     }
   }
 
@@ -67,6 +62,7 @@ public final class Outbox<T> {
   /** Sends everything now. */
   public void flush() {
     flushDue = false;
+    timer.onBatch();
     parcels.forEach((to, parcel) -> send.accept(to, List.copyOf(parcel.items)));
     parcels.clear();
   }

@@ -8,6 +8,7 @@ import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Row;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -23,10 +24,17 @@ public final class Peers {
   /** How long a node may keep a request waiting before another is asked as well. */
   public static final Duration PATIENCE = Duration.ofMillis(150);
 
+  /** A shard's homes in reach, and their ids with the best to read from first. */
+  private record Homes(List<Member> inReach, List<NodeId> byPreference) {}
+
   private final Member self;
   private final Map<String, Member> inReach = new TreeMap<>();
   private final Set<NodeId> late = new HashSet<>();
   private List<Member> membersInReach = List.of();
+
+  /** By shard, as far as they have been asked for since they may have changed. */
+  private @Nullable Homes[] homes = {};
+
   private boolean aboutToGo;
   private long epoch;
   private volatile View view = new View(0, Map.of(), Set.of(), List.of());
@@ -114,6 +122,7 @@ public final class Peers {
 
   private void recount() {
     epoch++;
+    homes = new Homes[view.groups().size()];
     membersInReach =
         inReach.values().stream().filter(node -> view.members().containsKey(node.name())).toList();
   }
@@ -130,22 +139,12 @@ public final class Peers {
 
   /** The homes of a shard that are in reach. */
   public List<Member> homesInReach(int shard) {
-    var homes = new ArrayList<Member>(Group.HOMES);
-    for (String name : view.group(shard).homes()) {
-      Member home = inReach.get(name);
-      if (home != null) {
-        homes.add(home);
-      }
-    }
-    return homes;
+    return homes(shard).inReach;
   }
 
   /** The same, with the best to read from first: not late, then this node, then this zone. */
-  public List<Member> homesByPreference(int shard) {
-    List<Member> homes = homesInReach(shard);
-    Collections.rotate(homes, Math.floorMod(self.name().hashCode(), Group.HOMES));
-    homes.sort(Comparator.comparingInt(this::distance));
-    return homes;
+  public List<NodeId> homesByPreference(int shard) {
+    return homes(shard).byPreference;
   }
 
   /** Where to read a key, best first: its homes in reach, or only {@code replica} if given. */
@@ -153,10 +152,37 @@ public final class Peers {
     if (!hasJoined()) {
       return List.of();
     }
-    return homesByPreference(view.shardOf(key)).stream()
-        .filter(home -> replica == null || home.name().equals(replica))
-        .map(Member::id)
-        .toList();
+    List<NodeId> all = homesByPreference(view.shardOf(key));
+    return replica == null
+        ? all
+        : all.stream().filter(home -> home.name().equals(replica)).toList();
+  }
+
+  private Homes homes(int shard) {
+    Homes known = homes[shard];
+    if (known == null) {
+      known = findHomes(shard);
+      homes[shard] = known;
+    }
+    return known;
+  }
+
+  private Homes findHomes(int shard) {
+    var found = new ArrayList<Member>(Group.HOMES);
+    for (String name : view.group(shard).homes()) {
+      Member home = inReach.get(name);
+      if (home != null) {
+        found.add(home);
+      }
+    }
+    List<Member> inOrder = List.copyOf(found);
+    Collections.rotate(found, Math.floorMod(self.name().hashCode(), Group.HOMES));
+    found.sort(Comparator.comparingInt(this::distance));
+    var ids = new ArrayList<NodeId>(Group.HOMES);
+    for (Member home : found) {
+      ids.add(home.id());
+    }
+    return new Homes(inOrder, List.copyOf(ids));
   }
 
   private int distance(Member home) {
@@ -171,10 +197,9 @@ public final class Peers {
 
   /** See {@link #isLate}. */
   public void setLate(NodeId node, boolean isLate) {
-    if (!isLate) {
-      late.remove(node);
-    } else if (isInReach(node)) {
-      late.add(node);
+    if (isLate != isLate(node)
+        && (isLate ? isInReach(node) && late.add(node) : late.remove(node))) {
+      Arrays.fill(homes, null);
     }
   }
 }

@@ -67,6 +67,11 @@ abstract sealed class Fetch permits Lookup, Observation {
   }
 
   final boolean awaitsAnyoneNotLate() {
-    return awaited.stream().anyMatch(node -> !peers.isLate(node));
+    for (NodeId node : awaited) {
+      if (!peers.isLate(node)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Page;
 import dev.troupe.state.message.StateMessage;
@@ -120,10 +119,10 @@ public final class Lister {
       if (replica != null && !peers.isHome(replica, shard)) {
         answered.set(shard);
       }
-      List<Member> homes = peers.homesByPreference(shard);
+      var homes = new ArrayList<>(peers.homesByPreference(shard));
       homes.removeIf(home -> replica != null && !home.name().equals(replica));
       if (!answered.get(shard) && !homes.isEmpty()) {
-        NodeId home = homes.get(attempt % homes.size()).id();
+        NodeId home = homes.get(attempt % homes.size());
         assigned.computeIfAbsent(home, _ -> new ArrayList<>()).add(shard);
       }
     }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +45,7 @@ final class Mirror {
       others.add(follower);
     }
     if (visible != null) {
-      follower.onSnapshot(visible.all().toList());
+      follower.onSnapshot(visible.all());
     }
   }
 
@@ -83,7 +82,9 @@ final class Mirror {
   }
 
   void apply(Update update, Predicate<Row> isVisible) {
-    hasHeldEphemeralRows |= update.added().stream().anyMatch(row -> Row.isEphemeral(row.writer()));
+    for (Row row : update.added()) {
+      hasHeldEphemeralRows |= Row.isEphemeral(row.writer());
+    }
     RowSet loaded = loading;
     if (loaded != null) {
       update.added().forEach(loaded::put);
@@ -112,11 +113,15 @@ final class Mirror {
     if (shown == null) {
       visible = loaded;
       refilter(new Transition(loaded), loaded, isVisible);
-      List<Row> rows = loaded.all().toList();
+      List<Row> rows = loaded.all();
       tell(follower -> follower.onSnapshot(rows));
     } else {
       var transition = new Transition(shown);
-      shown.all().filter(row -> !loaded.holds(row)).toList().forEach(transition::clear);
+      for (Row row : shown.all()) {
+        if (!loaded.holds(row)) {
+          transition.clear(row);
+        }
+      }
       loaded.all().forEach(row -> put(transition, row, isVisible));
       announce(transition);
     }
@@ -133,10 +138,16 @@ final class Mirror {
 
   private void refilter(Transition transition, RowSet shown, Predicate<Row> isVisible) {
     if (hasHeldEphemeralRows) {
-      Stream<Row> returned = hidden == null ? Stream.empty() : hidden.all().filter(isVisible);
-      Stream.concat(shown.all().filter(isVisible.negate()), returned)
-          .toList()
-          .forEach(row -> put(transition, row, isVisible));
+      List<Row> changed = shown.all();
+      changed.removeIf(isVisible);
+      if (hidden != null) {
+        List<Row> returned = hidden.all();
+        returned.removeIf(isVisible.negate());
+        changed.addAll(returned);
+      }
+      for (Row row : changed) {
+        put(transition, row, isVisible);
+      }
     }
   }
 

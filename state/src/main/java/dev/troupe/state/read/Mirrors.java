@@ -28,7 +28,8 @@ import java.util.TreeMap;
 
 /**
  * Keeps each mirror fed by one home, and moves it to another when that one ends or falls silent.
- * Only so many load at a time, so a node's death does not bury the other homes in requests.
+ * Only so many load at a time, so a node's death does not bury the other homes in requests. A
+ * mirror leaves a silent home only when its turn comes, so a home that was merely busy loses few.
  */
 public final class Mirrors {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
@@ -46,6 +47,9 @@ public final class Mirrors {
   private static final class Source {
     final Index<Long, Mirror> feeds = new Index<>(mirror -> mirror.feed);
     long lastHeard;
+
+    /** While it is silent: its mirrors that have yet to be moved. They stay if it speaks again. */
+    final Deque<Mirror> leaving = new ArrayDeque<>(0);
   }
 
   private final Host<StateMessage> host;
@@ -64,6 +68,7 @@ public final class Mirrors {
   private final Set<Mirror> unanswered = new HashSet<>();
   private final Set<Mirror> declined = new LinkedHashSet<>();
   private final Map<Integer, Set<Mirror>> withoutHomeByShard = new TreeMap<>();
+  private final Deque<NodeId> silent = new ArrayDeque<>();
   private long lastFeed;
 
   /** Callers bound the number of followers. */
@@ -109,6 +114,7 @@ public final class Mirrors {
       return;
     }
     source.lastHeard = host.nanoTime();
+    source.leaving.clear();
     for (Update update : news.updates()) {
       Mirror mirror = source.feeds.get(update.feed());
       if (mirror != null) {
@@ -196,17 +202,30 @@ public final class Mirrors {
     }
   }
 
+  private void leave(NodeId node) {
+    peers.setLate(node, true);
+    Source source = requireNonNull(sources.get(node));
+    source.lastHeard = host.nanoTime();
+    unanswered.removeIf(mirror -> node.equals(mirror.source));
+    if (source.leaving.isEmpty()) {
+      source.leaving.addAll(fedBy(node));
+      silent.remove(node);
+      silent.add(node);
+    }
+  }
+
   /** A mirror stays with a silent source if it has no other, as starting again would not help. */
-  private void leave(NodeId silent) {
-    peers.setLate(silent, true);
-    requireNonNull(sources.get(silent)).lastHeard = host.nanoTime();
-    for (Mirror mirror : fedBy(silent)) {
+  private void moveNextFrom(NodeId node) {
+    Source source = sources.get(node);
+    Mirror mirror = source == null ? null : source.leaving.poll();
+    if (mirror == null) {
+      silent.remove(node);
+    } else if (node.equals(mirror.source)) {
       List<NodeId> candidates = candidates(mirror);
-      unanswered.remove(mirror);
-      if (!candidates.equals(List.of(silent))) {
+      if (!candidates.equals(List.of(node))) {
         detach(mirror);
-        mirror.attempts = candidates.indexOf(silent) + 1;
-        resume(mirror);
+        mirror.attempts = candidates.indexOf(node) + 1;
+        attachOrPark(mirror);
       }
     }
   }
@@ -241,14 +260,23 @@ public final class Mirrors {
   }
 
   private void attachDue() {
-    while (unanswered.size() < WINDOW + WINDOW_PER_SOURCE * sources.size() && !due.isEmpty()) {
-      Mirror mirror = due.removeFirst();
-      List<NodeId> candidates = candidates(mirror);
-      if (candidates.isEmpty()) {
-        withoutHomeByShard.computeIfAbsent(shardOf(mirror), _ -> new LinkedHashSet<>()).add(mirror);
+    while (unanswered.size() < WINDOW + WINDOW_PER_SOURCE * sources.size()) {
+      if (!silent.isEmpty()) {
+        moveNextFrom(silent.getFirst());
+      } else if (!due.isEmpty()) {
+        attachOrPark(due.removeFirst());
       } else {
-        attach(mirror, candidates.get(mirror.attempts % candidates.size()));
+        return;
       }
+    }
+  }
+
+  private void attachOrPark(Mirror mirror) {
+    List<NodeId> candidates = candidates(mirror);
+    if (candidates.isEmpty()) {
+      withoutHomeByShard.computeIfAbsent(shardOf(mirror), _ -> new LinkedHashSet<>()).add(mirror);
+    } else {
+      attach(mirror, candidates.get(mirror.attempts % candidates.size()));
     }
   }
 

@@ -50,7 +50,9 @@ final class Observation extends Fetch {
     if (!joined.caughtUp()) {
       allowAskingAgain(homes, now);
     }
-    homes.forEach(home -> ask(home, now, queries));
+    for (NodeId home : homes) {
+      ask(home, now, queries);
+    }
     ask(peers.self(), now, queries);
     // This runs for every answer, and there may be a hundred members.
     if (mayLieElsewhere(homes) && !peers.membersInReach().equals(askedMembers)) {
@@ -63,7 +65,10 @@ final class Observation extends Fetch {
   }
 
   private boolean mayLieElsewhere(List<NodeId> homes) {
-    long due = homes.stream().filter(h -> awaited.contains(h) && !peers.isLate(h)).count();
+    int due = 0;
+    for (NodeId home : homes) {
+      due += awaited.contains(home) && !peers.isLate(home) ? 1 : 0;
+    }
     return homesCaughtUp + due < Group.HOMES
         || disturbances.hasJustHealed()
         || (missesDots() && due == 0);

@@ -10,6 +10,7 @@ import dev.troupe.state.message.StateMessage.Ask;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.TimeoutCheck;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs fetches: it batches their queries, bounds how many run, and notices who is slow. */
 public final class Reader {
-  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(20);
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(150);
   private static final int WINDOW = 2048;
 
@@ -32,7 +32,7 @@ public final class Reader {
   private final Peers peers;
   private final Disturbances disturbances;
   private final Outbox<Query> queries;
-  private final Alarm check;
+  private final TimeoutCheck check;
   private final Alarm nextTry;
   private final List<Fetch> stranded = new ArrayList<>();
   private final Deque<Fetch> waiting = new ArrayDeque<>();
@@ -47,7 +47,7 @@ public final class Reader {
     this.peers = peers;
     this.disturbances = disturbances;
     queries = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Ask(items)));
-    check = new Alarm(host, BETWEEN_CHECKS, this::check);
+    check = new TimeoutCheck(host, this::check);
     nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, this::tryStrandedAgain);
   }
 
@@ -67,7 +67,7 @@ public final class Reader {
       waiting.add(new Lookup(peers, numbered, replica, done, host.nanoTime()));
       startWaiting();
     }
-    check.set();
+    check.set(running.size());
   }
 
   /** Takes in one answer. */
@@ -126,7 +126,7 @@ public final class Reader {
     }
     startWaiting();
     if (!running.isEmpty()) {
-      check.set();
+      check.set(running.size());
     }
   }
 
@@ -146,7 +146,7 @@ public final class Reader {
     waiting.addAll(stranded);
     stranded.clear();
     startWaiting();
-    check.set();
+    check.set(running.size());
   }
 
   private void stop(Fetch fetch) {

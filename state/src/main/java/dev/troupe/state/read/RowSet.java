@@ -4,8 +4,10 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -69,9 +71,13 @@ final class RowSet {
     byte[] probe = probe(position);
     if (many != null) {
       many.remove(probe);
-    } else {
-      few =
-          Stream.of(few).filter(row -> BY_POSITION.compare(row, probe) != 0).toArray(byte[][]::new);
+      return;
+    }
+    int index = Arrays.binarySearch(few, probe, BY_POSITION);
+    if (index >= 0) {
+      byte[][] rest = Arrays.copyOf(few, few.length - 1);
+      System.arraycopy(few, index + 1, rest, index, rest.length - index);
+      few = rest;
     }
   }
 
@@ -81,53 +87,70 @@ final class RowSet {
     return held != null && held.counter() == row.counter();
   }
 
-  Stream<Row> all() {
-    return (many != null ? many.values().stream() : Stream.of(few)).map(this::unpack);
+  /** A new list of all rows. */
+  List<Row> all() {
+    return within(subject.scope());
   }
 
-  Stream<Row> within(Bytes scope) {
-    if (many == null) {
-      return all().filter(row -> Places.isWithin(row.place(), scope));
+  /** A new list of the rows within a place. */
+  List<Row> within(Bytes scope) {
+    byte[] probe = probe(scope);
+    var rows = new ArrayList<Row>(2);
+    for (byte[] packed : many != null ? many.tailMap(probe).values() : Arrays.asList(few)) {
+      if (positionEnd(packed) - Long.BYTES >= probe.length
+          && Arrays.equals(packed, HEADER, probe.length, probe, HEADER, probe.length)) {
+        rows.add(unpack(packed));
+      } else if (BY_POSITION.compare(packed, probe) > 0) {
+        break;
+      }
     }
-    return many.tailMap(probe(scope)).values().stream()
-        .map(this::unpack)
-        .takeWhile(row -> Places.isWithin(row.place(), scope));
+    return rows;
   }
 
   private byte[] probe(Bytes position) {
-    ByteBuffer rest = afterScope(position);
-    var out = ByteBuffer.allocate(HEADER + rest.remaining());
-    return out.putChar((char) rest.remaining()).put(rest).array();
+    return start(position, 0, 0);
   }
 
   private byte[] pack(Row row) {
-    ByteBuffer place = afterScope(row.place());
-    int position = place.remaining() + Long.BYTES;
-    return ByteBuffer.allocate(HEADER + position + Integer.BYTES + row.value().length())
-        .putChar((char) position)
-        .put(place)
-        .putLong(row.writer())
-        .putInt(row.counter())
-        .put(row.value().asBuffer())
-        .array();
+    int valueLength = row.value().length();
+    byte[] packed = start(row.place(), Long.BYTES, Integer.BYTES + valueLength);
+    int writerAt = positionEnd(packed) - Long.BYTES;
+    ByteBuffer.wrap(packed)
+        .putLong(writerAt, row.writer())
+        .putInt(writerAt + Long.BYTES, row.counter());
+    row.value().copyTo(packed, packed.length - valueLength);
+    return packed;
   }
 
-  private ByteBuffer afterScope(Bytes place) {
+  /**
+   * An array with the header and the place, and with room for the rest of the position and more.
+   */
+  private byte[] start(Bytes place, int restOfPosition, int more) {
     assert Places.isWithin(place, subject.scope()) : "a feed brings only rows within its scope";
-    return place.asBuffer().position(subject.scope().length());
+    int skipped = subject.scope().length();
+    int position = place.length() - skipped + restOfPosition;
+    byte[] packed = new byte[HEADER + position + more];
+    packed[0] = (byte) (position >>> Byte.SIZE);
+    packed[1] = (byte) position;
+    for (int i = skipped; i < place.length(); i++) {
+      packed[HEADER + i - skipped] = place.get(i);
+    }
+    return packed;
   }
 
   private Row unpack(byte[] packed) {
     int writerAt = positionEnd(packed) - Long.BYTES;
     int valueAt = writerAt + Long.BYTES + Integer.BYTES;
-    var place = ByteBuffer.allocate(subject.scope().length() + writerAt - HEADER);
-    place.put(subject.scope().asBuffer()).put(packed, HEADER, writerAt - HEADER);
-    var in = ByteBuffer.wrap(packed).position(writerAt);
+    Bytes scope = subject.scope();
+    byte[] place = new byte[scope.length() + writerAt - HEADER];
+    scope.copyTo(place, 0);
+    System.arraycopy(packed, HEADER, place, scope.length(), writerAt - HEADER);
+    var in = ByteBuffer.wrap(packed);
     return new Row(
         subject.key(),
-        Bytes.copyOf(place.array()),
-        in.getLong(),
-        in.getInt(),
+        Bytes.copyOf(place),
+        in.getLong(writerAt),
+        in.getInt(writerAt + Long.BYTES),
         Bytes.copyOf(packed, valueAt, packed.length - valueAt));
   }
 

@@ -1,13 +1,12 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One change to a mirror, from which a subscriber works out what it means for its type. */
@@ -23,21 +22,30 @@ public final class Transition {
 
   /** The places of the rows that came, went or were replaced. */
   public List<Bytes> changedPlaces() {
-    return byPosition.values().stream().map(Change::place).toList();
+    var places = new ArrayList<Bytes>(byPosition.size());
+    for (Change change : byPosition.values()) {
+      places.add(change.place);
+    }
+    return places;
   }
 
   /** The rows within a place now. */
   public List<Row> after(Bytes scope) {
-    return now.within(scope).toList();
+    return now.within(scope);
   }
 
   /** The rows within a place until now. */
   public List<Row> before(Bytes scope) {
-    return Stream.concat(
-            now.within(scope).filter(row -> !byPosition.containsKey(row.position())),
-            byPosition.subMap(scope, Places.after(scope)).values().stream()
-                .flatMap(change -> Stream.ofNullable(change.before)))
-        .toList();
+    List<Row> rows = now.within(scope);
+    rows.removeIf(row -> byPosition.containsKey(row.position()));
+    for (var entry = byPosition.ceilingEntry(scope);
+        entry != null && entry.getKey().startsWith(scope);
+        entry = byPosition.higherEntry(entry.getKey())) {
+      if (entry.getValue().before != null) {
+        rows.add(entry.getValue().before);
+      }
+    }
+    return rows;
   }
 
   boolean isEmpty() {

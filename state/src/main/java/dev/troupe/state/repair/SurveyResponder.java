@@ -99,7 +99,7 @@ public final class SurveyResponder {
   private static List<Seen> seen(Store store, Survey survey) {
     return survey.shards().stream()
         .filter(store.hashes()::containsKey)
-        .map(shard -> new Seen(survey.id(), shard, store.ledger(shard).seen().encode()))
+        .map(shard -> new Seen(survey.id(), shard, store.ledger(shard).seen()))
         .toList();
   }
 }

@@ -22,6 +22,7 @@ import dev.troupe.state.peer.Peers;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -240,6 +241,12 @@ public final class Feeds {
   }
 
   private static List<Row> within(List<Row> rows, Bytes scope) {
-    return rows.stream().filter(row -> Places.isWithin(row.place(), scope)).toList();
+    var within = new ArrayList<Row>(rows.size());
+    for (Row row : rows) {
+      if (Places.isWithin(row.place(), scope)) {
+        within.add(row);
+      }
+    }
+    return List.copyOf(within);
   }
 }

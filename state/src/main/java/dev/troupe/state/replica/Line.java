@@ -1,5 +1,6 @@
 package dev.troupe.state.replica;
 
+import dev.troupe.state.message.Urgency;
 import dev.troupe.state.store.Store;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +24,7 @@ public final class Line {
   private final int turnWeight;
   private final Deque<Job<?>> waiting = new ArrayDeque<>();
   private int weight;
+  private boolean hasChanges;
 
   Line(StoreQueue queue, int turnWeight) {
     this.queue = queue;
@@ -31,22 +33,28 @@ public final class Line {
 
   /** Queues work that merges facts. */
   public <T> void change(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    change(false, weight, work, done, failed);
+    change(Urgency.NOW, weight, work, done, failed);
   }
 
-  /** The same. If it is unhurried, it lingers unless other work starts a turn. */
+  /** The same, for work that may wait to share a sync. */
   <T> void change(
-      boolean unhurried, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    queue.add(this, new Job<>(true, weight, work, done, failed), unhurried);
+      Urgency urgency, int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
+    queue.add(this, new Job<>(true, weight, work, done, failed), urgency);
   }
 
   /** Queues work that leaves nothing uncommitted. */
   public <T> void run(int weight, Function<Store, T> work, Consumer<T> done, Runnable failed) {
-    queue.add(this, new Job<>(false, weight, work, done, failed), false);
+    // Behind a change it would force a sync, so it keeps the pace of those.
+    Urgency urgency = hasChanges ? Urgency.PACED : Urgency.NOW;
+    queue.add(this, new Job<>(false, weight, work, done, failed), urgency);
   }
 
   boolean isEmpty() {
     return waiting.isEmpty();
+  }
+
+  boolean hasChanges() {
+    return hasChanges;
   }
 
   /** Returns false if the line is full. */
@@ -56,6 +64,7 @@ public final class Line {
     }
     waiting.add(job);
     weight += job.weight;
+    hasChanges |= job.changes;
     return true;
   }
 
@@ -66,11 +75,13 @@ public final class Line {
       jobs.add(waiting.remove());
       weight -= jobs.getLast().weight;
     }
+    hasChanges &= !waiting.isEmpty();
   }
 
   void takeAll(List<Job<?>> jobs) {
     jobs.addAll(waiting);
     waiting.clear();
     weight = 0;
+    hasChanges = false;
   }
 }

@@ -38,6 +38,9 @@ public final class Replica {
   /** Past this many unacknowledged bytes to a node, its reads are declined and its feeds ended. */
   static final long MAX_BACKLOG = 8 << 20;
 
+  /** A page of keys takes a look at every key in memory, so a turn has room for only two. */
+  private static final int WEIGHT_OF_A_LISTING = 1024;
+
   private final Host<StateMessage> host;
   private final Peers peers;
   private final StoreQueue queue;
@@ -60,11 +63,15 @@ public final class Replica {
       host.send(from, Lane.LIVE, new NotStored(put.batch()));
       return;
     }
+    int weight = 0;
+    for (Put.Entry entry : put.entries()) {
+      weight += entry.delta().weight();
+    }
     queue
         .clients()
         .change(
-            put.unhurried(),
-            put.entries().stream().mapToInt(entry -> entry.delta().weight()).sum(),
+            put.urgency(),
+            weight,
             store -> merge(store, put),
             stored -> host.send(from, Lane.LIVE, stored),
             () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
@@ -169,7 +176,7 @@ public final class Replica {
     queue
         .clients()
         .run(
-            Query.weight(request.limit()),
+            WEIGHT_OF_A_LISTING,
             store ->
                 store.rows().keys(request.prefix(), request.after(), request.limit(), isWanted),
             keys -> host.send(from, Lane.LIVE, new Keys(request.id(), shards, keys)),

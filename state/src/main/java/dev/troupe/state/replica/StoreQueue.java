@@ -4,8 +4,9 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.disk.Storage;
 import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.memory.Cells;
+import dev.troupe.state.message.Urgency;
 import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.BatchTimer;
 import dev.troupe.state.replica.Line.Job;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Store;
@@ -56,7 +57,7 @@ public final class StoreQueue {
   private final Listener listener;
   private final Line clients = new Line(this, CLIENTS_PER_TURN);
   private final Line repair = new Line(this, REPAIR_PER_TURN);
-  private final Alarm lingering;
+  private final BatchTimer nextSync;
   private final Alarm hangCheck;
   private boolean isTurnDue;
   private List<Job<?>> running = List.of();
@@ -73,7 +74,7 @@ public final class StoreQueue {
     cells = new Cells(storage.memoryBytes());
     this.hasOtherCopies = hasOtherCopies;
     this.listener = listener;
-    lingering = new Alarm(host, Outbox.LINGER, this::hurry);
+    nextSync = new BatchTimer(host, this::hurry);
     hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
@@ -114,12 +115,10 @@ public final class StoreQueue {
     return repair;
   }
 
-  void add(Line line, Job<?> job, boolean unhurried) {
+  void add(Line line, Job<?> job, Urgency urgency) {
     if (failing || !line.offer(job)) {
       host.execute(job.failed());
-    } else if (unhurried) {
-      lingering.set();
-    } else {
+    } else if (nextSync.add(urgency)) {
       hurry();
     }
   }
@@ -147,6 +146,9 @@ public final class StoreQueue {
     if (!isTurnDue) {
       idle = store;
       return;
+    }
+    if (clients.hasChanges()) {
+      nextSync.onBatch();
     }
     var jobs = new ArrayList<Job<?>>();
     repair.takeTurn(jobs);

@@ -77,9 +77,9 @@ final class Fences {
 
   /** The dots of up to {@code limit} of a shard's fences. */
   Dots in(int shard, Ledger ledger, int limit) {
-    Dots live = ledger.liveAmong(stored.getOrDefault(shard, new Dots()), Integer.MAX_VALUE);
+    Dots live = ledger.liveAmong(stored.getOrDefault(shard, new Dots()));
     stored.compute(shard, (_, _) -> live.isEmpty() ? null : live);
-    return ledger.liveAmong(live, limit);
+    return live.first(limit);
   }
 
   /** Whether all that has arrived in a shard has been checked. */
@@ -122,7 +122,12 @@ final class Fences {
     Fence fence = sweep.fence;
     Slice slice =
         rows.stored(fence.shard(), fence.key(), fence.scope(), sweep.from, ROWS_PER_STEP, false);
-    List<Row> covered = slice.rows().stream().filter(fence::covers).toList();
+    var covered = new ArrayList<Row>(0);
+    for (Row row : slice.rows()) {
+      if (fence.covers(row)) {
+        covered.add(row);
+      }
+    }
     if (!covered.isEmpty()) {
       removals.add(removal(fence, covered));
     }

@@ -3,17 +3,19 @@ package dev.troupe.state.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.State;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The entries of the table.
  *
  * <pre>
- * l shard number           records         a page of the shard's {@link Log}
- * s shard                  dots            the dots seen, as of when the log was last shortened
+ * p number                 records         a page of the {@link Log}
+ * s shard                  dots            the dots seen, as of a shortening of the log
  * r key NUL place writer   counter value   a settled row; a recent one has the same form
  * d shard writer counter   the row's entry the dot of a settled row
  * k key                    types, counts   a key that has settled rows
@@ -24,8 +26,13 @@ import java.nio.ByteBuffer;
  */
 final class Layout {
   static final byte[] ALL_DOTS = {'d'};
-  static final byte[] ALL_PAGES = {'l'};
+  static final byte[] ALL_PAGES = {'p'};
   static final byte[] ALL_SEEN = {'s'};
+
+  /** Where an earlier version kept a log for each shard. */
+  static final byte[] ALL_OLD_PAGES = {'l'};
+
+  static final byte[] RESERVED_ROWS = rowsOfKeys(State.RESERVED_PREFIX);
 
   private static final int STAMPED = Integer.MIN_VALUE;
 
@@ -33,8 +40,12 @@ final class Layout {
 
   /** The entry of a row, given its position; or the start of those within a place. */
   static byte[] row(String key, Bytes position) {
+    return row(key, position, 0);
+  }
+
+  private static byte[] row(String key, Bytes position, int spareBytes) {
     byte[] text = key.getBytes(UTF_8);
-    byte[] entry = new byte[text.length + 2 + position.length()];
+    byte[] entry = new byte[text.length + 2 + position.length() + spareBytes];
     entry[0] = 'r';
     System.arraycopy(text, 0, entry, 1, text.length);
     position.copyTo(entry, text.length + 2);
@@ -42,8 +53,9 @@ final class Layout {
   }
 
   static byte[] entry(Row row) {
-    byte[] place = row(row.key(), row.place());
-    return ByteBuffer.allocate(place.length + Long.BYTES).put(place).putLong(row.writer()).array();
+    byte[] entry = row(row.key(), row.place(), Long.BYTES);
+    ByteBuffer.wrap(entry).putLong(entry.length - Long.BYTES, row.writer());
+    return entry;
   }
 
   /** The start of the rows of all keys with a prefix. */
@@ -71,6 +83,21 @@ final class Layout {
   static String typeOf(byte[] rowEntry) {
     int start = nul(rowEntry, 1) + 1;
     return new String(rowEntry, start, nul(rowEntry, start) - start, UTF_8);
+  }
+
+  /** Whether a row's entry has the type of a place. Its key ends where {@code start} does. */
+  static boolean hasType(byte[] rowEntry, byte[] start, Bytes place) {
+    for (int i = 0; rowEntry[start.length + i] == place.get(i); i++) {
+      if (place.get(i) == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The start of the rows of an entry's key. */
+  static byte[] startOfKey(byte[] rowEntry) {
+    return Arrays.copyOf(rowEntry, nul(rowEntry, 1) + 1);
   }
 
   static long writer(byte[] rowEntry) {
@@ -112,20 +139,15 @@ final class Layout {
     return ByteBuffer.allocate(3).put(ALL_SEEN).putChar((char) shard).array();
   }
 
-  /** The start of a shard's pages. */
-  static byte[] pages(int shard) {
-    return ByteBuffer.allocate(3).put(ALL_PAGES).putChar((char) shard).array();
-  }
-
-  static byte[] page(int shard, long number) {
-    return ByteBuffer.allocate(11).put(pages(shard)).putLong(number).array();
+  static byte[] page(long number) {
+    return ByteBuffer.allocate(9).put(ALL_PAGES).putLong(number).array();
   }
 
   static long pageNumber(byte[] pageEntry) {
-    return ByteBuffer.wrap(pageEntry).getLong(3);
+    return ByteBuffer.wrap(pageEntry).getLong(1);
   }
 
-  /** Of a {@link #dot}, {@link #seen} or {@link #page} entry. */
+  /** Of a {@link #dot} or {@link #seen} entry. */
   static int shard(byte[] entry) {
     return ByteBuffer.wrap(entry).getChar(1);
   }

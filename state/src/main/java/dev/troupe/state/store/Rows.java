@@ -13,7 +13,6 @@ import dev.troupe.state.memory.RowTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -30,9 +29,9 @@ public final class Rows {
   private static final int MAX_TRACES = 8192;
 
   private final Table table;
-  private final Map<Integer, Shard> shards;
+  private final Shards shards;
 
-  Rows(Table table, Map<Integer, Shard> shards) {
+  Rows(Table table, Shards shards) {
     this.table = table;
     this.shards = shards;
   }
@@ -43,6 +42,7 @@ public final class Rows {
     final int limit;
     final boolean withValues;
     long room;
+    boolean hasShares;
     Bytes next = Bytes.EMPTY;
 
     Gatherer(int limit, boolean withValues) {
@@ -60,7 +60,9 @@ public final class Rows {
         next = isNewPlace ? row.place() : row.position();
         return false;
       }
-      rows.add(withValues || Share.isRowOfAny(row) ? row : row.withoutValue());
+      boolean isShare = Share.isRowOfAny(row);
+      hasShares |= isShare;
+      rows.add(withValues || isShare ? row : row.withoutValue());
       room -= rows.getLast().bytes();
       return true;
     }
@@ -79,15 +81,13 @@ public final class Rows {
    */
   public Slice within(
       int shard, String key, Bytes scope, Bytes from, int limit, boolean forReader) {
-    Shard held = shards.get(shard);
+    Shard held = shards.find(shard);
     if (held == null) {
       return Slice.EMPTY;
     }
     var found = new Gatherer(limit, forReader);
     gather(held, key, scope, from, found);
-    if (forReader
-        && found.rows.stream().anyMatch(Share::isRowOfAny)
-        && !first(held, Baseline.keyFor(key), scope, 1).isEmpty()) {
+    if (forReader && found.hasShares && !first(held, Baseline.keyFor(key), scope, 1).isEmpty()) {
       found.rows.replaceAll(row -> Share.isRowOfAny(row) ? lessBaseline(held, row) : row);
     }
     boolean mayClash = found.rows.isEmpty() && scope.length() > 0;
@@ -96,7 +96,7 @@ public final class Rows {
 
   /** Like {@link #within}, but with the rows as they are stored, and no check of the key's type. */
   Slice stored(int shard, String key, Bytes scope, Bytes from, int limit, boolean withValues) {
-    Shard held = shards.get(shard);
+    Shard held = shards.find(shard);
     var found = new Gatherer(limit, withValues);
     if (held != null) {
       gather(held, key, scope, from, found);
@@ -115,7 +115,7 @@ public final class Rows {
 
   /** All baselines of a counter's share. */
   public List<Row> baselines(int shard, Share share) {
-    Shard held = shards.get(shard);
+    Shard held = shards.find(shard);
     return held == null ? List.of() : baselines(held, share, Integer.MAX_VALUE);
   }
 
@@ -136,7 +136,7 @@ public final class Rows {
 
   /** The traces of all removals that may have touched a scope, unless they are too many to send. */
   public Optional<List<Row>> tracesAround(int shard, String key, Bytes scope) {
-    Shard held = shards.get(shard);
+    Shard held = shards.find(shard);
     var found = new Gatherer(MAX_TRACES, true);
     if (held != null) {
       String traceKey = Trace.keyFor(key);
@@ -162,11 +162,21 @@ public final class Rows {
     return !found.rows.isEmpty();
   }
 
-  /** Visits the entries and values of the rows of all keys with a prefix, in no special order. */
+  /**
+   * Visits the entries and values of the rows of all keys with a prefix, in no special order.
+   * Reserved keys count only if the prefix is reserved too.
+   */
   void scanKeys(String prefix, BiPredicate<byte[], byte[]> visitor) {
     byte[] from = Layout.rowsOfKeys(prefix);
     table.scan(from, Places.after(from), visitor);
-    shards.values().forEach(shard -> shard.recent.scan(from, Places.after(from), visitor));
+    for (Shard shard : shards.all()) {
+      Predicate<byte[]> ofKey =
+          entry -> {
+            byte[] start = Layout.startOfKey(entry);
+            return shard.recent.scan(start, Places.after(start), visitor);
+          };
+      shard.recent.scanKeys(prefix.startsWith(RESERVED_PREFIX), from, Places.after(from), ofKey);
+    }
   }
 
   private void gather(Shard held, String key, Bytes scope, Bytes from, Gatherer found) {
@@ -222,11 +232,11 @@ public final class Rows {
         });
     byte[] from = later(Layout.rowsOfKeys(prefix), Layout.rowsAfter(after));
     byte[] to = Places.after(Layout.rowsOfKeys(prefix));
-    shards.values().forEach(shard -> addKeys(shard.recent, from, to, wanted, keys, limit));
+    shards.all().forEach(shard -> addKeys(shard.recent, from, to, wanted, keys, limit));
     return keys.stream().map(Layout::decodeKey).toList();
   }
 
-  /** Keeps the first {@code limit} of all keys so far. */
+  /** Keeps the first {@code limit} of all keys so far. Those in memory have no order to go by. */
   private static void addKeys(
       RowTree recent,
       byte[] from,
@@ -234,22 +244,19 @@ public final class Rows {
       Predicate<String> wanted,
       NavigableSet<byte[]> keys,
       int limit) {
-    for (byte[] row = recent.first(from, to); row != null; ) {
-      String key = Layout.keyOf(row);
-      if (key.startsWith(RESERVED_PREFIX)) {
-        row = recent.first(Places.after(Layout.rowsOfKeys(RESERVED_PREFIX)), to);
-        continue;
-      }
-      byte[] entry = Layout.key(key);
-      if (!wanted.test(key)) {
-        return;
-      }
-      keys.add(entry);
-      if (keys.size() > limit && Arrays.equals(keys.removeLast(), entry)) {
-        return;
-      }
-      row = recent.first(Layout.rowsAfter(key), to);
-    }
+    byte[] end = keys.size() < limit ? to : Layout.rowsOfKeys(Layout.decodeKey(keys.last()));
+    recent.scanKeys(
+        false,
+        from,
+        end,
+        row -> {
+          String key = Layout.keyOf(row);
+          boolean isWanted = wanted.test(key);
+          if (isWanted && keys.add(Layout.key(key)) && keys.size() > limit) {
+            keys.removeLast();
+          }
+          return isWanted;
+        });
   }
 
   private static byte[] later(byte[] one, byte[] other) {

@@ -1,15 +1,12 @@
 package dev.troupe.state.store;
 
 import dev.troupe.process.Bytes;
-import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.memory.Cells;
 import dev.troupe.state.memory.RowTree;
 import java.util.Arrays;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,40 +25,47 @@ final class Shard {
   final Settled settled;
   private Ledger ledger;
   private int seenBytes;
-  private long recentBytesAtCommit;
-  private long logBytesAtCommit;
+
+  /** The table's note of the dots seen covers the removals in all pages before this one. */
+  private long seenCoversUpTo;
+
+  /** The shard's records in all pages before this one are void. */
+  private long forgottenUpTo;
 
   /** A shard with these settled rows, and nothing else so far. */
-  Shard(int number, Dots settledDots, Table table, Batch batch, Cells cells, Watched watched) {
+  Shard(int number, Dots settledDots, RowTree recent, Log log, Batch batch, Watched watched) {
     this.number = number;
+    this.recent = recent;
+    this.log = log;
     this.batch = batch;
     this.watched = watched;
-    log = new Log(number, table, batch);
-    recent = new RowTree(cells);
     settled = new Settled(number, batch, settledDots.size());
     ledger = Ledger.of(settledDots);
+  }
+
+  int number() {
+    return number;
   }
 
   Ledger ledger() {
     return ledger;
   }
 
-  /** Recovers from one page of the log. */
-  void replay(long pageNumber, byte[] page) {
-    log.replay(
-        pageNumber,
-        page,
-        this::replayRow,
-        dots -> {
-          for (var live = ledger.remove(Dots.decode(dots)).cursor(); live.advance(); ) {
-            recent.remove(live.writer(), live.counter());
-          }
-        });
-    logBytesAtCommit = log.bytes();
+  void replayRemoval(Bytes dots) {
+    Dots news = ledger.notRemovedAmong(Dots.decode(dots));
+    for (var live = ledger.remove(news).cursor(); live.advance(); ) {
+      recent.remove(live.writer(), live.counter());
+    }
+  }
+
+  void replayForgetting(long page, Dots settledDots) {
+    forgottenUpTo = page;
+    recent.clear();
+    ledger = Ledger.of(settledDots);
   }
 
   /** A row that was displaced is in the log again, unless it was settled on that occasion. */
-  private void replayRow(byte[] entry, byte[] value) {
+  void replayRow(byte[] entry, byte[] value) {
     long writer = Layout.writer(entry);
     int counter = Layout.counter(value);
     if (ledger.see(writer, counter) || recent.remove(writer, counter) != null) {
@@ -75,9 +79,7 @@ final class Shard {
 
   /** Recovers the older removals, after the log: what was seen and has no row is removed. */
   void replaySeen(byte[] seen) {
-    Dots removed = Dots.decode(Bytes.copyOf(seen));
-    removed.removeAll(ledger.live());
-    ledger.remove(removed);
+    ledger.remove(ledger.unseenAmong(Dots.decode(Bytes.copyOf(seen))));
     seenBytes = seen.length;
   }
 
@@ -89,12 +91,17 @@ final class Shard {
 
   /** What a key holds instead of the type that a place belongs to; or else the empty string. */
   String typeInsteadOf(String key, Bytes place) {
-    String type = Places.type(place);
-    byte[] any = firstRecent(key, Bytes.EMPTY);
-    String held = any == null ? "" : Layout.typeOf(any);
-    if (held.equals(type) || (any != null && firstRecent(key, Places.root(type)) != null)) {
+    byte[] start = Layout.row(key, Bytes.EMPTY);
+    byte[] any = recent.any(start);
+    if (any == null ? settled.isEmpty() : Layout.hasType(any, start, place)) {
       return "";
     }
+    String type = Places.type(place);
+    if (firstRecent(key, Places.root(type)) != null) {
+      return "";
+    }
+    byte[] first = firstRecent(key, Bytes.EMPTY);
+    String held = first == null ? "" : Layout.typeOf(first);
     Contents contents = settled.contents(key);
     return contents.has(type) ? "" : contents.anyType().orElse(held);
   }
@@ -142,7 +149,7 @@ final class Shard {
     watched.onAdded(number, row);
     if (recent.hasRoom(entry, value)) {
       recent.add(entry, value);
-      log.addRow(entry, value);
+      log.addRow(number, entry, value);
     } else {
       settled.add(entry, value);
     }
@@ -150,12 +157,12 @@ final class Shard {
 
   /** Takes in the removal of some encoded dots. */
   void remove(Bytes dots) {
-    long before = ledger.hash();
-    for (var live = ledger.remove(Dots.decode(dots)).cursor(); live.advance(); ) {
-      delete(live.writer(), live.counter());
-    }
-    if (ledger.hash() != before) {
-      log.addRemoval(dots);
+    Dots news = ledger.notRemovedAmong(Dots.decode(dots));
+    if (!news.isEmpty()) {
+      log.addRemoval(number, news.encode());
+      for (var live = ledger.remove(news).cursor(); live.advance(); ) {
+        delete(live.writer(), live.counter());
+      }
     }
   }
 
@@ -164,55 +171,48 @@ final class Shard {
     watched.onRemoved(entry != null ? entry : settled.remove(writer, counter), counter);
   }
 
+  /** Whether a row's record in a page of the log is the one that keeps a recent row durable. */
+  boolean isCurrent(long page, byte[] entry, byte[] value) {
+    return page >= forgottenUpTo
+        && Arrays.equals(
+            entry, recent.read(Layout.writer(entry), Layout.counter(value), (at, _) -> at));
+  }
+
+  /** Moves a recent row to the table. */
+  void settle(byte[] entry, byte[] value) {
+    recent.remove(Layout.writer(entry), Layout.counter(value));
+    settled.add(entry, value);
+  }
+
   /**
-   * Puts the changes into the batch. A log that is half waste is shortened at its old end, faster
-   * than it grows, and the rows there that are still live are written again.
+   * Has the note of the dots seen cover the removals in a page, so that the page can go. Returns by
+   * how many bytes the note has grown.
    */
-  void prepareCommit(int leastWaste) {
-    if (log.bytes() > 2 * (recent.bytes() + seenBytes) + leastWaste) {
-      long grown = Math.max(0, log.bytes() - logBytesAtCommit);
-      long freed = Math.max(0, recentBytesAtCommit - recent.bytes());
-      shortenLog(3 * (grown + freed + seenBytes) + leastWaste, log::addRow);
+  int saveSeenUnlessNewerThan(long page) {
+    if (seenCoversUpTo > page) {
+      return 0;
     }
-    log.writePage();
-    recentBytesAtCommit = recent.bytes();
-    logBytesAtCommit = log.bytes();
+    seenCoversUpTo = log.openPage();
+    return saveSeen(ledger.seen());
   }
 
-  /** Frees memory by settling the oldest recent rows, from about so much of the log. */
-  void settle(int logBytes, boolean spareEphemeral) {
-    shortenLog(
-        logBytes,
-        (entry, value) -> {
-          if (spareEphemeral && Row.isEphemeral(Layout.writer(entry))) {
-            log.addRow(entry, value);
-          } else {
-            recent.remove(Layout.writer(entry), Layout.counter(value));
-            settled.add(entry, value);
-          }
-        });
-    log.writePage();
+  private int saveSeen(Bytes seen) {
+    if (seen.length() > 0) {
+      batch.put(Layout.seen(number), seen.toArray());
+    } else if (seenBytes > 0) {
+      batch.delete(Layout.seen(number));
+    }
+    int growth = seen.length() - seenBytes;
+    seenBytes = seen.length();
+    return growth;
   }
 
-  private void shortenLog(long bytes, BiConsumer<byte[], byte[]> keep) {
-    log.dropOldest(
-        bytes,
-        (entry, value) -> {
-          byte[] now = recent.read(Layout.writer(entry), Layout.counter(value), (at, _) -> at);
-          if (Arrays.equals(entry, now)) {
-            keep.accept(entry, value);
-          }
-        });
-    byte[] seen = ledger.seen().encode().toArray();
-    batch.put(Layout.seen(number), seen);
-    seenBytes = seen.length;
-  }
-
-  /** Unlearns the removals, the recent rows, and up to {@code limit} settled ones. */
-  void forget(int limit) {
-    batch.delete(Layout.seen(number));
-    seenBytes = 0;
-    log.dropAll();
+  /**
+   * Unlearns the removals, the recent rows, and up to {@code limit} settled ones. Returns by how
+   * many bytes the note of the dots seen has grown.
+   */
+  int forget(int limit) {
+    forgottenUpTo = log.addForgotten(number);
     var kept = new Dots();
     int room = limit;
     for (var live = ledger.live().cursor(); !settled.isEmpty() && live.advance(); ) {
@@ -227,5 +227,6 @@ final class Shard {
     }
     recent.clear();
     ledger = Ledger.of(kept);
+    return saveSeen(Bytes.EMPTY);
   }
 }

@@ -7,20 +7,14 @@ import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Outline;
-import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -33,46 +27,26 @@ public final class Store {
   /** So many recent rows are deleted in the time that one settled row takes. */
   private static final int RECENT_PER_SETTLED = 4;
 
-  /** The least that is taken from a log at a time is this share of the memory, up to a limit. */
-  private static final int STEPS_PER_BUDGET = 64;
-
-  private static final int MAX_STEP_BYTES = 32 << 10;
-
-  private final Table table;
   private final Cells cells;
-  private final int stepBytes;
   private final Batch batch;
+  private final Shards shards;
   private final Rows rows;
   private final Fences fences;
   private final Watched watched = new Watched();
-  private final Map<Integer, Shard> shards = new HashMap<>();
-  private final SequencedSet<Shard> changed = new LinkedHashSet<>();
 
   /**
    * Rebuilds the ledgers and the recent rows, which takes one pass over the settled dots and one
-   * over the logs.
+   * over the log.
    *
    * @param cells where recent rows go; whatever they held is dropped
    * @param random a number that no store has been opened with before
    */
   public Store(Table table, Cells cells, long random) {
-    this.table = table;
     this.cells = cells;
-    stepBytes = Math.clamp(cells.budget() / STEPS_PER_BUDGET, 1, MAX_STEP_BYTES);
     batch = new Batch(table);
+    shards = new Shards(table, batch, cells, watched, new SplittableRandom(random).nextLong());
     rows = new Rows(table, shards);
     fences = new Fences(rows, new Mint(random, false));
-    cells.clear();
-    var settled = new TreeMap<Integer, Dots>();
-    scan(
-        Layout.ALL_DOTS,
-        (dot, _) ->
-            Layout.addDot(settled.computeIfAbsent(Layout.shard(dot), _ -> new Dots()), dot));
-    settled.forEach((number, dots) -> shards.put(number, newShard(number, dots)));
-    scan(
-        Layout.ALL_PAGES,
-        (entry, page) -> shard(Layout.shard(entry)).replay(Layout.pageNumber(entry), page));
-    scan(Layout.ALL_SEEN, (entry, seen) -> shard(Layout.shard(entry)).replaySeen(seen));
     fences.recover();
   }
 
@@ -89,14 +63,14 @@ public final class Store {
   /** The hash of each shard of which anything is held, in order. */
   public Map<Integer, Long> hashes() {
     var hashes = new TreeMap<Integer, Long>();
-    shards.forEach((number, shard) -> hashes.put(number, shard.ledger().hash()));
+    shards.all().forEach(shard -> hashes.put(shard.number(), shard.ledger().hash()));
     hashes.values().removeIf(hash -> hash == 0);
     return hashes;
   }
 
   /** How many rows there are. */
   public long rowCount() {
-    return shards.values().stream().mapToLong(shard -> shard.ledger().liveCount()).sum();
+    return shards.all().stream().mapToLong(shard -> shard.ledger().liveCount()).sum();
   }
 
   /** What the key of a delta's first row holds instead of that row's type, if anything. */
@@ -114,7 +88,6 @@ public final class Store {
   /** The same, and notes in {@code displaced} the earlier rows that its rows have displaced. */
   public int merge(Delta delta, Dots displaced) {
     Shard shard = shard(delta.shard());
-    changed.add(shard);
     if (delta.removed().length() > 0) {
       shard.remove(delta.removed());
     }
@@ -139,7 +112,7 @@ public final class Store {
     if (shard.ledger().liveCount() < rows) {
       return supply;
     }
-    Dots doomed = shard.ledger().liveAmong(Dots.decode(facts.removed()), rows);
+    Dots doomed = shard.ledger().liveAmong(Dots.decode(facts.removed())).first(rows);
     return doomed.size() < rows
         ? supply
         : new Supply(new Delta(facts.shard(), facts.rows(), doomed.encode()), false, supply.hash());
@@ -162,7 +135,7 @@ public final class Store {
 
   /** The dots of up to {@code limit} of a shard's fences. */
   public Dots fences(int shard, int limit) {
-    return shards.containsKey(shard) ? fences.in(shard, ledger(shard), limit) : new Dots();
+    return shards.find(shard) != null ? fences.in(shard, ledger(shard), limit) : new Dots();
   }
 
   /** Whether no fence of a shard has anything left to remove here. */
@@ -171,23 +144,17 @@ public final class Store {
   }
 
   private void sync() {
-    while (!changed.isEmpty()) {
-      changed.removeFirst().prepareCommit(stepBytes);
-    }
+    shards.prepareCommit();
     batch.commit();
   }
 
   /**
    * If memory is crowded, moves a few of the oldest rows out of it, up to the next commit. Returns
-   * whether it still is. Presence stays while it fits well, since each such row will be removed.
+   * whether it still is.
    */
   public boolean settle() {
     if (cells.isCrowded()) {
-      long presence = shards.values().stream().mapToLong(each -> each.recent.footprint(true)).sum();
-      boolean fits = presence < cells.budget() / 3 * 2;
-      Collections.max(
-              shards.values(), Comparator.comparingLong(each -> each.recent.footprint(!fits)))
-          .settle(stepBytes, fits);
+      shards.settleOldest();
     }
     return cells.isCrowded();
   }
@@ -245,25 +212,11 @@ public final class Store {
    * Unlike a removal this is no fact: what is left is as if the rest had never arrived.
    */
   public void forget(int shard, int limit) {
-    shard(shard).forget(limit);
+    shards.forget(shard, limit);
     batch.commit();
   }
 
   private Shard shard(int number) {
-    return shards.computeIfAbsent(number, _ -> newShard(number, new Dots()));
-  }
-
-  private Shard newShard(int number, Dots settled) {
-    return new Shard(number, settled, table, batch, cells, watched);
-  }
-
-  private void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
-    table.scan(
-        prefix,
-        Places.after(prefix),
-        (entry, value) -> {
-          visitor.accept(entry, value);
-          return true;
-        });
+    return shards.get(number);
   }
 }

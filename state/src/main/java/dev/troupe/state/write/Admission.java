@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Lets mutations start: in program order, and only so many at a time that the replicas' queues stay
  * short. A burst waits here, where it can still be refused, and not on other nodes.
  *
+ * <p>Presence has a line of its own, so that a crowd of processes that come back after a fault does
+ * not hold up other writes.
+ *
  * <p>Invariant: each mutation has its outcome within {@link State#WRITE_DEADLINE} of being made,
  * wherever it spends that time. A delta that is under way by then keeps its turn and its place in
  * the window until its delivery ends, so the deadline weakens neither the order nor the bound.
@@ -39,8 +42,8 @@ public final class Admission {
   /** Those whose deadline has yet to come, the oldest first. */
   private final SequencedSet<Attempt> open = new LinkedHashSet<>();
 
-  private final Deque<Attempt> due = new ArrayDeque<>();
-  private int runningWeight;
+  private final Line presence = new Line();
+  private final Line others = new Line();
   private boolean starting;
 
   /** Callers bound the number of mutations. */
@@ -48,6 +51,20 @@ public final class Admission {
     this.host = host;
     this.mutator = mutator;
     check = new Alarm(host, BETWEEN_CHECKS, this::endOverdue);
+  }
+
+  /** Mutations that wait for room in a window, and how full that is. */
+  private static final class Line {
+    final Deque<Attempt> due = new ArrayDeque<>();
+    int runningWeight;
+
+    boolean mayStartOne() {
+      return runningWeight < WINDOW && !due.isEmpty();
+    }
+  }
+
+  private Line lineOf(Attempt attempt) {
+    return attempt.mutation.isPresence() ? presence : others;
   }
 
   private final class Progress implements Attempt.Listener {
@@ -60,7 +77,7 @@ public final class Admission {
     @Override
     public void onFinished(Attempt attempt) {
       open.remove(attempt);
-      runningWeight -= attempt.mutation.weight();
+      lineOf(attempt).runningWeight -= attempt.mutation.weight();
       if (attempt.turn != null) {
         order.leave(attempt.turn);
       }
@@ -106,7 +123,7 @@ public final class Admission {
     if (author == null || author.token() != 0 || attempt.isTold() || !author.holdsName()) {
       attempt.stage = Stage.DUE;
       attempt.dueAt = host.nanoTime();
-      due.add(attempt);
+      lineOf(attempt).due.add(attempt);
       return;
     }
     attempt.stage = Stage.AWAITING_TOKEN;
@@ -124,8 +141,8 @@ public final class Admission {
       return;
     }
     starting = true;
-    while (runningWeight < WINDOW && !due.isEmpty()) {
-      start(due.remove());
+    while (others.mayStartOne() || presence.mayStartOne()) {
+      start((others.mayStartOne() ? others : presence).due.remove());
     }
     starting = false;
   }
@@ -135,7 +152,7 @@ public final class Admission {
       giveUp(attempt);
     }
     attempt.stage = Stage.RUNNING;
-    runningWeight += attempt.mutation.weight();
+    lineOf(attempt).runningWeight += attempt.mutation.weight();
     if (attempt.mayWrite()) {
       mutator.apply(attempt.mutation, attempt);
     }

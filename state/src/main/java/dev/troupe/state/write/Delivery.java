@@ -6,6 +6,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.message.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -27,7 +28,7 @@ final class Delivery {
     final Member node;
     Status status = Status.AWAITED;
     long sentAt;
-    boolean unhurried;
+    Urgency urgency = Urgency.NOW;
 
     /** The encoded dots that the delta's rows displaced on that node. */
     Bytes displaced = Bytes.EMPTY;
@@ -51,12 +52,13 @@ final class Delivery {
   final List<Copy> copies = new ArrayList<>(Group.HOMES);
   boolean checked;
   boolean ended;
+  boolean isPaced;
 
   /** How many deliveries this node began before it. */
   long number;
 
-  /** Whether the copies that are sent now may linger. */
-  boolean unhurried;
+  /** Of the copies that are sent now. */
+  Urgency urgency = Urgency.NOW;
 
   /** Why it is refused, if every node declines it. */
   String clash = "";

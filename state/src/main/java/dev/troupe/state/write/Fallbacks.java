@@ -2,9 +2,7 @@ package dev.troupe.state.write;
 
 import dev.troupe.cluster.view.Member;
 import dev.troupe.state.peer.Peers;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +15,29 @@ final class Fallbacks {
    * leaving, then one in a zone without a copy, then this node, then the group's other seats.
    */
   static Optional<Member> next(Peers peers, Delivery delivery) {
-    int shard = delivery.delta.shard();
-    var members = new ArrayList<>(peers.membersInReach());
-    Collections.rotate(members, shard);
-    return members.stream()
-        .filter(member -> isUnused(delivery.copyAt(member.name())))
-        .min(
-            Comparator.comparing((Member member) -> peers.isLate(member.id()))
-                .thenComparing(member -> peers.view().leaving().contains(member.name()))
-                .thenComparing(member -> hasCopyIn(delivery, member.zone()))
-                .thenComparing(member -> !member.id().equals(peers.self()))
-                .thenComparing(
-                    member -> !peers.view().group(shard).seats().contains(member.name())));
+    List<Member> members = peers.membersInReach();
+    Member best = null;
+    int bestRank = Integer.MAX_VALUE;
+    for (int i = 0; i < members.size(); i++) {
+      // Among equals, each shard starts at another member.
+      Member member = members.get(Math.floorMod(i - delivery.delta.shard(), members.size()));
+      int rank =
+          isUnused(delivery.copyAt(member.name())) ? rank(peers, delivery, member) : bestRank;
+      if (rank < bestRank) {
+        best = member;
+        bestRank = rank;
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  /** The lower, the better. Each drawback outweighs all that follow it. */
+  private static int rank(Peers peers, Delivery delivery, Member member) {
+    return (peers.isLate(member.id()) ? 16 : 0)
+        + (peers.view().leaving().contains(member.name()) ? 8 : 0)
+        + (hasCopyIn(delivery, member.zone()) ? 4 : 0)
+        + (member.id().equals(peers.self()) ? 0 : 2)
+        + (peers.view().group(delivery.delta.shard()).seats().contains(member.name()) ? 0 : 1);
   }
 
   private static boolean isUnused(Delivery.@Nullable Copy copy) {
@@ -36,6 +45,11 @@ final class Fallbacks {
   }
 
   private static boolean hasCopyIn(Delivery delivery, String zone) {
-    return delivery.copies.stream().anyMatch(c -> c.isHopeful() && c.node.zone().equals(zone));
+    for (Delivery.Copy copy : delivery.copies) {
+      if (copy.isHopeful() && copy.node.zone().equals(zone)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -18,6 +18,15 @@ public sealed interface Mutation {
     return Delta.weight(1, bytes());
   }
 
+  /** Whether it writes the entry of a process. */
+  default boolean isPresence() {
+    return switch (this) {
+      case Track _, Untrack _ -> true;
+      case Resend resend -> resend.delta().addsPresence();
+      case Add _, Replace _, Remove _, Increment _ -> false;
+    };
+  }
+
   /** About how large its delta will be. */
   default int bytes() {
     return key().length();
@@ -27,10 +36,11 @@ public sealed interface Mutation {
   record Add(String key, List<Bytes> places) implements Mutation {
     @Override
     public int bytes() {
-      return (int)
-          Math.min(
-              Integer.MAX_VALUE,
-              places.stream().mapToLong(place -> key.length() + place.length()).sum());
+      long bytes = 0;
+      for (Bytes place : places) {
+        bytes += key.length() + place.length();
+      }
+      return (int) Math.min(Integer.MAX_VALUE, bytes);
     }
 
     @Override

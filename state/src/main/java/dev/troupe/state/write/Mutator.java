@@ -21,6 +21,7 @@ import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -114,11 +115,11 @@ public final class Mutator {
 
   private Delta add(int shard, Add add, Attempt attempt) {
     Optional<Stamp> stamp = attempt.stamp();
-    List<Row> rows =
-        add.places().stream()
-            .map(place -> mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY))
-            .map(row -> stamp.map(row::stamped).orElse(row))
-            .toList();
+    var rows = new ArrayList<Row>(add.places().size());
+    for (Bytes place : add.places()) {
+      Row row = mint.row(add.key(), place, mint.next(shard), Bytes.EMPTY);
+      rows.add(stamp.isPresent() ? row.stamped(stamp.get()) : row);
+    }
     return new Delta(shard, rows, Bytes.EMPTY);
   }
 
@@ -195,10 +196,11 @@ public final class Mutator {
   /** Only the last part has a fence, which then has few rows left to look at. */
   private void removeObserved(int shard, Remove remove, Answer seen, Attempt attempt) {
     Slice slice = seen.slice();
+    Optional<Stamp> by = slice.hasMore() ? Optional.empty() : attempt.stamp();
     List<Row> fence =
-        attempt.stamp().filter(_ -> !slice.hasMore()).stream()
-            .map(by -> fence(shard, remove.key(), remove.scope(), by, mint.peek(shard)))
-            .toList();
+        by.isEmpty()
+            ? List.of()
+            : List.of(fence(shard, remove.key(), remove.scope(), by.get(), mint.peek(shard)));
     Delta completing = traces.completing(shard, fence, seen.traces());
     Delta delta = traces.removingObserved(completing, remove.key(), remove.scope(), slice.rows());
     var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), slice.next());
@@ -337,7 +339,7 @@ public final class Mutator {
             deliver(more, false, attempt, done);
           }
         };
-    if (!delta.rows().isEmpty() && Row.isEphemeral(delta.rows().getFirst().writer())) {
+    if (delta.addsPresence()) {
       writer.writeUnhurried(delta, checked, ended);
     } else {
       writer.write(delta, checked, attempt.deadline(), ended);

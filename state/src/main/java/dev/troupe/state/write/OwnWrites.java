@@ -15,8 +15,6 @@ import java.util.Map;
  * in memory, so that a removal can check its witnesses against them whatever became of any disk.
  */
 final class OwnWrites {
-  private static final int ROWS_BETWEEN_COMPACTIONS = 64;
-
   private final Mint mint;
   private final Map<Integer, Dots> byShard = new HashMap<>();
 
@@ -31,9 +29,6 @@ final class OwnWrites {
       }
       Dots dots = byShard.computeIfAbsent(delta.shard(), _ -> new Dots());
       dots.add(row.writer(), row.counter());
-      if (row.counter() % ROWS_BETWEEN_COMPACTIONS == 0) {
-        dots.compact();
-      }
     }
   }
 

@@ -13,12 +13,14 @@ import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.NotStored;
 import dev.troupe.state.message.StateMessage.Put;
 import dev.troupe.state.message.StateMessage.Stored;
-import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.message.Urgency;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.TimeoutCheck;
 import dev.troupe.state.write.Delivery.Copy;
 import dev.troupe.state.write.Delivery.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,7 +39,6 @@ import java.util.function.BiConsumer;
  * some do, it is sent to them again unchecked, since repair would bring it there anyway.
  */
 public final class Writer {
-  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(20);
   private static final Duration TIMEOUT = State.WRITE_DEADLINE;
 
   /** How long a node that is silent like all the others, or busy but answering, is waited for. */
@@ -46,7 +47,13 @@ public final class Writer {
   /** A slow home with more than this on its way is left to repair. */
   private static final int MAX_BACKLOG = 1 << 20;
 
-  private static final int MANY = 128;
+  /**
+   * With so many of its kind in flight, a write waits for nothing: their callers may be waiting
+   * too.
+   */
+  private static final int MANY_PACED = 32;
+
+  private static final int MANY_LINGERING = 128;
 
   private static final class Link {
     final Map<Long, List<Copy>> batches = new LinkedHashMap<>();
@@ -91,11 +98,12 @@ public final class Writer {
   private final Peers peers;
   private final int copies;
   private final Outbox<Copy> outbox;
-  private final Alarm check;
+  private final TimeoutCheck check;
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
   private final Map<NodeId, Link> links = new HashMap<>();
   private long lastBatch;
   private long begun;
+  private int paced;
 
   /** A delta is acknowledged when it is on {@code copies} disks. */
   public Writer(Host<StateMessage> host, Peers peers, int copies) {
@@ -103,7 +111,7 @@ public final class Writer {
     this.peers = peers;
     this.copies = copies;
     outbox = new Outbox<>(host, this::sendBatch);
-    check = new Alarm(host, BETWEEN_CHECKS, this::check);
+    check = new TimeoutCheck(host, this::check);
   }
 
   /**
@@ -115,19 +123,13 @@ public final class Writer {
   void write(Delta delta, boolean checked, long deadline, BiConsumer<WriteOutcome, Dots> done) {
     long now = host.nanoTime();
     long left = Math.max(deadline - now, 2 * LONG_PATIENCE.toNanos());
-    start(new Delivery(delta, checked, now + left, done));
+    start(new Delivery(delta, checked, now + left, done), Urgency.PACED);
   }
 
-  /**
-   * The same for a delta that may linger, to share packets and syncs with others. It does so only
-   * in a trickle of writes: one that is alone would wait for nothing, and many make their own
-   * batches.
-   */
+  /** The same for a delta that may {@linkplain Urgency#LINGERING linger}. */
   void writeUnhurried(Delta delta, boolean checked, BiConsumer<WriteOutcome, Dots> done) {
-    var delivery = new Delivery(delta, checked, host.nanoTime() + TIMEOUT.toNanos(), done);
-    delivery.unhurried = !deliveries.isEmpty() && deliveries.size() < MANY;
-    start(delivery);
-    delivery.unhurried = false;
+    start(
+        new Delivery(delta, checked, host.nanoTime() + TIMEOUT.toNanos(), done), Urgency.LINGERING);
   }
 
   /** How many deliveries have begun. */
@@ -142,11 +144,20 @@ public final class Writer {
     return links.values().stream().mapToLong(Link::oldestUnanswered).reduce(firstOpen, Math::min);
   }
 
-  private void start(Delivery delivery) {
+  /**
+   * It waits for company only in a steady flow of writes: one that is alone would wait for nothing,
+   * and many make their own batches. Copies that are sent later are late already.
+   */
+  private void start(Delivery delivery, Urgency urgency) {
+    delivery.isPaced = urgency == Urgency.PACED;
+    boolean isOneOfMany =
+        delivery.isPaced ? ++paced > MANY_PACED : deliveries.size() >= MANY_LINGERING;
+    delivery.urgency = deliveries.isEmpty() || isOneOfMany ? Urgency.NOW : urgency;
     delivery.number = begun++;
     deliveries.add(delivery);
     spread(delivery);
-    check.set();
+    delivery.urgency = Urgency.NOW;
+    check.set(deliveries.size());
   }
 
   /** A node has synced a batch. */
@@ -154,14 +165,18 @@ public final class Writer {
     peers.setLate(from, false);
     List<Copy> batch = answered(from, stored.batch());
     if (!batch.isEmpty()) {
-      batch.forEach(copy -> copy.status = Status.STORED);
+      for (Copy copy : batch) {
+        copy.status = Status.STORED;
+      }
       for (Stored.Clash clash : stored.clashes()) {
         Copy copy = batch.get(clash.index());
         copy.status = Status.CLASHED;
         copy.delivery.clash = clash.type();
       }
       stored.displacements().forEach(some -> batch.get(some.index()).displaced = some.dots());
-      batch.forEach(copy -> advance(copy.delivery));
+      for (Copy copy : batch) {
+        advance(copy.delivery);
+      }
     }
   }
 
@@ -267,12 +282,8 @@ public final class Writer {
   private void send(Copy copy) {
     copy.status = peers.isLate(copy.node.id()) ? Status.SLOW : Status.AWAITED;
     copy.sentAt = host.nanoTime();
-    copy.unhurried = copy.delivery.unhurried;
-    if (copy.unhurried) {
-      outbox.addUnhurried(copy.node.id(), copy, copy.delivery.delta.weight());
-    } else {
-      outbox.add(copy.node.id(), copy, copy.delivery.delta.weight());
-    }
+    copy.urgency = copy.delivery.urgency;
+    outbox.add(copy.node.id(), copy, copy.delivery.delta.weight(), copy.urgency);
   }
 
   private void sendBatch(NodeId to, List<Copy> batch) {
@@ -281,10 +292,13 @@ public final class Writer {
       link.quietSince = host.nanoTime();
     }
     link.batches.put(++lastBatch, batch);
-    List<Put.Entry> entries =
-        batch.stream().map(c -> new Put.Entry(c.delivery.delta, c.delivery.checked)).toList();
-    boolean unhurried = batch.stream().allMatch(copy -> copy.unhurried);
-    host.send(to, Lane.LIVE, new Put(lastBatch, entries, unhurried));
+    var entries = new ArrayList<Put.Entry>(batch.size());
+    Urgency urgency = Urgency.LINGERING;
+    for (Copy copy : batch) {
+      entries.add(new Put.Entry(copy.delivery.delta, copy.delivery.checked));
+      urgency = copy.urgency.compareTo(urgency) < 0 ? copy.urgency : urgency;
+    }
+    host.send(to, Lane.LIVE, new Put(lastBatch, List.copyOf(entries), urgency));
   }
 
   private void check() {
@@ -304,12 +318,14 @@ public final class Writer {
     // A disk that never answers must not make its batches pile up here.
     links.values().forEach(link -> link.forgetBefore(now - 2 * TIMEOUT.toNanos()));
     if (!deliveries.isEmpty()) {
-      check.set();
+      check.set(deliveries.size());
     }
   }
 
   /**
-   * Silence counts against a node only if another has answered: else this node may be the slow one.
+   * Silence counts against a node at once only if another has answered: else this node may be the
+   * slow one. A node that is busy but answering is passed over only if another is faster. If all
+   * are busy, more copies would only make them busier.
    */
   private void checkPace(Copy copy, long now) {
     Link link = links.get(copy.node.id());
@@ -324,8 +340,8 @@ public final class Writer {
       return;
     }
     boolean silent = now - link.quietSince > Peers.PATIENCE.toNanos();
-    if ((silent && copy.delivery.count(Status.STORED) > 0)
-        || now - copy.sentAt > LONG_PATIENCE.toNanos()) {
+    boolean overdue = now - copy.sentAt > LONG_PATIENCE.toNanos();
+    if (copy.delivery.count(Status.STORED) > 0 ? silent || overdue : silent && overdue) {
       copy.status = Status.SLOW;
       if (silent) {
         peers.setLate(copy.node.id(), true);
@@ -335,6 +351,7 @@ public final class Writer {
 
   private void end(Delivery delivery, WriteOutcome outcome) {
     delivery.ended = true;
+    paced -= delivery.isPaced ? 1 : 0;
     deliveries.remove(delivery);
     delivery.done.accept(outcome, delivery.displaced());
   }

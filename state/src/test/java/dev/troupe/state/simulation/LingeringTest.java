@@ -26,6 +26,22 @@ class LingeringTest {
   }
 
   @Test
+  void aSteadyFlowOfAddsSharesSyncs() {
+    var story = new Story(1, 5);
+    SimulatedStorage disk = SimulatedStorage.of(story.homes(KEY).getFirst());
+    long before = disk.version();
+
+    var writes = new ArrayList<Write>();
+    for (int i = 0; i < 1_000; i++) {
+      writes.add(story.on(story.others(KEY).getFirst()).set(KEY, Integer.class).add(i));
+      story.pass(1);
+    }
+    writes.forEach(story::await);
+
+    assertThat(disk.version() - before).isLessThan(290);
+  }
+
+  @Test
   void aSilentHomeDelaysNoPresenceByMoreThan250Milliseconds() {
     for (int seed = 0; seed < 10; seed++) {
       var story = new Story(seed, 5);

@@ -2,9 +2,11 @@ package dev.troupe.state.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.disk.StorageException;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Outline;
@@ -184,6 +186,61 @@ class StoreTest {
 
     assertThat(rows(home)).containsExactlyInAnyOrderElementsOf(model(deltas));
     assertThat(storage.bytes()).isZero();
+  }
+
+  @Property(tries = 150)
+  void shardsThatShareTheLogComeAndGoWithoutHarmingEachOther(
+      @ForAll long seed, @ForAll @IntRange(max = 20_000) int memory) {
+    var random = new Random(seed);
+    var storage = new MemoryStorage();
+    var store = new Store(storage.open(), new Cells(memory), seed);
+    var facts = List.of(new ArrayList<Delta>(), new ArrayList<Delta>(), new ArrayList<Delta>());
+    for (int i = 0; i < 400; i++) {
+      int shard = random.nextInt(facts.size());
+      int counter = random.nextInt(60);
+      var row =
+          new Row(
+              "k" + shard + "/" + counter % 20,
+              row(2, 0, counter).place(),
+              2,
+              counter,
+              Bytes.EMPTY);
+      boolean removes = random.nextInt(4) == 0;
+      var delta =
+          new Delta(
+              shard,
+              removes ? List.of() : List.of(row),
+              removes ? Dots.of(2, counter).encode() : Bytes.EMPTY);
+      facts.get(shard).add(delta);
+      store.merge(delta);
+      store.settle();
+      store.commit();
+      if (random.nextInt(40) == 0) {
+        store.forget(shard, Integer.MAX_VALUE);
+        facts.get(shard).clear();
+      }
+      if (random.nextInt(30) == 0) {
+        store = new Store(storage.open(), new Cells(memory), i);
+      }
+    }
+
+    Store expected = storeOf(new MemoryStorage(), facts.stream().flatMap(List::stream).toList());
+    for (Store each : List.of(store, open(storage))) {
+      assertThat(each.hashes()).isEqualTo(expected.hashes());
+      assertThat(each.rows().keys("", "", 100, _ -> true))
+          .isEqualTo(expected.rows().keys("", "", 100, _ -> true));
+    }
+  }
+
+  @Test
+  void aDiskWithAnEarlierKindOfLogIsRefusedAndLeftAlone() {
+    var batch = new Batch(disk);
+    batch.put(new byte[] {'l', 0, 3}, new byte[1]);
+    batch.commit();
+
+    assertThatThrownBy(() -> open(disk))
+        .isInstanceOfSatisfying(
+            StorageException.class, refusal -> assertThat(refusal.isDamaged()).isFalse());
   }
 
   @Test

@@ -24,6 +24,8 @@ public final class CheckState implements Callable<Integer> {
     large(folder -> new Costs(folder).largeSet()),
     burst(folder -> new Costs(folder).burst()),
     flood(folder -> new Costs(folder).flood()),
+    steady(folder -> new Costs(folder).steady()),
+    million(folder -> new Costs(folder).million()),
     heal(folder -> new Costs(folder).heal()),
     churn(folder -> new Costs(folder).churn());
 

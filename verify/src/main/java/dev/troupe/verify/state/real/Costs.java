@@ -181,6 +181,37 @@ record Costs(Path folder) {
     }
   }
 
+  /** What a write costs when three full nodes each make 2,500 a second, and when they make 450. */
+  String steady() {
+    int users = 66_667;
+    try (var rig = new Rig(folder, 3)) {
+      rig.everywhere("spawn 166667");
+      rig.everywhere("small-sets " + users);
+      rig.everywhere("track");
+      rig.everywhere("subscribe-small-sets n2 " + users);
+      rig.everywhere("steady " + users + " 2500 25");
+      return "at 2,500 a second %s. At 450 %s"
+          .formatted(
+              rig.everywhere("steady " + users + " 2500 8").getFirst(),
+              rig.everywhere("steady " + users + " 450 6").getFirst());
+    }
+  }
+
+  /** One node's million processes all become present at once. */
+  String million() {
+    int sessions = 1_000_000;
+    try (var rig = new Rig(folder, 3, "-Xms3g", "-Xmx3g")) {
+      rig.node(0).ask("spawn " + sessions);
+      double tracked = seconds(rig.node(0), "track");
+      return "%,d presence entries took %.1f s; %,d tries were refused and %,d unknown"
+          .formatted(
+              sessions,
+              tracked,
+              rig.total("metric writesRefused"),
+              rig.total("metric writesUnknown"));
+    }
+  }
+
   private static double seconds(RealNode node, String command) {
     return Double.parseDouble(node.ask(command));
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,11 @@ final class StateProgram implements NodeProgram {
         words ->
             processes.addAll(
                 Stream.generate(() -> node.spawn((_, _) -> {})).limit(number(words, 0)).toList()));
+    var steady = new SteadyLoad(node, processes);
+    console.on(
+        "steady",
+        words ->
+            steady.run(number(words, 0), number(words, 1), Duration.ofSeconds(number(words, 2))));
     console.on("track", _ -> bulk.track(processes));
     console.on(
         "subscribe-small-sets",

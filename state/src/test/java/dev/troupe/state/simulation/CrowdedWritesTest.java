@@ -1,0 +1,67 @@
+package dev.troupe.state.simulation;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.state.Presence;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.Write;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A crowd of writes takes its time, but makes no more work and holds up no other kind. */
+class CrowdedWritesTest {
+  private final Story story = new Story(1, 3);
+  private final Machine writer = story.simulation.machine(0);
+
+  @Test
+  void aCrowdOfPresenceDoesNotHoldUpAnAdd() {
+    Presence<Integer> presence = story.on(writer).presence("online", Integer.class);
+    StandIns processes = writer.node().part(StandIns.class);
+    List<Write> crowd =
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> presence.track(processes.spawn(_ -> {}), i))
+            .toList();
+
+    story.await(story.on(writer).set("members", String.class).add("ada"));
+
+    assertThat(crowd.stream().filter(Write::isDone).count()).isLessThan(crowd.size() / 2);
+  }
+
+  @Test
+  void aWriteBeyondTheBoundIsTriedAgainOnlyWhenThereIsRoom() {
+    fillTheBoundForFiveSeconds();
+    Write late = late().add(0).retrying(ofMinutes(1));
+
+    story.pass(4_000);
+
+    assertThat(story.on(writer).metrics().writesRefused()).isEqualTo(1);
+    story.await(late);
+  }
+
+  @Test
+  void aRetryThatFindsNoRoomEndsWithItsPatience() {
+    fillTheBoundForFiveSeconds();
+    Write late = late().add(0).retrying(ofSeconds(1));
+
+    story.pass(1_300);
+
+    assertThat(late).isCompletedExceptionally();
+  }
+
+  /** Only the first of them starts, and it is never confirmed in time. */
+  private void fillTheBoundForFiveSeconds() {
+    story.simulation.machines().forEach(machine -> machine.hangDisk(ofSeconds(6)));
+    List<Integer> batch = IntStream.range(0, 25_000).boxed().toList();
+    for (int i = 0; i < 10; i++) {
+      var _ = story.on(writer).set("k", Integer.class).addAll(batch);
+    }
+  }
+
+  private SharedSet<Integer> late() {
+    return story.on(writer).set("late", Integer.class);
+  }
+}
