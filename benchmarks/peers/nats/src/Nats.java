@@ -153,11 +153,6 @@ public final class Nats implements Callable<Integer> {
   }
 
   private ObjectNode report(Workload workload, double cpuSeconds) {
-    long undelivered = 0;
-    for (int index = 0; index < clients.size(); index++) {
-      String[] counts = Files.readString(folder.resolve("counts-" + index)).split(" ");
-      undelivered += Long.parseLong(counts[0]) - Long.parseLong(counts[1]);
-    }
     Histogram latency = whole.measuredLatency();
     long deliveries = latency.getTotalCount();
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("system", "nats");

@@ -21,7 +21,5 @@ public final class NatsClients {
             Integer.parseInt(arguments[2]),
             false);
     ClientProcess.run(plan, protocol, System.out);
-    Files.writeString(
-        folder.resolve("counts-" + plan.index()), protocol.owed + " " + protocol.received);
   }
 }

@@ -24,9 +24,6 @@ import tools.jackson.databind.json.JsonMapper;
 final class NatsProtocol implements Protocol {
   private static final JsonMapper JSON = JsonMapper.shared();
 
-  /** The deliveries that this process's posts should make anywhere, and those made to it. */
-
-
   private final Map<String, List<String>> roomsOfUser = new HashMap<>();
 
   NatsProtocol(World world) {
