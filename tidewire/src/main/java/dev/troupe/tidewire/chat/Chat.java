@@ -12,6 +12,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.process.supervision.ChildListener;
 import dev.troupe.process.supervision.ChildPolicy;
@@ -130,7 +131,8 @@ public final class Chat {
       throw new IllegalArgumentException(
           "A user's name has 1 to " + MAX_NAME_LENGTH + " characters and no control characters");
     }
-    return sessions.startChild(client);
+    // Clients come in a crowd when their node has died.
+    return WorkClass.RECOVERY.call(() -> sessions.startChild(client));
   }
 
   /** Whether clients may sign in here: the node is ready, and is not being drained. */
