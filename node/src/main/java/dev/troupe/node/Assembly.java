@@ -19,6 +19,7 @@ import dev.troupe.node.stall.StallWatch;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.EngineSettings;
 import dev.troupe.process.schedule.Scheduler;
+import dev.troupe.process.schedule.ThreadPriorities;
 import dev.troupe.process.time.SystemClock;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
@@ -51,6 +52,7 @@ final class Assembly {
     var replacement = lifetime.own(new Replacement(settings, folder));
     warnOfPublicSecrets(settings);
     EngineSettings sizes = engineSettings(settings);
+    ThreadPriorities.lowerCompilers();
     var scheduler = new Scheduler("troupe-" + settings.name(), sizes.workers());
     var clock = new SystemClock("troupe-" + settings.name() + "-timers");
     engine = lifetime.own(Engine.start(sizes, clock, scheduler));

@@ -9,6 +9,7 @@ import dev.troupe.cluster.stream.Connection;
 import dev.troupe.cluster.stream.Network;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.process.schedule.OwnThreads;
+import dev.troupe.process.schedule.ThreadPriorities;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -69,6 +70,7 @@ final class SocketNetwork implements Network {
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
+    loop.execute(ThreadPriorities::wakeCallerFirst);
     int maxStrangers = OpenFiles.ofThisJvm().forStrangers();
     handshakes = tls == null ? null : new HandshakeGuard(node, tls, maxStrangers, this::complain);
     resolver = new Resolver(lookup, this::execute, this::complain);

@@ -18,12 +18,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /**
  * This JVM's threads as Linux sees them, by their kernel ids. Nothing here needs a privilege. A
  * thread may end at any moment, and then it seems to be asleep, without a name or CPU time.
  *
- * <p>Loading this class fails on other systems. Only {@link #idOfCaller} is thread-safe.
+ * <p>Loading this class fails on other systems. Only the static methods are thread-safe.
  */
 final class LinuxThreads {
   private static final String FOLDER = "/proc/self/task";
@@ -36,12 +37,60 @@ final class LinuxThreads {
   private static final MethodHandle SET_CORES =
       link("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
 
+  private static final MethodHandle GET_NICENESS = link("getpriority", JAVA_INT, JAVA_INT);
+  private static final MethodHandle SET_NICENESS =
+      link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle SYSTEM_CALL =
+      link("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG);
+
+  /** The number of sched_setattr on each architecture. Most C libraries have no function for it. */
+  private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
+
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final long NOT_INHERITED = 1;
+  private static final int BY_ID = 0;
+
   private final MemorySegment buffer = Arena.ofAuto().allocate(MASK_BYTES, Long.BYTES);
 
   /** For a virtual thread, this is its carrier at this moment. */
   static int idOfCaller() {
     try {
       return (int) GET_ID.invokeExact();
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  static int niceness(int id) {
+    try {
+      return (int) GET_NICENESS.invokeExact(BY_ID, id);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  /** Without a privilege it can only be raised. If Linux refuses, it stays as it is. */
+  static void setNiceness(int id, int niceness) {
+    try {
+      var _ = (int) SET_NICENESS.invokeExact(BY_ID, id, niceness);
+    } catch (Throwable thrown) {
+      throw unchecked(thrown);
+    }
+  }
+
+  /** Asks for time slices of this length. See sched_setattr(2) for the layout. */
+  static void setSliceOfCaller(long nanos) {
+    Long call = SET_ATTRIBUTES.get(System.getProperty("os.arch"));
+    if (call == null) {
+      return;
+    }
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_LONG, 8, NOT_INHERITED);
+      attributes.set(JAVA_INT, 16, niceness(idOfCaller()));
+      attributes.set(JAVA_LONG, 24, nanos);
+      var _ = (int) SYSTEM_CALL.invokeExact((long) call, 0L, attributes, 0L);
     } catch (Throwable thrown) {
       throw unchecked(thrown);
     }

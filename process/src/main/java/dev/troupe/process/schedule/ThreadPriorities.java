@@ -1,0 +1,64 @@
+package dev.troupe.process.schedule;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells Linux which threads should get a core first. After a fault about a dozen want one, and the
+ * network's thread, which most messages pass, would wait twice as long as it runs.
+ *
+ * <p>None of this needs a privilege. On other systems, and without native access, it does nothing.
+ * Nor does it on a single core, which is never idle in a recovery: the compiler would starve.
+ */
+public final class ThreadPriorities {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadPriorities.class);
+
+  /**
+   * This gives a tenth of an ordinary thread's share. No less, since the compiler holds locks of
+   * the JVM now and then.
+   */
+  private static final int COMPILERS_NICENESS = 10;
+
+  private static final long SHORTEST_SLICE_NANOS = 100_000;
+  private static final AtomicBoolean COMPILERS_LOWERED = new AtomicBoolean();
+
+  private ThreadPriorities() {}
+
+  /**
+   * Lets the threads of the JVM's optimising compiler give way to all others, for the rest of its
+   * life. Those that the JVM adds later are started by these, and inherit it.
+   */
+  public static void lowerCompilers() {
+    if (COMPILERS_LOWERED.compareAndSet(false, true)) {
+      ifSupported(
+          () -> {
+            var threads = new LinuxThreads();
+            int niceness = LinuxThreads.niceness(LinuxThreads.idOfCaller()) + COMPILERS_NICENESS;
+            threads.ids().stream()
+                .filter(id -> threads.name(id).startsWith("C2 Compiler"))
+                .forEach(id -> LinuxThreads.setNiceness(id, niceness));
+          });
+    }
+  }
+
+  /**
+   * Lets the calling platform thread go ahead of others whenever it wakes, for no larger a share.
+   * It asks for short time slices, which kernels before 6.12 ignore.
+   */
+  public static void wakeCallerFirst() {
+    ifSupported(() -> LinuxThreads.setSliceOfCaller(SHORTEST_SLICE_NANOS));
+  }
+
+  private static void ifSupported(Runnable change) {
+    if (System.getProperty("os.name").equals("Linux")
+        && Runtime.getRuntime().availableProcessors() > 1
+        && ThreadPriorities.class.getModule().isNativeAccessEnabled()) {
+      try {
+        change.run();
+      } catch (LinkageError | RuntimeException failure) {
+        LOG.debug("The priorities of threads stay as they are", failure);
+      }
+    }
+  }
+}
