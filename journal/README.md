@@ -59,7 +59,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 
 **Tidewire**
 - [Clients that misbehave](clients-that-misbehave.md): those that do not read, or send too much.
-- [Through real sockets](through-real-sockets.md): the benchmark with real clients, a gateway without Netty, and what still separates it from NATS.
+- [Through real sockets](through-real-sockets.md): the benchmark with real clients, the gateway's write path, and what still separates it from NATS.
 - [A demo that can be killed](a-demo-that-can-be-killed.md).
 - [Faults at full size](faults-at-full-size.md): why waiting was the storm, and at what pace to come back.
 - [Users follow their sessions](users-follow-their-sessions.md): why traffic stayed high after a heal, and a move that no client notices.

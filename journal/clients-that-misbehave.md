@@ -27,4 +27,4 @@ kept, and a post set as HTML. Each failed a test. But the test of a client that 
 dropping, passed: the 10 s rule closed that client before it could see the hole. The test that was missing has a client fall
 behind and then read on.
 
-**Later** the gateway was [measured, and taken off Netty](through-real-sockets.md). Its limits stayed.
+**Later** the gateway was [measured, and made cheaper](through-real-sockets.md). Its limits stayed.

@@ -1,45 +1,53 @@
 package dev.troupe.tidewire.gateway;
 
-import java.io.IOException;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Accepts clients as fast as the {@link Roster} has places for them. The rest of a crowd waits in
- * the kernel, where it takes none of the node's files or memory.
+ * Stops accepting while the gateway has all the sockets that it may, so that the node keeps its
+ * reserve of files. New clients wait in the kernel meanwhile. Each socket that closes lets one more
+ * in, and strangers who have had their time are closed to make room.
  */
-record Acceptor(ServerSocketChannel listener, Roster roster, List<Loop> loops) {
-  private static final Logger LOG = LoggerFactory.getLogger(Acceptor.class);
-  private static final int RETRY_MILLIS = 1000;
+final class Acceptor extends ChannelInboundHandlerAdapter {
+  private static final int RETRY_MILLIS = 10;
 
-  /** Returns when the listener is closed, or the thread is interrupted. */
-  void run() {
-    try {
-      for (int turn = 0; listener.isOpen(); turn = (turn + 1) % loops.size()) {
-        try {
-          admit(listener.accept(), loops.get(turn));
-        } catch (IOException failure) {
-          if (listener.isOpen()) {
-            LOG.warn("Cannot accept a client: {}", failure.toString());
-            Thread.sleep(RETRY_MILLIS);
-          }
-        }
-      }
-    } catch (InterruptedException _) {
-      // The gateway is closing.
-    }
+  private final long maxSockets;
+  private final Roster roster;
+  private final AtomicLong sockets = new AtomicLong();
+
+  Acceptor(long maxSockets, Roster roster) {
+    this.maxSockets = maxSockets;
+    this.roster = roster;
   }
 
-  private void admit(SocketChannel channel, Loop loop) throws IOException, InterruptedException {
-    try {
-      roster.admit(channel, () -> loop.hurry(channel));
-    } catch (InterruptedException closing) {
-      channel.close();
-      throw closing;
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel listener = context.channel();
+    ((Channel) accepted).closeFuture().addListener(_ -> sockets.decrementAndGet());
+    if (sockets.incrementAndGet() >= maxSockets && listener.config().isAutoRead()) {
+      listener.config().setAutoRead(false);
+      resumeLater(listener);
     }
-    loop.adopt(channel);
+    context.fireChannelRead(accepted);
+  }
+
+  private void resumeLater(Channel listener) {
+    listener
+        .eventLoop()
+        .schedule(
+            () -> {
+              if (sockets.get() < maxSockets) {
+                listener.config().setAutoRead(true);
+              } else {
+                roster.dropSlowStrangers();
+                resumeLater(listener);
+              }
+            },
+            RETRY_MILLIS,
+            MILLISECONDS);
   }
 }

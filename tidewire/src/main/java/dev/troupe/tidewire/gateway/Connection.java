@@ -1,176 +1,123 @@
 package dev.troupe.tidewire.gateway;
 
+import dev.troupe.node.Node;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.topics.Position;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.PrematureChannelClosureException;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * One client's socket: reads it, holds the client to its pace and its deadlines, and closes it.
- * Only its {@link Loop} calls it. A quiet connection has no buffer and no timer.
- */
-final class Connection {
-  private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
+/** Signs one client in, and then passes its requests to its session. */
+final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  private final SelectionKey key;
+  /** What all connections share. */
+  record Service(Node node, Chat chat, Tokens tokens, Roster roster) {}
+
   private final Service service;
   private final Outbox outbox;
   private final Allowance allowance;
-  private final Conversation conversation;
-  private final long openedAt;
+  private @Nullable SocketClient client;
 
-  /** Null until the handshake is done. */
-  private @Nullable FrameReader frames;
+  /** The positions of many rooms take several messages. */
+  private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
 
-  /** The beginning of a frame, or of the handshake, whose rest has yet to come. */
-  private byte @Nullable [] incomplete;
-
-  /** When the last frame came, or else when the client was pinged for its silence. */
-  private long quietSince;
-
-  private boolean isPinged;
-  private long upgradedAt;
-
-  Connection(SelectionKey key, Service service, long now) {
-    this.key = key;
+  Connection(Service service, Outbox outbox, Allowance allowance) {
     this.service = service;
-    outbox = new Outbox(key, service);
-    allowance = new Allowance(service.limits().framesPerSecond(), now);
-    conversation = new Conversation(service, channel(), outbox);
-    openedAt = now;
-    quietSince = now;
+    this.outbox = outbox;
+    this.allowance = allowance;
   }
 
-  /** Does what the socket is ready for. The loop lends it a buffer, with room for any frame. */
-  void onReady(ByteBuffer buffer) throws IOException {
-    int ready = key.readyOps();
-    if ((ready & SelectionKey.OP_WRITE) != 0) {
-      outbox.flush();
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (!(frame instanceof TextWebSocketFrame)) {
+      outbox.close(Farewell.NOT_TEXT);
     }
-    if ((ready & SelectionKey.OP_READ) != 0) {
-      read(buffer.clear());
-    }
-  }
-
-  /** Acts on any deadline that has passed. */
-  void checkDeadlines(long now) {
     if (outbox.isClosing()) {
-      if (outbox.hasLingered(now)) {
-        close();
-      }
-    } else if (!conversation.isSignedIn()
-        && now - openedAt > service.limits().signInWithin().toNanos()) {
-      dismiss(Farewell.NOT_SIGNED_IN);
-    } else if (frames != null && now - quietSince > service.limits().maxSilence().toNanos() / 2) {
-      if (isPinged) {
-        outbox.close(Farewell.SILENT);
-      } else {
-        outbox.send(PING);
-        isPinged = true;
-        quietSince = now;
-      }
-    } else {
-      outbox.closeIfStalled(now);
-    }
-  }
-
-  /** Tells the client why it must go, if it can be told anything yet. */
-  void dismiss(Farewell why) {
-    if (frames == null) {
-      close();
-    } else {
-      outbox.close(why);
-    }
-  }
-
-  /**
-   * Others wait for its place. It keeps that if it has signed in, or has only just been answered.
-   */
-  void hurry(ByteBuffer buffer) throws IOException {
-    if (isOpen() && !outbox.isClosing()) {
-      read(buffer.clear());
-    }
-    boolean hasHadItsTime =
-        frames == null || System.nanoTime() - upgradedAt > Roster.HURRIED_SIGN_IN_NANOS;
-    if (hasHadItsTime && !conversation.isSignedIn()) {
-      close();
-    }
-  }
-
-  boolean isOpen() {
-    return channel().isOpen();
-  }
-
-  /** Closes the socket at once, and ends the session. */
-  void close() {
-    if (isOpen()) {
-      outbox.discard();
-      conversation.end();
-      service.roster().close(channel());
-    }
-  }
-
-  private void read(ByteBuffer buffer) throws IOException {
-    if (incomplete != null) {
-      buffer.put(incomplete);
-      incomplete = null;
-    }
-    if (channel().read(buffer) < 0) {
-      close();
       return;
     }
-    buffer.flip();
+    OptionalLong id = OptionalLong.empty();
     try {
-      if (frames == null) {
-        shakeHands(buffer);
+      Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
+      id = message.id();
+      if (client == null) {
+        signIn(context.channel(), message);
+      } else if (allowance.isOverdrawn()) {
+        outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
+      } else if (!client.pass(message.request(service.node().nanoTime()))) {
+        outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
-      while (frames != null && isOpen() && frames.read(buffer) instanceof FrameReader.Received it) {
-        onFrame(it);
-      }
-      if (buffer.hasRemaining()) {
-        incomplete = new byte[buffer.remaining()];
-        buffer.get(incomplete);
-      }
-    } catch (FrameReader.Violation violation) {
-      outbox.close(violation.farewell);
-      key.interestOpsAnd(~SelectionKey.OP_READ);
+    } catch (Inbound.Invalid mistake) {
+      outbox.send(Outbound.error(id, "invalid", String.valueOf(mistake.getMessage())));
     }
   }
 
-  private void shakeHands(ByteBuffer buffer) {
-    Handshake handshake = Handshake.read(buffer, service::takesClients);
-    if (handshake != null) {
-      outbox.send(handshake.response());
-      if (handshake.upgrades()) {
-        frames = new FrameReader();
-        upgradedAt = System.nanoTime();
-      } else {
-        close();
-      }
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (client != null) {
+      client.end();
+      service.roster().signOut(client.user());
     }
   }
 
-  /** Every frame is charged for, also a ping or an empty fragment. */
-  private void onFrame(FrameReader.Received frame) throws FrameReader.Violation {
-    quietSince = System.nanoTime();
-    isPinged = false;
-    allowance.spend(frame.length(), quietSince);
-    if (allowance.isFlooded()) {
-      throw new FrameReader.Violation(Farewell.FLOOD);
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure instanceof DecoderException) {
+      outbox.close(isTooBig(failure) ? Farewell.TOO_BIG : Farewell.BAD_FRAME);
+      outbox.stopListening();
+      return;
     }
-    switch (frame.opcode()) {
-      case Frame.TEXT -> conversation.onMessage(frame.content(), allowance.isOverdrawn());
-      case Frame.PING -> outbox.send(Frame.of(Frame.PONG, frame.content()));
-      case Frame.CLOSE -> {
-        outbox.close(Farewell.GOODBYE);
-        close();
-      }
-      default -> {}
+    if (!(failure instanceof IOException || failure instanceof PrematureChannelClosureException)) {
+      LOG.warn("Closing the connection from {}", context.channel().remoteAddress(), failure);
+    }
+    context.close();
+  }
+
+  private void signIn(Channel channel, Inbound message) throws Inbound.Invalid {
+    String user = service.tokens().userOf(message.token()).orElse(null);
+    Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
+    positionsSoFar = Optional.empty();
+    if (user == null) {
+      outbox.close(Farewell.BAD_TOKEN);
+    } else if (message.hasMore()) {
+      positionsSoFar = positions;
+    } else if (!service.chat().takesClients()) {
+      outbox.close(Farewell.TRY_ELSEWHERE);
+    } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
+      outbox.close(refusal);
+    } else {
+      client = new SocketClient(user, positions, service.node(), outbox);
+      var unused =
+          service
+              .chat()
+              .open(client)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      outbox.close(Farewell.TRY_ELSEWHERE);
+                    }
+                  });
     }
   }
 
-  private SocketChannel channel() {
-    return (SocketChannel) key.channel();
+  private static boolean isTooBig(Throwable failure) {
+    return failure instanceof TooLongFrameException
+        || (failure instanceof CorruptedWebSocketFrameException corrupt
+            && corrupt.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG));
   }
 }

@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import java.util.Locale;
 
 /** Why a connection is closed, with the code that the client sees. */
@@ -26,10 +25,7 @@ enum Farewell {
     this.code = code;
   }
 
-  Frame frame() {
-    byte[] reason = name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII);
-    var payload =
-        ByteBuffer.allocate(Short.BYTES + reason.length).putShort((short) code).put(reason);
-    return Frame.of(Frame.CLOSE, payload.array());
+  CloseWebSocketFrame frame() {
+    return new CloseWebSocketFrame(code, name().toLowerCase(Locale.ROOT));
   }
 }

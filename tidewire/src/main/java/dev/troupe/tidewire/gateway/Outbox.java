@@ -1,31 +1,29 @@
 package dev.troupe.tidewire.gateway;
 
-import java.io.IOException;
-import java.net.StandardSocketOptions;
-import java.nio.channels.CancelledKeyException;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import dev.troupe.tidewire.chat.Post;
+import dev.troupe.topics.Event.Published;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
- * All that is sent to one client, from any thread and without waiting. The caller's own thread
- * writes to the socket. Only what the kernel does not take goes into a backlog, which the
- * connection's {@link Loop} writes when there is room.
- *
- * <p>Invariant: the client gets a prefix of the frames that were sent. Once one is dropped, so is
- * every later one, and the connection closes.
+ * All that is sent to one client, from any thread and without waiting. Once one frame is dropped,
+ * so is every later one, and the connection closes.
  */
 final class Outbox {
-  /** A generous guess at what a frame costs beside its content, while it waits. */
+  /** About what a frame costs beside its content, while it waits. */
   private static final int OVERHEAD_BYTES = 200;
 
   private static final int ALWAYS_ALLOWED_BYTES = 4 << 10;
-
-  /** With more than this waiting, a client must not stall. */
-  private static final int MUCH_BYTES = 64 << 10;
 
   /** How far a replay may run ahead of what the kernel has taken. */
   private static final int REPLAY_BYTES = 32 << 10;
@@ -34,42 +32,49 @@ final class Outbox {
   private static final long LONGEST_WAIT_NANOS = 50_000_000;
 
   /** A socket that is closed while the client is sending is reset, which can lose the farewell. */
-  private static final long LINGER_NANOS = 2_000_000_000;
+  private static final int LINGER_SECONDS = 2;
 
-  private static final class Backlog {
-    final Queue<Frame> frames = new ArrayDeque<>();
+  private final Channel channel;
+  private final Limits limits;
+  private final Unread unreadOfAll;
+  private final AtomicLong unread = new AtomicLong();
+  private final AtomicBoolean closing = new AtomicBoolean();
 
-    /** How much of the first frame the kernel has taken. */
-    int written;
-
-    long lastProgress = System.nanoTime();
-  }
-
-  private final SelectionKey key;
-  private final Service service;
-
-  /** Null unless something waits. */
-  private @Nullable Backlog backlog;
-
-  private volatile long unread;
-  private volatile boolean isClosing;
-  private long closingSince;
-
-  Outbox(SelectionKey key, Service service) {
-    this.key = key;
-    this.service = service;
+  Outbox(Channel channel, Limits limits, Unread unreadOfAll) {
+    this.channel = channel;
+    this.limits = limits;
+    this.unreadOfAll = unreadOfAll;
   }
 
   void send(byte[] json) {
-    send(Frame.of(Frame.TEXT, json));
+    send(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)));
   }
 
-  synchronized void send(Frame frame) {
-    if (backlog != null && unread > allowedBytes()) {
-      close(Farewell.TOO_SLOW);
+  void send(WebSocketFrame frame) {
+    if (!admitsMore()) {
+      frame.release();
+      return;
     }
-    if (!isClosing) {
-      append(frame);
+    int bytes = frame.content().readableBytes() + OVERHEAD_BYTES;
+    count(bytes, bytes);
+    onEventLoop(() -> write(frame, () -> count(-bytes, -bytes)));
+  }
+
+  /** Sends a post whose bytes count in full for this client, and once for all together. */
+  void sendShared(Published<Post> post) {
+    if (!admitsMore()) {
+      return;
+    }
+    ByteBuf frame = unreadOfAll.hold(post, channel.alloc());
+    int bytes = frame.readableBytes() + OVERHEAD_BYTES;
+    count(bytes, OVERHEAD_BYTES);
+    Runnable done =
+        () -> {
+          count(-bytes, -OVERHEAD_BYTES);
+          unreadOfAll.release(post);
+        };
+    if (!onEventLoop(() -> write(frame.retainedDuplicate(), done))) {
+      done.run();
     }
   }
 
@@ -79,8 +84,8 @@ final class Outbox {
    */
   void awaitCapacity() {
     long began = System.nanoTime();
-    while (unread > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing) {
-      if (System.nanoTime() - began > service.limits().maxStall().toNanos()) {
+    while (unread.get() > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing()) {
+      if (System.nanoTime() - began > limits.maxStall().toNanos()) {
         close(Farewell.TOO_SLOW);
       }
       // The longer the client has taken, the less often it is worth a look.
@@ -89,115 +94,78 @@ final class Outbox {
     }
   }
 
+  private boolean admitsMore() {
+    if (unread.get() > allowedBytes()) {
+      close(Farewell.TOO_SLOW);
+    }
+    return !isClosing();
+  }
+
+  private long allowedBytes() {
+    return unreadOfAll.bytes() > limits.maxUnreadOfAll()
+        ? ALWAYS_ALLOWED_BYTES
+        : limits.maxUnread();
+  }
+
   /** Says why after what has been sent so far. The first reason stands. */
-  synchronized void close(Farewell why) {
-    if (!isClosing) {
-      beginToClose();
-      append(why.frame());
+  void close(Farewell why) {
+    if (closing.compareAndSet(false, true)) {
+      onEventLoop(
+          () -> {
+            channel.writeAndFlush(why.frame());
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+          });
+    }
+  }
+
+  /** Closes without waiting for the client's farewell, since that has come. */
+  void hangUp() {
+    close(Farewell.GOODBYE);
+    onEventLoop(channel::close);
+  }
+
+  /** Reads no more from a client that is being closed. A decoder would ask for more by itself. */
+  void stopListening() {
+    if (channel.config().isAutoRead()) {
+      channel.config().setAutoRead(false);
+      channel
+          .pipeline()
+          .addFirst(
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void read(ChannelHandlerContext context) {}
+              });
     }
   }
 
   boolean isClosing() {
-    return isClosing;
+    return closing.get();
   }
 
-  /** Whether it has been closing for long enough that the socket should go. */
-  synchronized boolean hasLingered(long now) {
-    return isClosing && now - closingSince > LINGER_NANOS;
+  private void write(Object frame, Runnable done) {
+    channel
+        .writeAndFlush(frame)
+        .addListener(
+            written -> {
+              done.run();
+              if (!written.isSuccess()) {
+                channel.close();
+              }
+            });
   }
 
-  /** Closes if much waits, and the client has read nothing for too long. */
-  void closeIfStalled(long now) {
-    if (unread > MUCH_BYTES) {
-      synchronized (this) {
-        if (backlog != null && now - backlog.lastProgress > service.limits().maxStall().toNanos()) {
-          close(Farewell.TOO_SLOW);
-        }
-      }
-    }
+  private void count(int forThisClient, int forAll) {
+    unread.addAndGet(forThisClient);
+    unreadOfAll.add(forAll);
   }
 
-  /** Writes as much of the backlog as the kernel takes. */
-  synchronized void flush() throws IOException {
-    Backlog waiting = backlog;
-    if (waiting == null) {
-      return;
-    }
-    for (Frame frame; (frame = waiting.frames.peek()) != null; ) {
-      int written = write(frame, waiting.written);
-      waiting.written += written;
-      waiting.lastProgress = written > 0 ? System.nanoTime() : waiting.lastProgress;
-      if (waiting.written < frame.length()) {
-        return;
-      }
-      waiting.written = 0;
-      release(waiting.frames.remove());
-    }
-    backlog = null;
-    key.interestOpsAnd(~SelectionKey.OP_WRITE);
-  }
-
-  /** The socket is broken or closed, so nothing more is written. */
-  synchronized void discard() {
-    if (!isClosing) {
-      beginToClose();
-    }
-    if (backlog != null) {
-      backlog.frames.forEach(this::release);
-      backlog = null;
-      resetOnClose();
-    }
-  }
-
-  /**
-   * The farewell will not get through. A reset frees what the kernel holds for the client at once,
-   * and tells it of an error where it would have seen an orderly end in the middle of a frame.
-   */
-  private void resetOnClose() {
+  /** Queues even when it is on the loop, so that nothing overtakes what other threads have sent. */
+  private boolean onEventLoop(Runnable task) {
     try {
-      ((SocketChannel) key.channel()).setOption(StandardSocketOptions.SO_LINGER, 0);
-    } catch (IOException _) {
-      // It is closed already.
+      channel.eventLoop().execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false; // The gateway has stopped, and has closed the channel.
     }
-  }
-
-  private void append(Frame frame) {
-    try {
-      if (backlog == null) {
-        int written = write(frame, 0);
-        if (written == frame.length()) {
-          return;
-        }
-        key.interestOpsOr(SelectionKey.OP_WRITE);
-        key.selector().wakeup();
-        backlog = new Backlog();
-        backlog.written = written;
-      }
-      backlog.frames.add(frame);
-      unread += frame.length() + OVERHEAD_BYTES;
-      service.unreadOfAll().addAndGet(frame.hold() + OVERHEAD_BYTES);
-    } catch (IOException | CancelledKeyException _) {
-      discard(); // The loop learns of it when it reads, or else after the linger.
-    }
-  }
-
-  private int write(Frame frame, int offset) throws IOException {
-    return ((SocketChannel) key.channel()).write(frame.from(offset));
-  }
-
-  private void release(Frame frame) {
-    unread -= frame.length() + OVERHEAD_BYTES;
-    service.unreadOfAll().addAndGet(-frame.release() - OVERHEAD_BYTES);
-  }
-
-  private void beginToClose() {
-    closingSince = System.nanoTime();
-    isClosing = true;
-  }
-
-  private long allowedBytes() {
-    return service.unreadOfAll().get() > service.limits().maxUnreadOfAll()
-        ? ALWAYS_ALLOWED_BYTES
-        : service.limits().maxUnread();
   }
 }

@@ -5,9 +5,7 @@
  * short ends with the connection. Nothing is skipped to keep a connection going, and no session
  * ever waits for a socket.
  *
- * <p>The {@code Acceptor} gives each socket to a {@code Loop}, which reads it through its {@code
- * Connection}: first the {@code Handshake}, and then frames, whose messages go through a {@code
- * Conversation} to the session. What the session says, its own thread writes through the {@code
- * Outbox}.
+ * <p>A frame passes {@code Handshake} (once), {@code Meter} and {@code Connection} on its way in,
+ * and {@code Outbox} on its way out.
  */
 package dev.troupe.tidewire.gateway;
