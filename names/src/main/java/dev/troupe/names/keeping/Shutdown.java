@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its node asks for a hurry, and it is let in at once.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
- * out of reach. Those are then dropped, and it ends with {@link Kept#UNFINISHED}.
+ * out of reach. Those are then dropped.
  */
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
@@ -189,7 +189,8 @@ final class Shutdown {
       whenWaiting.run();
     }
     boolean overdue = isOverdueAfter(betweenChecks);
-    if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
+    boolean needed = !waiting && isNeeded();
+    if ((stalled || overdue || needed) && ward.hasWaitingSenders() && request.withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
@@ -206,12 +207,16 @@ final class Shutdown {
     }
     if (request != null
         && request.workLeft() != StopRequest.IN_MAILBOX
-        && ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
+        && isNeeded()
         && request.withdraw()) {
       admit(false);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
+  }
+
+  private boolean isNeeded() {
+    return ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()));
   }
 
   private void admit(boolean all) {
@@ -222,7 +227,7 @@ final class Shutdown {
     beginRound();
   }
 
-  /** A process that takes no messages and is not dead yet is waiting for its last sends. */
+  /** A process that is dead and has not been reported so is waiting for its last sends. */
   private void checkEnding(Worker worker) {
     if (!ward.hasWaitingSenders() && wasEnding) {
       noneWaitedAt = site.now();

@@ -5,9 +5,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the news of a process's end behind the messages that it has in lobbies. It waits only for a
- * holder that is running: one that is yet to start has heard nothing of this process, and may be
- * waiting for it to end. The sender's lock guards this.
+ * Keeps the successor of a kept process behind the messages that the dead one has in lobbies. It
+ * waits only for a holder that is running: one that is yet to start has heard nothing of this
+ * process, and may be waiting for it to end. The sender's lock guards this.
  */
 final class LastSends {
   private final Router router;
@@ -27,12 +27,8 @@ final class LastSends {
     this.finish = finish;
   }
 
-  boolean isOver() {
-    return over;
-  }
-
   /**
-   * Whether this name has been found to have no running holder, so the end does not wait for it.
+   * Whether this name has been found to have no running holder, so nothing waits for it.
    */
   boolean isNotAwaited(String name) {
     return awaited != null && !awaited.contains(name);
@@ -50,6 +46,11 @@ final class LastSends {
         return;
       }
     }
+    end();
+  }
+
+  /** Waits no longer. */
+  void end() {
     if (!over) {
       over = true;
       router.engine.execute(finish);

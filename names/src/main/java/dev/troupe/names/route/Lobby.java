@@ -36,6 +36,12 @@ final class Lobby implements Slot {
   /** Parcels that are due within this time of each other expire together. */
   private static final long BETWEEN_EXPIRIES = Duration.ofMillis(100).toNanos();
 
+  /** One search for the holder. Several questions may be open for it, and the first result counts. */
+  private static final class Search {
+    /** The node that has been asked directly. */
+    @Nullable NodeId likely;
+  }
+
   final long openedAt;
 
   private final Routes routes;
@@ -53,6 +59,9 @@ final class Lobby implements Slot {
   private boolean closed;
   private @Nullable Alarm expiry;
   private long expiresAt;
+
+  /** Null from a search's result until the next begins. */
+  private @Nullable Search current;
 
   /** The holder to which parcels are being handed. */
   private @Nullable Binding found;
@@ -151,14 +160,41 @@ final class Lobby implements Slot {
 
   private void search(Duration patience) {
     markEarlier();
+    var search = new Search();
+    current = search;
     router.resolver.resolve(
         routes.name(id),
         patience,
-        holder -> onFound(holder, this::flush),
-        holder -> onFound(holder, this::flushForLeavingHolder),
-        reason -> router.engine.execute(() -> onNotFound(reason)));
+        holder -> onFound(search, holder, this::flush),
+        holder -> onFound(search, holder, this::flushForLeavingHolder),
+        reason -> {
+          if (end(search)) {
+            router.engine.execute(() -> onNotFound(reason));
+          }
+        });
     hurried = false;
     earlier.forEach(this::hurryFor);
+  }
+
+  /** That node has said that it has the holder. So ask it, whatever becomes of the look-up. */
+  synchronized void searchOn(NodeId node) {
+    if (current instanceof Search search && !node.equals(search.likely)) {
+      search.likely = node;
+      router.resolver.resolveOn(
+          node,
+          routes.name(id),
+          holder -> onFound(search, holder, this::flush),
+          holder -> onFound(search, holder, this::flushForLeavingHolder));
+    }
+  }
+
+  /** Returns false if the search has had its result already. */
+  private synchronized boolean end(Search search) {
+    if (current != search) {
+      return false;
+    }
+    current = null;
+    return true;
   }
 
   /** A holder that is leaving may be waiting for a parcel, or for a reply that is behind one. */
@@ -176,7 +212,10 @@ final class Lobby implements Slot {
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
-  private void onFound(Pid<?> holder, Consumer<Binding> flush) {
+  private void onFound(Search search, Pid<?> holder, Consumer<Binding> flush) {
+    if (!end(search)) {
+      return;
+    }
     var binding = new Binding(routes, id, AnyPid.of((Pid<Object>) holder));
     synchronized (this) {
       found = binding;

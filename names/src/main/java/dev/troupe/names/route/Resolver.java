@@ -12,6 +12,15 @@ import java.util.function.LongPredicate;
 
 /** What routes need to be told. Thread-safe, and nothing blocks. */
 public interface Resolver {
+  /** What is known of one name on one node. */
+  enum Presence {
+    HOLDER,
+    NO_HOLDER,
+    /** Its lease is overdue, or its stream is just beginning or ending. Ask again. */
+    UNSURE,
+    OUT_OF_REACH
+  }
+
   /**
    * Finds the holder to cache, within {@code patience}. {@code found} must run before the holder's
    * recall is passed to {@link Routes#recall}. So must {@code leaving}, which runs instead for a
@@ -23,6 +32,12 @@ public interface Resolver {
       Consumer<Pid<?>> found,
       Consumer<Pid<?>> leaving,
       Consumer<Reason> failed);
+
+  /**
+   * Like a hurried {@link #resolve}, but it asks only {@code node}, and only once. That takes
+   * neither a view nor the name's replicas. If it finds nobody, neither callback runs.
+   */
+  void resolveOn(NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving);
 
   /** Has a holder that is finishing its work answer the present search soon, as leaving. */
   void hurry(String name);
@@ -41,6 +56,9 @@ public interface Resolver {
    * process there holds the name, or if the stream to that node has ended.
    */
   void findHolderOn(NodeId node, String name, Consumer<Optional<Pid<?>>> answer);
+
+  /** Asks one node whether a running process there holds the name. {@code answer} runs on a worker. */
+  void askIfHeldOn(NodeId node, String name, Consumer<Presence> answer);
 
   /** Whether a process holds the name and may still handle messages, or that cannot be told. */
   CompletableFuture<Boolean> mayBeHeld(String name);

@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
@@ -166,6 +167,13 @@ public abstract class Route<M> extends Destination<M> {
   final void hurry() {
     if (routes.slot(id) instanceof Lobby lobby) {
       lobby.hurry();
+    }
+  }
+
+  /** See {@link Lobby#searchOn}. */
+  final void searchOn(NodeId node) {
+    if (routes.slot(id) instanceof Lobby lobby) {
+      lobby.searchOn(node);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.names.route;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
@@ -41,6 +42,18 @@ public final class Router {
   /** Stops sending by this name to {@code node}, and runs {@code then} after the last send. */
   public void recall(NodeId node, String name, Runnable then) {
     routes(Keys.kind(name)).recall(node, Keys.id(name), then);
+  }
+
+  /**
+   * Runs {@code then} once a process that has just died has no message waiting for a holder that is
+   * running. See {@link LastSends}.
+   */
+  public static void afterLastSends(Engine engine, Pid<?> dead, Runnable then) {
+    if (engine.attachmentsOf(dead).stream().findFirst().orElse(null) instanceof Sender sender) {
+      sender.afterSendsToRunningHolders(then);
+    } else {
+      then.run();
+    }
   }
 
   /** Whether no message is waiting for a holder, or behind one that is. */

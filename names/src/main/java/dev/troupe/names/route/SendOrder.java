@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
 import java.util.LinkedHashMap;
@@ -112,6 +113,16 @@ final class SendOrder {
 
   List<String> names() {
     return Stream.concat(byKeptName.keySet().stream(), byRegisteredName.keySet().stream()).toList();
+  }
+
+  /** The processes of a node for which sends by pid are waiting. */
+  List<Pid<?>> pidsOn(NodeId node) {
+    return byPid.keySet().stream().filter(pid -> pid.node().equals(node)).toList();
+  }
+
+  /** The route of a name for which sends are waiting. */
+  Route<?> routeOf(String name) {
+    return ((SendByName) Objects.requireNonNull(queuesLike(name).get(name)).first()).route;
   }
 
   boolean isOvertaken(Send send, Pid<?> receiver) {

@@ -1,14 +1,15 @@
 package dev.troupe.names.route;
 
 import dev.troupe.names.NameUnavailableException;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
-import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Sequencer;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,11 @@ import org.jspecify.annotations.Nullable;
  * A process or thread that has sends waiting. While it has, all its sends pass through here.
  *
  * <p>A send waits either in a lobby, for its name's holder, or here, because {@link SendOrder} says
- * that it might overtake an older one. The sender itself runs on meanwhile. Its death waits for its
- * last sends, unless it is killed: then they are dropped, since nothing may follow that news.
+ * that it might overtake an older one. The sender itself runs on meanwhile. If it ends by itself,
+ * its sends go on, and {@link DeathSignals} keeps the news behind them. If it is killed, they are
+ * dropped, since nothing may follow that news.
  */
-final class Sender implements Attachment, Sequencer {
+final class Sender implements Sequencer {
   /** Longer than a message can wait in a lobby, and so than any can wait behind it. */
   private static final long HOLD_BACK = Duration.ofSeconds(15).toNanos();
 
@@ -39,8 +41,15 @@ final class Sender implements Attachment, Sequencer {
 
   private @Nullable Wait heldBack;
   private boolean inStep;
-  private boolean dead;
-  private volatile @Nullable LastSends ending;
+
+  /** Its sends have been given up, and only those in lobbies are still here. */
+  private boolean abandoned;
+
+  /** Null unless its process has ended by itself. */
+  private @Nullable DeathSignals deathSignals;
+
+  /** Null unless that was a kept process. */
+  private @Nullable LastSends lastSends;
 
   /** Nothing is waiting any more. The author gets a new sender when it needs one. */
   private volatile boolean retired;
@@ -55,7 +64,7 @@ final class Sender implements Attachment, Sequencer {
   /** Sends by a name whose holder is not cached, for a caller that has no sender. */
   static void begin(Router router, Mail mail, Object message, int bytes) {
     var sender = new Sender(router, Author.current(router.engine));
-    sender.dead = !sender.author.attach(router.engine, sender);
+    sender.abandoned = !sender.author.attach(router.engine, sender);
     sender.step(() -> sender.sendByName(mail, message, bytes));
   }
 
@@ -135,37 +144,50 @@ final class Sender implements Attachment, Sequencer {
   }
 
   @Override
-  public synchronized boolean takesEnd(Runnable finish) {
-    if (retired) {
-      return false;
+  public synchronized boolean takesEnd() {
+    if (!retired) {
+      deathSignals = new DeathSignals(router, this, order);
     }
-    step(() -> ending = new LastSends(router, this, order, finish));
-    return true;
+    return !retired;
   }
 
   @Override
-  public boolean isEnding() {
-    return ending != null;
+  public void afterSendsTo(NodeId node, Runnable signals) {
+    step(() -> Objects.requireNonNull(deathSignals).add(node, signals));
+  }
+
+  @Override
+  public void afterAllSends(Runnable then) {
+    step(() -> Objects.requireNonNull(deathSignals).addLast(then));
+  }
+
+  /** See {@link Router#afterLastSends}. */
+  void afterSendsToRunningHolders(Runnable then) {
+    step(() -> lastSends = new LastSends(router, this, order, then));
+  }
+
+  @Override
+  public synchronized void dropLastSends() {
+    if (deathSignals != null) {
+      abandon();
+    }
   }
 
   /** This takes the lock, so a burial waits for a delivery that has begun. */
   @Override
-  public void release(Pid<?> pid, Reason reason) {
-    step(
-        () -> {
-          dead = !(ending instanceof LastSends last && last.isOver());
-          if (dead) {
-            order.all().stream().filter(send -> !isInLobby(send)).forEach(this::discard);
-          }
-        });
+  public synchronized void release(Pid<?> pid, Reason reason) {
+    if (deathSignals == null) {
+      abandon();
+    }
   }
 
   /**
    * Whether a process that is finishing its work may be waiting for this sender's parked messages:
-   * other sends, such as a reply, are queued behind them, or the sender is finishing too.
+   * other sends, such as a reply or the news of its death, are queued behind them, or the sender is
+   * finishing too.
    */
   synchronized boolean holdsUpOthers() {
-    return queued() > 0 || isFinishing();
+    return queued() > 0 || isFinishing() || (deathSignals != null && deathSignals.areWaiting());
   }
 
   /** Whether it is a process that is finishing its work, so as to stop. It takes no lock. */
@@ -184,7 +206,7 @@ final class Sender implements Attachment, Sequencer {
         () -> {
           leaveLobby(send);
           SendQueue queue = order.queueOf(send);
-          if (dead && !(ending instanceof LastSends last && last.isNotAwaited(send.name))) {
+          if (abandoned && !(lastSends != null && lastSends.isNotAwaited(send.name))) {
             discard(send);
           }
           while (isFirstOutOfLobby(queue) && goes(queue, binding.holder)) {}
@@ -224,6 +246,14 @@ final class Sender implements Attachment, Sequencer {
         inStep = false;
       }
     }
+  }
+
+  private void abandon() {
+    step(
+        () -> {
+          abandoned = true;
+          order.all().stream().filter(send -> !isInLobby(send)).forEach(this::discard);
+        });
   }
 
   private void sendByName(Mail mail, Object message, int bytes) {
@@ -275,6 +305,9 @@ final class Sender implements Attachment, Sequencer {
         case SendByName byName -> tryFirst(queue, byName);
       }
     }
+    if (deathSignals != null) {
+      deathSignals.advance(abandoned || order.size() == 0);
+    }
     if (queued() > 0) {
       return;
     }
@@ -282,11 +315,12 @@ final class Sender implements Attachment, Sequencer {
       heldBack.open();
       heldBack = null;
     }
-    if (ending instanceof LastSends last && !dead) {
-      last.advance();
+    if (lastSends != null && abandoned) {
+      lastSends.end();
+    } else if (lastSends != null) {
+      lastSends.advance();
     }
-    // A process that is ending keeps its sender, which is how others can tell.
-    if (order.size() == 0 && !retired && ending == null) {
+    if (order.size() == 0 && !retired && deathSignals == null) {
       retired = true;
       author.detach(router.engine, this);
     }

@@ -12,6 +12,7 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +77,29 @@ record Finder(
   }
 
   @Override
+  public void resolveOn(
+      NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving) {
+    Consumer<Answer> then =
+        answer -> {
+          if (answer instanceof Answer.Here(long holder)) {
+            found.accept(pids.apply(node, holder));
+          } else if (answer instanceof Answer.Leaving(long holder)) {
+            leaving.accept(pids.apply(node, holder));
+          }
+        };
+    Site site = desk.protocol.site;
+    desk.post(
+        () -> {
+          if (Keys.isKept(name)) {
+            site.ask(node, new Question.Summon(name, Question.Purpose.USE), then);
+            site.tell(node, new Question.Hurry(name));
+          } else {
+            site.ask(node, new Question.Confirm(name, true), then);
+          }
+        });
+  }
+
+  @Override
   public void hurry(String name) {
     if (Keys.isKept(name)) {
       desk.post(() -> desk.protocol.seeker.hurry(name));
@@ -125,6 +149,24 @@ record Finder(
             desk.engine.execute(() -> then.accept(Optional.empty()));
           }
         });
+  }
+
+  /** A node that has been closed will deliver nothing more, so for it there is no holder. */
+  @Override
+  public void askIfHeldOn(NodeId node, String name, Consumer<Presence> then) {
+    var _ =
+        desk.<Answer>request(
+                request ->
+                    desk.protocol.site.ask(node, new Question.Confirm(name, false), request::succeed))
+            .exceptionally(_ -> desk.isClosed() ? Answer.Plain.NO : Answer.Plain.UNSURE)
+            .thenAcceptAsync(answer -> then.accept(presenceOn(node, answer)), desk.engine);
+  }
+
+  private Presence presenceOn(NodeId node, Answer answer) {
+    if (answer != Answer.Plain.UNSURE) {
+      return answer instanceof Answer.Here ? Presence.HOLDER : Presence.NO_HOLDER;
+    }
+    return AnyPid.of(pids.apply(node, 0L)).isReachable() ? Presence.UNSURE : Presence.OUT_OF_REACH;
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
+import dev.troupe.names.route.Router;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -78,10 +79,12 @@ final class KeptRun extends Tenure implements Worker, Author {
     return Reason.NAME_LOST;
   }
 
+  /** Its successor waits for its last sends, or the one's "join" could overtake the other's "leave". */
   @Override
-  void onDeath(Reason reason) {
+  void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
-    desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason));
+    Router.afterLastSends(
+        desk.engine, dead, () -> desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason)));
   }
 
   @Override

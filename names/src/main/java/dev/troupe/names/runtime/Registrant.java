@@ -46,7 +46,7 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   }
 
   @Override
-  void onDeath(Reason reason) {
+  void onDeath(Pid<?> dead, Reason reason) {
     desk.post(
         () -> {
           desk.protocol.registrar.onDeath(name, this);

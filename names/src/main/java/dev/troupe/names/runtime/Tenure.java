@@ -3,7 +3,6 @@ package dev.troupe.names.runtime;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Labelled;
 import jdk.jfr.FlightRecorder;
@@ -20,7 +19,7 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
 
   abstract Pid<?> pid();
 
-  abstract void onDeath(Reason reason);
+  abstract void onDeath(Pid<?> dead, Reason reason);
 
   /** False while the process is only asking for the name. */
   boolean hasWon() {
@@ -38,7 +37,7 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
         event.commit();
       }
     }
-    onDeath(reason);
+    onDeath(pid, reason);
   }
 
   @Override
@@ -53,11 +52,11 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
 
   @Override
   public final boolean isAlive() {
-    return desk.engine.takesMessages(pid());
+    return desk.engine.isAlive(pid());
   }
 
   @Override
   public final void evict(Reason reason) {
-    AnyPid.of(pid()).terminate(reason);
+    desk.engine.evict(pid(), reason);
   }
 }

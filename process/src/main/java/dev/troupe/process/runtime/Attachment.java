@@ -44,6 +44,6 @@ public interface Attachment {
     return signal;
   }
 
-  /** Runs once: after the process's last send, and before anyone is told of its death. */
+  /** Runs once: after the process has made its last send, and before anyone is told of its death. */
   void release(Pid<?> pid, Reason reason);
 }

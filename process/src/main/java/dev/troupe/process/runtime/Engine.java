@@ -242,12 +242,12 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isAlive();
   }
 
-  /** Whether a local process lives, and is not merely waiting for its last sends to leave. */
-  public boolean takesMessages(Pid<?> local) {
-    Process<?> process = process(local);
-    return process != null
-        && process.isAlive()
-        && !(process.sequencer() instanceof Sequencer last && last.isEnding());
+  /** Ends a local process at once. If it has ended by itself, its waiting sends are given up. */
+  public void evict(Pid<?> local, Reason reason) {
+    AnyPid.of(local).terminate(reason);
+    if (local instanceof Mortal<?> process && process.sequencer() instanceof Sequencer last) {
+      execute(last::dropLastSends);
+    }
   }
 
   @Override
@@ -458,7 +458,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
     closed = true;
     aboutToBlock();
-    table.forEach(pid -> pid.terminate(Reason.SHUTDOWN));
+    table.forEach(pid -> evict(pid, Reason.SHUTDOWN));
     awaitInRealTime(() -> table.size() == 0 && scheduler.isDrained(), CLOSING_PATIENCE);
     scheduler.close();
     reports.flush();

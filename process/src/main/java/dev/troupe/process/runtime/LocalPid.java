@@ -45,6 +45,11 @@ abstract class LocalPid<M> extends AnyPid<M> {
         return;
       }
     }
+    fireLate(watch);
+  }
+
+  /** Answers a watch that has come after the burial. */
+  void fireLate(Watch watch) {
     watch.fire(this, Reason.NO_PROCESS);
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Exit;
 import dev.troupe.process.KilledError;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
@@ -12,7 +13,11 @@ import dev.troupe.process.schedule.TaskThread;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a local link is at both ends or at neither, until one end is buried. Both ends
  * change under both locks, which are taken in the order of their numbers.
+ *
+ * <p>The news of a death is the process's last send. So if older sends are still waiting in its
+ * {@link Sequencer}, each node's signals go through that too.
  */
 abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle FATE = Fields.handle(MethodHandles.lookup(), "fate", Reason.class);
@@ -197,7 +205,21 @@ abstract class Mortal<M> extends Mailbox<M> {
   @Override
   public final synchronized boolean linkFrom(AnyPid<?> other) {
     addLink(other);
+    if (isBuried() && sequencer() instanceof Sequencer last) {
+      Runnable signal = () -> other.linkBroken(this, Reason.NO_PROCESS);
+      engine.execute(() -> last.afterSendsTo(other.node(), signal));
+      return true;
+    }
     return !isBuried();
+  }
+
+  @Override
+  final void fireLate(Watch watch) {
+    if (!watch.firesFirst() && sequencer() instanceof Sequencer last) {
+      engine.execute(() -> last.afterSendsTo(nodeOf(watch), () -> super.fireLate(watch)));
+    } else {
+      super.fireLate(watch);
+    }
   }
 
   @Override
@@ -257,7 +279,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** The process's own way out, at the end of a turn. */
   final void finish(Reason reason) {
     if (die(reason)) {
-      bury(reason);
+      bury(reason, sequencer() instanceof Sequencer last && last.takesEnd() ? last : null);
     }
   }
 
@@ -275,27 +297,33 @@ abstract class Mortal<M> extends Mailbox<M> {
     while (last != null && last.isActing() && turn() == last) {
       Thread.yield();
     }
-    bury(reason);
+    bury(reason, null);
   }
 
-  private void bury(Reason reason) {
+  /** With {@code last}, it leaves sends behind that are still waiting for their receivers. */
+  private void bury(Reason reason, @Nullable Sequencer last) {
     Attachment held;
     synchronized (this) {
       held = attached;
-      attached = null;
+      attached = last;
     }
     try {
       if (held != null) {
         held.release(this, reason);
       }
     } finally {
-      announce(reason);
+      announce(reason, last);
     }
   }
 
-  private void announce(Reason reason) {
+  private void announce(Reason reason, @Nullable Sequencer last) {
     Watch watchers = markBuried();
-    engine.table.remove(this);
+    if (last == null) {
+      engine.table.remove(this);
+    } else {
+      // Until then a late watch or link from another node must find it, and wait like the others.
+      last.afterAllSends(this::forget);
+    }
     onBuried(reason);
     // Nobody changes the links or ties of a buried process, so they need no lock.
     for (Tie tie = ties; tie != null; ) {
@@ -308,8 +336,40 @@ abstract class Mortal<M> extends Mailbox<M> {
     ties = null;
     Object linked = links;
     links = null;
-    Links.forEach(linked, other -> other.linkBroken(this, reason));
-    Watch.fireAll(watchers, this, reason);
+    if (last == null) {
+      Links.forEach(linked, other -> other.linkBroken(this, reason));
+      Watch.fireAll(watchers, this, reason);
+    } else {
+      signalAfterLastSends(last, linked, watchers, reason);
+    }
+  }
+
+  private void signalAfterLastSends(
+      Sequencer last, @Nullable Object linked, @Nullable Watch watchers, Reason reason) {
+    Map<NodeId, List<Runnable>> byNode = new LinkedHashMap<>();
+    BiConsumer<NodeId, Runnable> add =
+        (node, signal) -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(signal);
+    Links.forEach(linked, other -> add.accept(other.node(), () -> other.linkBroken(this, reason)));
+    for (Watch first = watchers; first != null; ) {
+      Watch watch = first;
+      first = watch.removeFrom(watch);
+      if (watch.firesFirst()) {
+        watch.fire(this, reason); // A cache tells no process.
+      } else {
+        add.accept(nodeOf(watch), () -> watch.fire(this, reason));
+      }
+    }
+    byNode.forEach(
+        (node, signals) -> last.afterSendsTo(node, () -> signals.forEach(Runnable::run)));
+  }
+
+  private NodeId nodeOf(Watch watch) {
+    return Objects.requireNonNullElse(watch.remoteNode(), node());
+  }
+
+  private void forget() {
+    attached = null;
+    engine.table.remove(this);
   }
 
   /** Returns whether {@code other} is still above ground. */

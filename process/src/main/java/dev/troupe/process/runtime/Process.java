@@ -70,10 +70,6 @@ final class Process<M> extends Mortal<M> {
     endTurn();
     mine.process = null;
     mine.handling = null;
-    if (end != null && sequencer() instanceof Sequencer last && last.takesEnd(() -> finish(end))) {
-      agenda = null;
-      return; // It does not rest, so nothing schedules it again.
-    }
     if (end != null) {
       finish(end);
     }

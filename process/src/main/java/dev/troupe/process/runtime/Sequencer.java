@@ -1,12 +1,13 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.NodeId;
+
 /**
  * Keeps the sends of one process or thread in order while an earlier one is still looking for its
- * receiver, as a send by name may be. A sender has one only for so long, through an {@link
- * Attachment}. All methods but {@link #isEnding} run on the sender's thread, and only {@link #pace}
- * may block.
+ * receiver, as a send by name may be. A sender has one only for so long. Up to {@link #takesEnd}
+ * its methods run on the sender's thread, and the rest on any. Only {@link #pace} may block.
  */
-public interface Sequencer {
+public interface Sequencer extends Attachment {
   /** Returns true if it takes the message over. Otherwise the caller must deliver it now. */
   <M> boolean takes(Destination<M> target, M message, int bytes);
 
@@ -26,11 +27,17 @@ public interface Sequencer {
   long queuedSince();
 
   /**
-   * The process has run its last handler. Returns true if its death must wait for its last sends,
-   * in which case {@code finish} is run later, on a worker.
+   * The process has died after its last handler. Returns true if sends of it are still waiting.
+   * They then go on, and the news of its death must pass through {@link #afterSendsTo}.
    */
-  boolean takesEnd(Runnable finish);
+  boolean takesEnd();
 
-  /** Whether it has taken the end over. */
-  boolean isEnding();
+  /** Runs {@code signals} on a worker, once no waiting send may be for a process of that node. */
+  void afterSendsTo(NodeId node, Runnable signals);
+
+  /** Runs {@code then} on a worker, once nothing is waiting. */
+  void afterAllSends(Runnable then);
+
+  /** Gives up the last sends, as a kill would have, so that nothing waits for them any longer. */
+  void dropLastSends();
 }
