@@ -31,10 +31,16 @@ final class Seat {
     return votes() && lease.silence(now) < Terms.UNRESPONSIVE;
   }
 
-  /** Holds may count on a former seat for one more term, so it keeps its grants for that long. */
-  void follow(Bench bench, long now) {
+  /**
+   * Holds may count on a former seat for one more term, so it keeps its grants for that long.
+   *
+   * @return whether it has just joined the group, for the first time or again
+   */
+  boolean follow(Bench bench, long now) {
+    boolean wasOut = bit == 0;
     bit = bench.bitOf(lease.replica);
     leavesAt = bit != 0 ? NEVER : Math.min(leavesAt, now + Terms.AT_REPLICA);
+    return wasOut && bit != 0;
   }
 
   /** 0 unless it votes. */

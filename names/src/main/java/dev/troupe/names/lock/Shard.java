@@ -50,7 +50,7 @@ final class Shard {
     return bench.group();
   }
 
-  /** Follows the group and the leases. Every hold is claimed from each seat that is new. */
+  /** Follows the group and the leases. Every hold is claimed from each seat that is new or back. */
   void reseat(Leases leases) {
     long since = bench.since();
     bench = new Bench(site.view(), site.view().group(number));
@@ -58,15 +58,15 @@ final class Shard {
     for (String voter : bench.group().seats()) {
       Lease lease = leases.with(voter);
       if (lease != null && seats.stream().noneMatch(seat -> seat.lease == lease)) {
-        var seat = new Seat(lease, leases.docketOf(lease));
-        seats.add(seat);
-        if (!holds.isEmpty()) {
-          site.soon(() -> claimAllFrom(seat));
-        }
+        seats.add(new Seat(lease, leases.docketOf(lease)));
       }
     }
     long now = site.now();
-    seats.forEach(seat -> seat.follow(bench, now));
+    for (Seat seat : seats) {
+      if (seat.follow(bench, now) && !holds.isEmpty()) {
+        site.soon(() -> claimAllFrom(seat));
+      }
+    }
     hasFormerSeats = !seats.stream().allMatch(Seat::votes);
     if (since != bench.since()) {
       // What the replicas were sure of under the last group no longer counts.

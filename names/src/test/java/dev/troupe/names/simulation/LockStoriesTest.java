@@ -151,6 +151,24 @@ class LockStoriesTest implements Scenario {
     assertThat(holder.mayAct()).isFalse();
   }
 
+  @Test
+  void aSeatThatIsBackAtOnceGrantsTheNamesThatWereWonWithoutIt() {
+    publish(nextView("n0", "n1", "n2", "n3"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofSeconds(4));
+    stage.register(stage.applicant(simulation.machine(HOLDER).node(), "other"), "other", _ -> {});
+    simulation.runFor(Duration.ofSeconds(1));
+    publish(nextView("n1", "n2", "n3"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofMillis(100));
+    NameHolder holder = win(HOLDER);
+    publish(nextView("n0", "n1", "n2", "n3"), 0, 1, 2, 3, 4, 5);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    simulation.machine(1).crash();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(holder.isAlive()).isTrue();
+  }
+
   private NameHolder win(int index) {
     NameHolder applicant = stage.applicant(simulation.machine(index).node(), NAME);
     applyUntilHeld(applicant);
