@@ -52,6 +52,7 @@ final class Epilogue {
     check(simulation.now() > cluster.excuses.recoveredAt(), "the cluster is still recovering");
     cluster.checkAtRest();
     for (TopicName topic : topics) {
+      check(!cluster.publications(topic).mayYetPublish(), "a message to %s is on its way", topic);
       check(
           cluster.forwarders(topic).stream().allMatch(Forwarder::hasBeenFed),
           "a new forwarder of %s has yet to subscribe",

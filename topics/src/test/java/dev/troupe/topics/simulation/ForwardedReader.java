@@ -6,17 +6,21 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
+import dev.troupe.process.Pid;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A process that reads what a {@link Forwarder} passes on, as a chat's session does. When it loses
- * that, it follows any other of its topic. Updates from the old one may go on arriving.
+ * that, it follows any other of its topic. Updates from the old one may go on arriving. It takes
+ * them too, and so has to monitor that one again.
  */
 public final class ForwardedReader extends Subscriber {
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
@@ -24,8 +28,9 @@ public final class ForwardedReader extends Subscriber {
   /** What it is sent. */
   sealed interface Message {}
 
-  /** From a forwarder, or from its own fetch. */
-  record Updated(Update<Post> update) implements Message {}
+  /** From a forwarder, or without one from its own fetch. */
+  record Updated(Update<Post> update, @Nullable Pid<Forwarder.Request> forwarder)
+      implements Message {}
 
   /** From its timer. */
   record FindForwarder() implements Message {}
@@ -38,11 +43,16 @@ public final class ForwardedReader extends Subscriber {
   private final class Following implements Behavior<Message> {
     private @Nullable Reader<Post> reader;
     private int emptyPagesInARow;
+    private final Set<Pid<?>> monitored = new HashSet<>();
+    private @Nullable Pid<Forwarder.Request> followed;
 
     @Override
     public void onStart(Context<Message> self) {
       TopicName topic = reading.topic.name;
-      reader = TopicsNode.of(reading.node).kind(topic.kind()).reader(self.pid(), Updated::new);
+      reader =
+          TopicsNode.of(reading.node)
+              .kind(topic.kind())
+              .reader(self.pid(), update -> new Updated(update, null));
       reader.add(topic.id(), reading.from);
       self.continueWith(new FindForwarder());
     }
@@ -50,7 +60,11 @@ public final class ForwardedReader extends Subscriber {
     @Override
     public void onMessage(Context<Message> self, Message message) throws Exception {
       switch (message) {
-        case Updated(var update) -> {
+        case Updated(var update, var forwarder) -> {
+          if (forwarder != null) {
+            monitor(self, forwarder);
+            reading.onHeardFromForwarderOn(cluster.nodeOf(forwarder));
+          }
           checkItComesToRest(update);
           Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
         }
@@ -63,7 +77,19 @@ public final class ForwardedReader extends Subscriber {
       cluster.simulation().count("forwarders lost by a reader");
       Objects.requireNonNull(reader).suspendAll(down.reason(), ForwardedReader.this::onEvent);
       reading.onNewForwarder(null);
-      self.sendAfter(BETWEEN_TRIES, new FindForwarder());
+      monitored.remove(down.pid());
+      if (down.pid().equals(followed)) {
+        followed = null;
+        self.sendAfter(BETWEEN_TRIES, new FindForwarder());
+      } else if (followed != null) {
+        followed.send(new Forwarder.Follow(self.pid()));
+      }
+    }
+
+    private void monitor(Context<Message> self, Pid<Forwarder.Request> forwarder) {
+      if (monitored.add(forwarder)) {
+        self.monitor(forwarder);
+      }
     }
 
     private void checkItComesToRest(Update<Post> update) {
@@ -86,9 +112,9 @@ public final class ForwardedReader extends Subscriber {
       }
       Forwarder forwarder = cluster.simulation().pick(forwarders);
       reading.onNewForwarder(forwarder.node);
-      var pid = TopicsNode.of(reading.node).pidOf(forwarder.pid);
-      self.monitor(pid);
-      pid.send(new Forwarder.Follow(self.pid()));
+      followed = TopicsNode.of(reading.node).pidOf(forwarder.pid);
+      monitor(self, followed);
+      followed.send(new Forwarder.Follow(self.pid()));
     }
   }
 }

@@ -69,7 +69,7 @@ public final class Forwarder {
         }
         case Fed(var update) -> {
           fed = true;
-          self.sendAll(readers, new ForwardedReader.Updated(update));
+          self.sendAll(readers, new ForwardedReader.Updated(update, pid));
         }
       }
     }

@@ -32,6 +32,9 @@ final class Publications {
   /** The API says "about 3 s". */
   private static final long RECEIPT_WITHIN = Duration.ofSeconds(4).toNanos();
 
+  /** A send by name waits at most 10 s for its holder. */
+  private static final long FATE_WITHIN = Duration.ofSeconds(11).toNanos();
+
   /** The known messages of one epoch. */
   private static final class Epoch {
     final TreeMap<Long, Attempt> messages = new TreeMap<>();
@@ -163,6 +166,14 @@ final class Publications {
 
   boolean awaitsReceipts() {
     return !awaitingReceipts.isEmpty();
+  }
+
+  /** Whether a message may still be on its way to the entity, though no receipt is due for it. */
+  boolean mayYetPublish() {
+    return attempts.reversed().stream()
+        .takeWhile(attempt -> simulation.now() - attempt.madeAt < FATE_WITHIN)
+        .filter(attempt -> attempt.position == null)
+        .anyMatch(it -> it.receipt == null || it.receipt instanceof Receipt.Unconfirmed);
   }
 
   /** The message at a position, if it is known. */

@@ -53,6 +53,7 @@ final class Reading {
   private @Nullable Room lastHeardFrom;
 
   private long ownerInReachAt;
+  private long forwarderHeardAt;
 
   Reading(TopicCluster cluster, TopicName name, SimulatedNode node, From from, boolean forwarded) {
     simulation = cluster.simulation();
@@ -84,10 +85,17 @@ final class Reading {
 
   void onNewForwarder(@Nullable SimulatedNode forwardersNode) {
     fedBy = forwardersNode;
+    forwarderHeardAt = simulation.now();
     hasBeenAttachedThroughout = false;
     lastHeardFrom = null;
     notLiveSince = simulation.now();
     ownerInReachAt = simulation.now();
+  }
+
+  /** Whichever forwarder has spoken last owes it the news of a suspension. */
+  void onHeardFromForwarderOn(SimulatedNode forwardersNode) {
+    fedBy = forwardersNode;
+    forwarderHeardAt = simulation.now();
   }
 
   void onEvent(Event<Post> event) {
@@ -105,15 +113,22 @@ final class Reading {
     }
   }
 
-  /** The checks of time, for a subscriber that handles its messages at once. */
+  /**
+   * The checks of time, for a subscriber that handles its messages at once. A forwarder that is
+   * lost cannot tell that it has lost the owner, so then the 5 s run from its own loss.
+   */
   void look() {
     checkItKeepsUp();
+    checkItsForwarderIsInReach();
     if (state != State.LIVE || !isOwnerOutOfReach()) {
       ownerInReachAt = simulation.now();
     }
     ownerInReachAt = Math.max(ownerInReachAt, node.awakeSince());
     if (fedBy != null) {
       ownerInReachAt = Math.max(ownerInReachAt, fedBy.awakeSince());
+      if (!fedBy.isRunning()) {
+        ownerInReachAt = Math.max(ownerInReachAt, fedBy.awakeAt());
+      }
     }
     check(
         simulation.now() - ownerInReachAt <= FIVE_SECONDS,
@@ -239,6 +254,18 @@ final class Reading {
     }
     state = next;
     lastHeardFrom = null;
+  }
+
+  private void checkItsForwarderIsInReach() {
+    if (forwarded && fedBy != null && isLive()) {
+      long connectedAt = simulation.network().connectedAt(fedBy.machine(), node.machine());
+      long inReachAt = Math.max(forwarderHeardAt, Math.min(fedBy.awakeAt(), connectedAt));
+      check(
+          simulation.now() - Math.max(inReachAt, node.awakeSince()) <= FIVE_SECONDS,
+          "%s is not suspended, though its forwarder has been out of reach since %d ms",
+          this,
+          inReachAt / 1_000_000);
+    }
   }
 
   private void checkItKeepsUp() {

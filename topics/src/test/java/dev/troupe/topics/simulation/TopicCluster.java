@@ -7,6 +7,8 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class TopicCluster {
   private final Map<TopicName, Integer> entityStarts = new HashMap<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Forwarder> forwarders = new ArrayList<>();
+  private final Map<NodeId, SimulatedNode> forwardersNodes = new HashMap<>();
 
   TopicCluster(Simulation simulation, Duration repairAfter, Retention retention) {
     this.simulation = simulation;
@@ -179,6 +183,11 @@ public final class TopicCluster {
     subscribers().forEach(subscriber -> subscriber.reading.checkAtRest());
   }
 
+  /** The start of a node on which a forwarder runs, or ran. */
+  SimulatedNode nodeOf(Pid<Forwarder.Request> forwarder) {
+    return Objects.requireNonNull(forwardersNodes.get(forwarder.node()));
+  }
+
   void checkNothingIsLeft() {
     simulation.nodes().forEach(node -> TopicsNode.of(node).checkNothingIsLeft());
   }
@@ -236,6 +245,7 @@ public final class TopicCluster {
   }
 
   Forwarder addForwarder(SimulatedNode node, TopicName topic) {
+    forwardersNodes.put(node.id(), node);
     forwarders.add(new Forwarder(topic, node));
     return forwarders.getLast();
   }
