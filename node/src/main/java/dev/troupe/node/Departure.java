@@ -15,6 +15,9 @@ final class Departure {
   /** As long as a supervisor gives its children by default. */
   private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
 
+  /** A program may close its node as soon as a process has ended. This allows for a look-up. */
+  private static final Duration FOR_LAST_SENDS = Duration.ofSeconds(1);
+
   private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
 
   private final NamesService names;
@@ -62,6 +65,10 @@ final class Departure {
    * to use. A node that has failed may be unable to take it.
    */
   void stopKeptProcesses() {
+    if (lifetime.wasAskedToStop()) {
+      Lifetime.await(
+          names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");
+    }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");

@@ -62,6 +62,8 @@ final class Shutdown {
   /** The nodes that have asked it to hurry since the last admission. */
   private final Set<NodeId> needing = new HashSet<>(0);
 
+  private long neededSince;
+
   /** Null while the senders are being recalled. */
   private @Nullable StopRequest request;
 
@@ -115,6 +117,7 @@ final class Shutdown {
 
   /** See {@link dev.troupe.names.wire.Question.Hurry}. */
   void onNeededBy(NodeId node) {
+    neededSince = needing.isEmpty() ? site.now() : neededSince;
     needing.add(node);
     if (neededTimer == null) {
       checkNeed();
@@ -189,8 +192,7 @@ final class Shutdown {
       whenWaiting.run();
     }
     boolean overdue = isOverdueAfter(betweenChecks);
-    boolean needed = !waiting && isNeeded();
-    if ((stalled || overdue || needed) && ward.hasWaitingSenders() && request.withdraw()) {
+    if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
@@ -199,24 +201,23 @@ final class Shutdown {
     }
   }
 
-  /** A process that has no work left lets nobody in, since its successor is about to. */
+  /**
+   * A process that has no work left lets nobody in, since its successor is about to. But it does if
+   * that is slow to come: a recall may wait for a lost node, and a handler may be long.
+   */
   private void checkNeed() {
     neededTimer = null;
     if (needing.isEmpty() || killer != null || cancelled || ward.worker() == null) {
       return;
     }
-    if (request != null
-        && request.workLeft() != StopRequest.IN_MAILBOX
-        && isNeeded()
-        && request.withdraw()) {
+    boolean hasWork = request != null && request.workLeft() != StopRequest.IN_MAILBOX;
+    if ((hasWork || site.now() - neededSince > FIRST_CHECK)
+        && ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
+        && (request == null || request.withdraw())) {
       admit(false);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
-  }
-
-  private boolean isNeeded() {
-    return ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()));
   }
 
   private void admit(boolean all) {
@@ -224,7 +225,11 @@ final class Shutdown {
     turnedAway = !all;
     noneWaitedAt = all ? site.now() : noneWaitedAt;
     ward.admitWaitingSenders(all);
-    beginRound();
+    if (request == null) {
+      ward.keeper.directory.recall(ward, () -> {}); // The open recall waits for these too.
+    } else {
+      beginRound();
+    }
   }
 
   /** A process that is dead and has not been reported so is waiting for its last sends. */

@@ -3,31 +3,43 @@ package dev.troupe.names.route;
 import dev.troupe.names.route.Resolver.Presence;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.time.Alarm;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The signals of a process that has died while sends of it were waiting. The sender's lock guards
  * this.
  *
  * <p>Invariant: a node is told of the death only when no waiting send is for one of its pids, or by
- * a name that one of its processes held at the death. So the news overtakes no message to a watcher.
+ * a name that one of its processes held at the death. So the news overtakes no message to a
+ * watcher.
  *
- * <p>It is not late either, however long a look-up takes. Each watching node is asked whether it
- * has the holder. If not, it is told at once. If so, the holder is found, and the messages go first.
+ * <p>The news does not wait for look-ups, which may take 10 s. Each watching node is asked whether
+ * it has the holder. If not, it is told at once. If so, the holder is found, and the messages go
+ * first. That takes two round trips. Over a link that is too slow for those, the watchers get
+ * {@link Reason#NO_CONNECTION} in time instead. That does not say that the process is dead, so
+ * messages may still follow it, and none has to be dropped.
  */
 final class DeathSignals {
-  /** One watching node. */
+  /** A signal is due within 5 s, and a stream may take 4 s over it before it is ended. */
+  private static final long FOR_ANOTHER_NODE = Duration.ofSeconds(1).toNanos();
+
+  private record Signals(Reason reason, Consumer<Reason> fire) {}
+
+  /** One watching node, while its signals wait. */
   private final class Audience {
     final NodeId node;
-    final List<Runnable> signals = new ArrayList<>(1);
+    final List<Signals> signals = new ArrayList<>(1);
+    final Alarm deadline;
 
     /** Its processes that may have a send waiting. */
     final ArrayDeque<Pid<?>> pids;
@@ -35,12 +47,11 @@ final class DeathSignals {
     /** The names that may have a send waiting, and that it has not denied holding. */
     final SequencedSet<String> names = new LinkedHashSet<>(order.names());
 
-    /** Those of the names about which a question is open or due. */
-    final Set<String> asked = new HashSet<>(2);
-
     Audience(NodeId node) {
       this.node = node;
       pids = new ArrayDeque<>(order.pidsOn(node));
+      long patience = isAnother(node) ? FOR_ANOTHER_NODE : NameMonitor.PATIENCE;
+      deadline = router.after(patience, () -> sender.step(() -> giveUp(this)));
     }
 
     boolean isClear() {
@@ -57,12 +68,8 @@ final class DeathSignals {
   private final Router router;
   private final Sender sender;
   private final SendOrder order;
-
-  /** The nodes whose signals are waiting. */
   private final Map<NodeId, Audience> waiting = new LinkedHashMap<>(2);
-
   private final List<Runnable> afterAll = new ArrayList<>(1);
-  private boolean over;
 
   DeathSignals(Router router, Sender sender, SendOrder order) {
     this.router = router;
@@ -70,13 +77,11 @@ final class DeathSignals {
     this.order = order;
   }
 
-  void add(NodeId node, Runnable signals) {
+  void add(NodeId node, Reason reason, Consumer<Reason> fire) {
     Audience audience = waiting.computeIfAbsent(node, Audience::new);
-    audience.signals.add(signals);
-    for (String name : audience.names) {
-      if (audience.asked.add(name)) {
-        ask(audience, name);
-      }
+    audience.signals.add(new Signals(reason, fire));
+    if (audience.signals.size() == 1) {
+      audience.names.forEach(name -> ask(audience, name));
     }
   }
 
@@ -89,40 +94,56 @@ final class DeathSignals {
     return !waiting.isEmpty();
   }
 
+  List<NodeId> otherNodesWaiting() {
+    return waiting.keySet().stream().filter(this::isAnother).toList();
+  }
+
   /** Call this after every change. {@code isOver} says that all sends have left or been dropped. */
   void advance(boolean isOver) {
-    over = isOver;
     for (var audiences = waiting.values().iterator(); audiences.hasNext(); ) {
       Audience audience = audiences.next();
-      if (over || audience.isClear()) {
+      if (isOver || audience.isClear()) {
         audiences.remove();
-        audience.signals.forEach(router.engine::execute);
+        audience.deadline.cancel();
+        router.engine.execute(() -> audience.signals.forEach(it -> it.fire.accept(it.reason)));
       }
     }
-    if (over) {
+    if (isOver) {
       afterAll.forEach(router.engine::execute);
       afterAll.clear();
     }
   }
 
   private void ask(Audience audience, String name) {
-    if (!over && order.waitsFor(name)) {
+    if (waitsFor(audience, name)) {
       router.resolver.askIfHeldOn(
           audience.node, name, answer -> sender.step(() -> onAnswer(audience, name, answer)));
     }
   }
 
   private void onAnswer(Audience audience, String name, Presence answer) {
-    if (answer == Presence.HOLDER && order.waitsFor(name)) {
+    if (answer == Presence.HOLDER && waitsFor(audience, name)) {
       order.routeOf(name).searchOn(audience.node);
     }
-    switch (answer) {
-      case NO_HOLDER -> audience.names.remove(name);
-      // The end of the stream has signalled its watchers. A new watch asks again.
-      case OUT_OF_REACH -> audience.asked.remove(name);
-      case HOLDER, UNSURE ->
-          router.after(
-              HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(audience, name)));
+    if (answer == Presence.NO_HOLDER) {
+      audience.names.remove(name);
+    } else {
+      router.after(HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(audience, name)));
     }
+  }
+
+  private void giveUp(Audience audience) {
+    if (waiting.remove(audience.node, audience)) {
+      router.engine.execute(
+          () -> audience.signals.forEach(it -> it.fire.accept(Reason.NO_CONNECTION)));
+    }
+  }
+
+  private boolean waitsFor(Audience audience, String name) {
+    return waiting.get(audience.node) == audience && order.waitsFor(name);
+  }
+
+  private boolean isAnother(NodeId node) {
+    return !node.equals(router.engine.id());
   }
 }

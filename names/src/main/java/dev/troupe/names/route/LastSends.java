@@ -27,9 +27,7 @@ final class LastSends {
     this.finish = finish;
   }
 
-  /**
-   * Whether this name has been found to have no running holder, so nothing waits for it.
-   */
+  /** Whether this name has been found to have no running holder, so nothing waits for it. */
   boolean isNotAwaited(String name) {
     return awaited != null && !awaited.contains(name);
   }

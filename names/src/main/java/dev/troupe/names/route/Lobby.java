@@ -36,7 +36,9 @@ final class Lobby implements Slot {
   /** Parcels that are due within this time of each other expire together. */
   private static final long BETWEEN_EXPIRIES = Duration.ofMillis(100).toNanos();
 
-  /** One search for the holder. Several questions may be open for it, and the first result counts. */
+  /**
+   * One search for the holder. Several questions may be open for it, and the first result counts.
+   */
   private static final class Search {
     /** The node that has been asked directly. */
     @Nullable NodeId likely;

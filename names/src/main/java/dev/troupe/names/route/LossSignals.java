@@ -61,7 +61,7 @@ final class LossSignals {
   }
 
   private void ask(Pid<?> author, Round round) {
-    List<NodeId> nodes = router.engine.nodesWatching(author);
+    List<NodeId> nodes = sender.nodesWatching(author);
     round.covers = sender.newestSend();
     round.unanswered = nodes.size();
     for (NodeId node : nodes) {
@@ -73,7 +73,7 @@ final class LossSignals {
 
   private void onAnswer(Pid<?> author, Round round, Optional<Pid<?>> holder) {
     // Otherwise the news of its death tells the holder, and with the true reason.
-    if (router.engine.isAlive(author)) {
+    if (sender.goesOn()) {
       holder.ifPresent(pid -> AnyPid.of(pid).signalLoss(author.number()));
     }
     round.unanswered--;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   /** This keeps a monitor within its promise of 5 s. */
-  private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
+  static final long PATIENCE = Duration.ofSeconds(4).toNanos();
 
   private final NameMonitors.Key key;
   private final long deadline;

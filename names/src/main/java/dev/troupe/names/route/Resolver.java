@@ -16,9 +16,8 @@ public interface Resolver {
   enum Presence {
     HOLDER,
     NO_HOLDER,
-    /** Its lease is overdue, or its stream is just beginning or ending. Ask again. */
-    UNSURE,
-    OUT_OF_REACH
+    /** Its lease is overdue, or there is no stream to it. */
+    UNSURE
   }
 
   /**
@@ -34,8 +33,8 @@ public interface Resolver {
       Consumer<Reason> failed);
 
   /**
-   * Like a hurried {@link #resolve}, but it asks only {@code node}, and only once. That takes
-   * neither a view nor the name's replicas. If it finds nobody, neither callback runs.
+   * Like {@link #resolve}, but it asks only {@code node}, and only once. That takes neither a view
+   * nor the name's replicas. If it finds nobody, neither callback runs.
    */
   void resolveOn(NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving);
 
@@ -57,7 +56,10 @@ public interface Resolver {
    */
   void findHolderOn(NodeId node, String name, Consumer<Optional<Pid<?>>> answer);
 
-  /** Asks one node whether a running process there holds the name. {@code answer} runs on a worker. */
+  /**
+   * Asks one node whether a running process there holds the name. If one does, it is hurried.
+   * {@code answer} runs on a worker.
+   */
   void askIfHeldOn(NodeId node, String name, Consumer<Presence> answer);
 
   /** Whether a process holds the name and may still handle messages, or that cannot be told. */

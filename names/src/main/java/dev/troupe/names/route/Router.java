@@ -23,6 +23,7 @@ public final class Router {
 
   final Engine engine;
   final Resolver resolver;
+  final AtomicLong deadSenders = new AtomicLong();
   private final Map<String, Routes> byKind = new ConcurrentHashMap<>();
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong undelivered = new AtomicLong();
@@ -59,6 +60,11 @@ public final class Router {
   /** Whether no message is waiting for a holder, or behind one that is. */
   public boolean isIdle() {
     return waitingBytes.get() == 0;
+  }
+
+  /** Whether a process that has ended by itself has left messages that are still waiting. */
+  public boolean hasLastSends() {
+    return deadSenders.get() > 0;
   }
 
   /** How many messages have been dropped because their holder could not be reached in time. */

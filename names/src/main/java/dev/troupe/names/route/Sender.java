@@ -9,6 +9,7 @@ import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Sequencer;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +148,15 @@ final class Sender implements Sequencer {
   public synchronized boolean takesEnd() {
     if (!retired) {
       deathSignals = new DeathSignals(router, this, order);
+      router.deadSenders.incrementAndGet();
+      deathSignals.addLast(router.deadSenders::decrementAndGet);
     }
     return !retired;
   }
 
   @Override
-  public void afterSendsTo(NodeId node, Runnable signals) {
-    step(() -> Objects.requireNonNull(deathSignals).add(node, signals));
+  public void afterSendsTo(NodeId node, Reason reason, Consumer<Reason> signals) {
+    step(() -> Objects.requireNonNull(deathSignals).add(node, reason, signals));
   }
 
   @Override
@@ -193,6 +196,18 @@ final class Sender implements Sequencer {
   /** Whether it is a process that is finishing its work, so as to stop. It takes no lock. */
   boolean isFinishing() {
     return author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid);
+  }
+
+  /** The other nodes that watch its process, and have had no signal. Hold the lock. */
+  List<NodeId> nodesWatching(Pid<?> process) {
+    return deathSignals != null
+        ? deathSignals.otherNodesWaiting()
+        : router.engine.nodesWatching(process);
+  }
+
+  /** Whether later sends may yet be delivered. Hold the lock. */
+  boolean goesOn() {
+    return !abandoned;
   }
 
   /** The number of its newest send. Hold the lock. */

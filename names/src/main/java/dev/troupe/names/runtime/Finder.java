@@ -12,7 +12,6 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -87,16 +86,11 @@ record Finder(
             leaving.accept(pids.apply(node, holder));
           }
         };
-    Site site = desk.protocol.site;
-    desk.post(
-        () -> {
-          if (Keys.isKept(name)) {
-            site.ask(node, new Question.Summon(name, Question.Purpose.USE), then);
-            site.tell(node, new Question.Hurry(name));
-          } else {
-            site.ask(node, new Question.Confirm(name, true), then);
-          }
-        });
+    Question question =
+        Keys.isKept(name)
+            ? new Question.Summon(name, Question.Purpose.USE)
+            : new Question.Confirm(name, true);
+    desk.post(() -> desk.protocol.site.ask(node, question, then));
   }
 
   @Override
@@ -151,22 +145,25 @@ record Finder(
         });
   }
 
-  /** A node that has been closed will deliver nothing more, so for it there is no holder. */
   @Override
   public void askIfHeldOn(NodeId node, String name, Consumer<Presence> then) {
-    var _ =
-        desk.<Answer>request(
-                request ->
-                    desk.protocol.site.ask(node, new Question.Confirm(name, false), request::succeed))
-            .exceptionally(_ -> desk.isClosed() ? Answer.Plain.NO : Answer.Plain.UNSURE)
-            .thenAcceptAsync(answer -> then.accept(presenceOn(node, answer)), desk.engine);
+    Site site = desk.protocol.site;
+    Consumer<Answer> onAnswer =
+        answer -> {
+          Presence presence = presenceIn(answer);
+          if (presence == Presence.HOLDER && Keys.isKept(name)) {
+            site.tell(node, new Question.Hurry(name));
+          }
+          desk.engine.execute(() -> then.accept(presence));
+        };
+    desk.post(() -> site.ask(node, new Question.Confirm(name, false), onAnswer));
   }
 
-  private Presence presenceOn(NodeId node, Answer answer) {
-    if (answer != Answer.Plain.UNSURE) {
-      return answer instanceof Answer.Here ? Presence.HOLDER : Presence.NO_HOLDER;
+  private static Presence presenceIn(Answer answer) {
+    if (answer instanceof Answer.Here) {
+      return Presence.HOLDER;
     }
-    return AnyPid.of(pids.apply(node, 0L)).isReachable() ? Presence.UNSURE : Presence.OUT_OF_REACH;
+    return answer == Answer.Plain.UNSURE ? Presence.UNSURE : Presence.NO_HOLDER;
   }
 
   @Override

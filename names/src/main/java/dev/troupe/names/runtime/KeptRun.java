@@ -79,7 +79,9 @@ final class KeptRun extends Tenure implements Worker, Author {
     return Reason.NAME_LOST;
   }
 
-  /** Its successor waits for its last sends, or the one's "join" could overtake the other's "leave". */
+  /**
+   * Its successor waits for its last sends, or the one's "join" could overtake the other's "leave".
+   */
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;

@@ -292,6 +292,13 @@ public final class NamesService implements Names, Resources, AutoCloseable {
                     desk.namesLost.sum())));
   }
 
+  /** Completes when no message is waiting whose sender has ended. */
+  public CompletableFuture<Boolean> whenLastSendsHaveLeft() {
+    return router.hasLastSends()
+        ? desk.request(request -> when(() -> !router.hasLastSends(), () -> request.succeed(true)))
+        : CompletableFuture.completedFuture(true);
+  }
+
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */
   public void beginClosing() {
     desk.beginClosing();

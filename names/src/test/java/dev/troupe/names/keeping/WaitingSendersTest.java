@@ -64,8 +64,12 @@ class WaitingSendersTest {
     var _ = echo.moveTo("n2");
     cluster.simulation().runFor(ofMillis(100));
 
-    assertThat(cluster.await(echo.<Boolean>ask(Ping::new, ofSeconds(20)))).isTrue();
-    assertThat(cluster.await(down)).isEqualTo(Kept.UNFINISHED);
+    var answered = echo.<Boolean>ask(Ping::new, ofSeconds(20));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(down).isCompletedWithValue(Kept.MOVED);
+    assertThat(answered).as("the successor waits for the last sends at first").isNotDone();
+    assertThat(cluster.await(answered)).isTrue();
   }
 
   /** The older send might be for the same process, and asking that takes a round trip. */

@@ -44,6 +44,8 @@ public interface Attachment {
     return signal;
   }
 
-  /** Runs once: after the process has made its last send, and before anyone is told of its death. */
+  /**
+   * Runs once: after the process has made its last send, and before anyone is told of its death.
+   */
   void release(Pid<?> pid, Reason reason);
 }

@@ -17,7 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,8 +207,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   public final synchronized boolean linkFrom(AnyPid<?> other) {
     addLink(other);
     if (isBuried() && sequencer() instanceof Sequencer last) {
-      Runnable signal = () -> other.linkBroken(this, Reason.NO_PROCESS);
-      engine.execute(() -> last.afterSendsTo(other.node(), signal));
+      signalLate(last, other.node(), told -> other.linkBroken(this, told));
       return true;
     }
     return !isBuried();
@@ -216,7 +216,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   @Override
   final void fireLate(Watch watch) {
     if (!watch.firesFirst() && sequencer() instanceof Sequencer last) {
-      engine.execute(() -> last.afterSendsTo(nodeOf(watch), () -> super.fireLate(watch)));
+      signalLate(last, nodeOf(watch), told -> watch.fire(this, told));
     } else {
       super.fireLate(watch);
     }
@@ -346,21 +346,28 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   private void signalAfterLastSends(
       Sequencer last, @Nullable Object linked, @Nullable Watch watchers, Reason reason) {
-    Map<NodeId, List<Runnable>> byNode = new LinkedHashMap<>();
-    BiConsumer<NodeId, Runnable> add =
-        (node, signal) -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(signal);
-    Links.forEach(linked, other -> add.accept(other.node(), () -> other.linkBroken(this, reason)));
+    Map<NodeId, List<Consumer<Reason>>> byNode = new LinkedHashMap<>();
+    Function<NodeId, List<Consumer<Reason>>> signalsFor =
+        node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>());
+    Links.forEach(
+        linked, other -> signalsFor.apply(other.node()).add(told -> other.linkBroken(this, told)));
     for (Watch first = watchers; first != null; ) {
       Watch watch = first;
       first = watch.removeFrom(watch);
       if (watch.firesFirst()) {
         watch.fire(this, reason); // A cache tells no process.
       } else {
-        add.accept(nodeOf(watch), () -> watch.fire(this, reason));
+        signalsFor.apply(nodeOf(watch)).add(told -> watch.fire(this, told));
       }
     }
     byNode.forEach(
-        (node, signals) -> last.afterSendsTo(node, () -> signals.forEach(Runnable::run)));
+        (node, signals) ->
+            last.afterSendsTo(node, reason, told -> signals.forEach(each -> each.accept(told))));
+  }
+
+  /** As a task, since the caller may hold a lock that the sequencer's deliveries take. */
+  private void signalLate(Sequencer last, NodeId node, Consumer<Reason> signal) {
+    engine.execute(() -> last.afterSendsTo(node, Reason.NO_PROCESS, signal));
   }
 
   private NodeId nodeOf(Watch watch) {

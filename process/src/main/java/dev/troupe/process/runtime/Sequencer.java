@@ -1,6 +1,8 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Reason;
+import java.util.function.Consumer;
 
 /**
  * Keeps the sends of one process or thread in order while an earlier one is still looking for its
@@ -32,8 +34,11 @@ public interface Sequencer extends Attachment {
    */
   boolean takesEnd();
 
-  /** Runs {@code signals} on a worker, once no waiting send may be for a process of that node. */
-  void afterSendsTo(NodeId node, Runnable signals);
+  /**
+   * Gives {@code reason} to {@code signals}, on a worker, once no waiting send may be for a process
+   * of that node. If that takes too long, they get {@link Reason#NO_CONNECTION} instead.
+   */
+  void afterSendsTo(NodeId node, Reason reason, Consumer<Reason> signals);
 
   /** Runs {@code then} on a worker, once nothing is waiting. */
   void afterAllSends(Runnable then);

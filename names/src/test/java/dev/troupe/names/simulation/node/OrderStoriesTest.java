@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
+import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.names.Name;
 import dev.troupe.names.Named;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Down;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -209,7 +211,7 @@ class OrderStoriesTest {
 
   @Test
   void aSenderThatEndsDuringACutIsSeenToEndOnlyAfterItsMessageByName() {
-    Pid<Object> holder = cluster.node(1).processes().spawn(listener());
+    Pid<Object> holder = cluster.node(1).processes().spawn(new PersistentWatcher());
     cluster.await(name(1, "desk").register(holder));
     Network.Damage cut = cutOffTheSender();
 
@@ -219,13 +221,43 @@ class OrderStoriesTest {
               name(0, "desk").send("farewell");
               self.stop(Reason.NORMAL);
             });
+    var remote = cluster.node(1).simulated().part(SimulatedProcesses.class).remote();
+    holder.send(remote.pidOf(sender.node(), sender.number()));
     cluster.simulation().runFor(ofMillis(300));
-    assertThat(cluster.node(0).processes().isAlive(sender)).isTrue();
+    assertThat(heard).isEmpty();
     cut.heal();
+    cluster.simulation().runFor(ofSeconds(4));
 
-    assertThat(cluster.await(cluster.node(0).processes().whenDown(sender))).isSameAs(Reason.NORMAL);
+    assertThat(heard).containsExactly("farewell", Reason.NO_PROCESS);
+  }
+
+  @Test
+  void theEndOfASenderIsToldWithinFiveSecondsThoughTheHolderIsBusyAndBeingMoved() {
+    Behavior<Object> slow =
+        (self, message) -> {
+          heard.add(message);
+          self.processes().sleep(ofSeconds(10));
+        };
+    var busy = cluster.node(0).names().keepAlive("busy", _ -> slow).get("a");
+    cluster.await(busy.start(Placement.NEAR_CALLER)).send("work");
+    var _ = busy.stop();
     cluster.simulation().runFor(ofMillis(100));
-    assertThat(heard).containsExactly("farewell");
+
+    var down =
+        cluster
+            .node(0)
+            .processes()
+            .whenDown(
+                onSender(
+                    self -> {
+                      busy.send("farewell");
+                      self.stop(Reason.NORMAL);
+                    }));
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(down).isCompletedWithValue(Reason.NORMAL);
+
+    cluster.simulation().runFor(ofSeconds(6));
+    assertThat(heard).containsExactly("work", "farewell");
   }
 
   @Test
@@ -291,5 +323,26 @@ class OrderStoriesTest {
 
   private Behavior<Object> listener() {
     return (_, message) -> heard.add(message);
+  }
+
+  /** Monitors a pid that it is sent, again and again while that is out of reach. */
+  private final class PersistentWatcher implements Behavior<Object> {
+    @Override
+    public void onMessage(Context<Object> self, Object message) {
+      if (message instanceof Pid<?> pid) {
+        self.monitor(pid);
+      } else {
+        heard.add(message);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Object> self, Down down) {
+      if (down.reason() == Reason.NO_CONNECTION) {
+        self.sendAfter(ofMillis(1), down.pid());
+      } else {
+        heard.add(down.reason());
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.troupe.names.simulation.node;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,8 +13,11 @@ import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,49 @@ class UnfoundHolderTest {
           self.processes().sleep(ofSeconds(1));
           assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "next");
         });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatWatchesTheSenderGetsItsLastWordsAndThenTheNewsOfItsEnd(Tie tie) {
+    sayLastWords(sender -> holderPid.send(new Watch(tie, sender)));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatWatchesTheSenderOnlyAfterItsEndGetsItsLastWordsFirstToo(Tie tie) {
+    holderPid.send(new Watch(tie, sayLastWords(_ -> {})));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+  }
+
+  @Test
+  void theEndIsToldAtOnceWhereNoHolderIsAndTheLastWordsWaitOn() {
+    List<CompletableFuture<Reason>> down = new ArrayList<>();
+    sayLastWords(sender -> down.add(cluster.node(0).processes().whenDown(sender)));
+    assertThat(down.getFirst()).isCompletedWithValue(Reason.NORMAL);
+    assertThat(holder.heard).isEmpty();
+
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(4));
+    assertThat(holder.heard).containsExactly("last words");
+  }
+
+  /** Runs a process on n0 that sends to the holder's name and ends. Returns its pid. */
+  private Pid<Object> sayLastWords(Consumer<Pid<Object>> beforehand) {
+    Script<Object> script =
+        self -> {
+          beforehand.accept(self.pid());
+          self.processes().sleep(ofSeconds(1));
+          name(0, desk).send("last words");
+        };
+    Pid<Object> sender = cluster.node(0).processes().spawn(script);
+    cluster.simulation().runFor(ofMillis(1100));
+    return sender;
   }
 
   private String nameWithoutReplicasOn(String... nodes) {
