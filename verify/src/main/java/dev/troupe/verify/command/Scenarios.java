@@ -53,6 +53,7 @@ final class Scenarios {
         "resources-stack",
         simulation -> new StackScenario(simulation, List.of(new Handovers(simulation))));
     all.put("node", NodeScenario::new);
+    all.put("stranded", NodeScenario::stranded);
     all.put("entity-writes", EntityWritesScenario::new);
     all.put("topics", TopicsScenario::new);
     return all;

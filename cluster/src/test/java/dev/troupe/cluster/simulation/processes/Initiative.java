@@ -54,6 +54,7 @@ final class Initiative {
   private final Duration pace;
   private final Consumer<Runnable> asHandler;
   private final List<Contact> contacts = new ArrayList<>();
+  private final Map<Participant, Contact> watchedSenders = new HashMap<>();
   private final Map<Monitor, Watch> monitors = new HashMap<>();
   private boolean renewalDue;
 
@@ -93,6 +94,11 @@ final class Initiative {
   }
 
   void onHeardFrom(Context<Message> self, Participant sender) {
+    if (me.name != null && sender != me && history.world.holdersWatchTheirSenders()) {
+      watch(
+          self,
+          watchedSenders.computeIfAbsent(sender, _ -> new Contact(new Target.ByPid(sender), true)));
+    }
     if (random.nextInt(100) == 0 && sender != me) {
       adopt(self, new Target.ByPid(sender));
     }

@@ -17,6 +17,11 @@ public interface World {
     throw new IllegalArgumentException("There is no name " + name);
   }
 
+  /** Whether a process that holds a name watches each process that it hears from, for good. */
+  default boolean holdersWatchTheirSenders() {
+    return false;
+  }
+
   /** Where a send by this name would go from that node at once, or null if it would wait. */
   default @Nullable Pid<?> cachedHolder(SimulatedNode user, String name) {
     return null;

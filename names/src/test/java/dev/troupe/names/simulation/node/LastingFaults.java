@@ -11,12 +11,26 @@ import java.util.List;
  */
 public final class LastingFaults {
   private final Simulation simulation;
+  private final boolean strands;
   private Runnable repair = () -> {};
   private boolean ended;
 
-  /** For one simulation. */
+  /** For one simulation: nodes crash, or are cut off from all the rest. */
   public LastingFaults(Simulation simulation) {
+    this(simulation, false);
+  }
+
+  private LastingFaults(Simulation simulation, boolean strands) {
     this.simulation = simulation;
+    this.strands = strands;
+  }
+
+  /**
+   * Each fault strands one node instead: it keeps its links to only one or two others. So it may
+   * reach a name's holder, but none of the replicas that could say where that is.
+   */
+  static LastingFaults stranding(Simulation simulation) {
+    return new LastingFaults(simulation, true);
   }
 
   /** Draws the first fault in a few seconds. */
@@ -37,9 +51,13 @@ public final class LastingFaults {
     List<Machine> machines = simulation.shuffled(simulation.machines());
     Machine[] few = machines.stream().limit(machines.size() < 5 ? 1 : 2).toArray(Machine[]::new);
     Machine[] half = machines.stream().limit(machines.size() / 2).toArray(Machine[]::new);
-    switch (simulation.random().nextInt(3)) {
+    switch (strands ? 3 : simulation.random().nextInt(3)) {
       case 0 -> repair = simulation.network().isolate(few)::heal;
       case 1 -> repair = simulation.network().isolate(half)::heal;
+      case 3 -> {
+        var lost = machines.stream().skip(simulation.random().nextInt(2, 4)).toList();
+        repair = simulation.network().cut(List.of(machines.subList(0, 1), lost))::heal;
+      }
       default -> {
         List<Machine> victims = List.of(few).stream().filter(Machine::isRunning).toList();
         victims.forEach(Machine::crash);

@@ -54,6 +54,7 @@ public final class NodeScenario implements Scenario, World {
   private static final long TO_RECOVER = Duration.ofSeconds(8).toNanos();
 
   private final Simulation simulation;
+  private final boolean strands;
   private final SimulatedCluster cluster;
   private final History history;
   private final Population population;
@@ -67,7 +68,20 @@ public final class NodeScenario implements Scenario, World {
 
   /** A scenario for one simulation. */
   public NodeScenario(Simulation simulation) {
+    this(simulation, false);
+  }
+
+  /**
+   * The same, but one node at a time is {@linkplain LastingFaults#stranding stranded}, and holders
+   * watch all who write to them. That is when a loss must be told to a holder that was never found.
+   */
+  public static NodeScenario stranded(Simulation simulation) {
+    return new NodeScenario(simulation, true);
+  }
+
+  private NodeScenario(Simulation simulation, boolean strands) {
     this.simulation = simulation;
+    this.strands = strands;
     var repairAfter = Duration.ofSeconds(simulation.pick(List.of(5, 20, 60)));
     cluster = new SimulatedCluster(simulation, repairAfter, this::startApplication);
     history = new History(simulation, this);
@@ -76,7 +90,11 @@ public final class NodeScenario implements Scenario, World {
             history, (node, pace) -> new Visitor(history, node, pace, simulation.pick(REGISTERED)));
     sides = new SteadySides(simulation, history.reachability());
     idleTimeout = Duration.ofMillis(simulation.pick(List.of(20, 100, 1_000)));
-    lastingFaults = simulation.random().nextInt(4) == 0 ? new LastingFaults(simulation) : null;
+    if (strands) {
+      lastingFaults = LastingFaults.stranding(simulation);
+    } else {
+      lastingFaults = simulation.random().nextInt(4) == 0 ? new LastingFaults(simulation) : null;
+    }
   }
 
   private void startApplication(WholeNode node) {
@@ -181,6 +199,11 @@ public final class NodeScenario implements Scenario, World {
   public @Nullable String anyName() {
     int choice = simulation.random().nextInt(10);
     return choice < 6 ? simulation.pick(KEPT) : choice < 8 ? simulation.pick(REGISTERED) : null;
+  }
+
+  @Override
+  public boolean holdersWatchTheirSenders() {
+    return strands;
   }
 
   @Override
