@@ -272,19 +272,30 @@ final class DeliveryCheck {
     return found;
   }
 
-  /** A send by name goes to the holder that its node has cached, which may have just been lost. */
   private @Nullable Participant receiverOf(Participant sender, Target target) {
     return switch (target) {
       case Target.ByPid(Participant process) -> process;
-      case Target.ByName(String name) -> {
-        Pid<?> cached = history.world.cachedHolder(sender.node, name);
-        yield history.recentHolders(name).stream()
-            .filter(it -> cached != null && cached.node().equals(it.node.id()))
-            .filter(it -> cached != null && cached.number() == it.pid.number())
-            .findFirst()
-            .orElse(history.holder(name));
-      }
+      case Target.ByName(String name) -> holderFor(sender, name);
     };
+  }
+
+  /**
+   * A send by name goes to the holder that its node has cached, which may have just been lost. The
+   * cache is believed only for the 5 s in which that node must learn of the loss.
+   */
+  private @Nullable Participant holderFor(Participant sender, String name) {
+    Participant latest = history.holder(name);
+    Pid<?> cached = history.world.cachedHolder(sender.node, name);
+    if (latest == null
+        || cached == null
+        || simulation.now() - Math.max(latest.namedAt, sender.node.awakeSince())
+            > SignalCheck.WITHIN) {
+      return latest;
+    }
+    return history.recentHolders(name).stream()
+        .filter(it -> cached.node().equals(it.node.id()) && cached.number() == it.pid.number())
+        .findFirst()
+        .orElse(latest);
   }
 
   private static void addWatches(Participant watcher, Target target, List<Watch> found) {

@@ -12,7 +12,7 @@ import java.util.List;
  * stopped, however long the fault lasts. It does not fire without a cause.
  */
 final class SignalCheck {
-  private static final long WITHIN = Duration.ofSeconds(5).toNanos();
+  static final long WITHIN = Duration.ofSeconds(5).toNanos();
 
   private final Simulation simulation;
   private final History history;
