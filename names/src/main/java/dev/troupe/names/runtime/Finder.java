@@ -88,7 +88,7 @@ record Finder(
         };
     Question question =
         Keys.isKept(name)
-            ? new Question.Summon(name, Question.Purpose.USE)
+            ? new Question.Summon(name, Question.Purpose.USE, true)
             : new Question.Confirm(name, true);
     desk.post(() -> desk.protocol.site.ask(node, question, then));
   }
