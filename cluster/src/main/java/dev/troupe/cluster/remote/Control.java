@@ -62,4 +62,10 @@ sealed interface Control {
 
   /** How much may follow the {@link AskRoom} that this answers. */
   record Room(long from, long messages, long bytes) implements Control {}
+
+  /**
+   * Answers a watch ({@code to} is 0) or a link that has come after the death of {@code from},
+   * whose signal is waiting for its last sends.
+   */
+  record SignalFollows(long from, long to) implements Control {}
 }

@@ -5,6 +5,7 @@ import dev.troupe.process.runtime.AnyPid;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,13 @@ final class LinkTable {
       end.local.linkBroken(end.remote, Reason.NO_CONNECTION);
       unlink(local, remote);
     }
+  }
+
+  /** Tells later whether the two have been linked from now until then, without a break. */
+  @SuppressWarnings("ReferenceEquality") // A new link between the same two is equal.
+  BooleanSupplier staysAsItIs(long local, long remote) {
+    End end = active(local, remote);
+    return () -> end != null && active(local, remote) == end;
   }
 
   void onLink(AnyPid<?> local, AnyPid<?> remote) {

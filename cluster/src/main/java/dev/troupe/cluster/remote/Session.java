@@ -17,15 +17,20 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.runtime.MailboxRoom;
 import dev.troupe.process.schedule.Rank;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
 final class Session implements Receiver, HeldFrames.Owner {
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
+
+  /** A stream ends unless a watch is answered within 4.5 s, and the signal is due within 5 s. */
+  private static final long FOR_A_LATE_SIGNAL = Duration.ofMillis(400).toNanos();
 
   final Peer peer;
   final NodeId node;
@@ -197,6 +202,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     Runnable step = WorkClass.inherit(() -> onControl(control));
     switch (control) {
       case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
+      case Control.SignalFollows it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
       case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
       case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
@@ -227,11 +233,17 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   private void onControl(Control control) {
     switch (control) {
-      case Control.Watch(long to) -> watchers.add(to, peers.local(to));
+      case Control.Watch(long to) -> {
+        watchers.add(to, peers.local(to));
+        announceLateSignal(to, 0);
+      }
+      case Control.SignalFollows(long from, long to) -> whileOpen(() -> awaitSignal(from, to));
       case Control.Unwatch(long to) -> watchers.remove(to);
       case Control.Down(long from, Reason reason) -> onDown(from, reason);
-      case Control.Link(long from, long to) ->
-          whileOpen(() -> links.onLink(peers.local(to), remote(from)));
+      case Control.Link(long from, long to) -> {
+        whileOpen(() -> links.onLink(peers.local(to), remote(from)));
+        announceLateSignal(to, from);
+      }
       case Control.Unlink(long from, long to, long id) ->
           whileOpen(() -> links.onUnlink(to, from, id));
       case Control.Unlinked(long from, long to, long id) ->
@@ -248,6 +260,41 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case Control.Room room -> credits.onRoom(room);
     }
+  }
+
+  private void announceLateSignal(long local, long remote) {
+    if (peers.engine.isDeadWithSendsWaiting(peers.local(local))) {
+      send(new Control.SignalFollows(local, remote));
+    }
+  }
+
+  /** If the signal does not follow in time, the watchers are told that there is no connection. */
+  private void awaitSignal(long remote, long local) {
+    if (local != 0) {
+      BooleanSupplier unbroken = links.staysAsItIs(local, remote);
+      later(
+          FOR_A_LATE_SIGNAL,
+          () -> {
+            if (unbroken.getAsBoolean()) {
+              links.sever(local, remote);
+            }
+          });
+    } else {
+      BooleanSupplier unfired = watched.staysAsItIs(remote(remote));
+      later(
+          FOR_A_LATE_SIGNAL,
+          () -> {
+            if (unfired.getAsBoolean()) {
+              giveUpWatching(remote);
+            }
+          });
+    }
+  }
+
+  private void giveUpWatching(long number) {
+    send(new Control.Unwatch(number));
+    List<Runnable> signals = watched.onDown(remote(number), Reason.NO_CONNECTION);
+    peers.engine.execute(() -> peer.signals.add(List.of(signals.iterator())));
   }
 
   private void onDown(long number, Reason reason) {

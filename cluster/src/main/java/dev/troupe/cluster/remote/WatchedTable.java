@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,12 @@ final class WatchedTable {
       }
       lingering.add(entry);
     }
+  }
+
+  /** Tells later whether the target has been watched from now until then, without a signal. */
+  BooleanSupplier staysAsItIs(Pid<?> target) {
+    Entry entry = entries.get(target);
+    return () -> entry != null && entries.get(target) == entry;
   }
 
   /** Returns the signals, to be run outside the lock. */

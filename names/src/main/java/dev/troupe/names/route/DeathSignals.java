@@ -33,15 +33,13 @@ final class DeathSignals {
   /** A signal is due within 5 s, and a stream may take 4 s over it before it is ended. */
   private static final long FOR_ANOTHER_NODE = Duration.ofSeconds(1).toNanos();
 
-  /** The 5 s of a watch that comes after the death include its way here: 4.5 s for both ways. */
-  private static final long FOR_A_LATE_WATCH = Duration.ofMillis(400).toNanos();
-
-  private record Signals(Reason reason, Consumer<Reason> fire, Alarm deadline) {}
+  private record Signals(Reason reason, Consumer<Reason> fire) {}
 
   /** One watching node, while its signals wait. */
   private final class Audience {
     final NodeId node;
     final List<Signals> signals = new ArrayList<>(1);
+    final Alarm deadline;
 
     /** Its processes that may have a send waiting. */
     final ArrayDeque<Pid<?>> pids;
@@ -52,6 +50,8 @@ final class DeathSignals {
     Audience(NodeId node) {
       this.node = node;
       pids = new ArrayDeque<>(order.pidsOn(node));
+      long patience = isAnother(node) ? FOR_ANOTHER_NODE : NameMonitor.PATIENCE;
+      deadline = router.after(patience, () -> sender.step(() -> giveUp(this)));
     }
 
     boolean isClear() {
@@ -79,9 +79,7 @@ final class DeathSignals {
 
   void add(NodeId node, Reason reason, Consumer<Reason> fire) {
     Audience audience = waiting.computeIfAbsent(node, Audience::new);
-    Alarm deadline =
-        router.after(patience(node, reason), () -> sender.step(() -> giveUp(audience)));
-    audience.signals.add(new Signals(reason, fire, deadline));
+    audience.signals.add(new Signals(reason, fire));
     if (audience.signals.size() == 1) {
       audience.names.forEach(name -> ask(audience, name));
     }
@@ -106,7 +104,7 @@ final class DeathSignals {
       Audience audience = audiences.next();
       if (isOver || audience.isClear()) {
         audiences.remove();
-        audience.signals.forEach(it -> it.deadline.cancel());
+        audience.deadline.cancel();
         router.engine.execute(() -> audience.signals.forEach(it -> it.fire.accept(it.reason)));
       }
     }
@@ -132,13 +130,6 @@ final class DeathSignals {
     } else {
       router.after(HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(audience, name)));
     }
-  }
-
-  private long patience(NodeId node, Reason reason) {
-    if (!isAnother(node)) {
-      return NameMonitor.PATIENCE;
-    }
-    return reason == Reason.NO_PROCESS ? FOR_A_LATE_WATCH : FOR_ANOTHER_NODE;
   }
 
   private void giveUp(Audience audience) {

@@ -242,6 +242,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null && process.isAlive();
   }
 
+  /** Whether a local process is dead, and the news of that has to wait for its last sends. */
+  public boolean isDeadWithSendsWaiting(Pid<?> local) {
+    return local instanceof Mortal<?> process && !process.isAlive() && process.sequencer() != null;
+  }
+
   /** Ends a local process at once. If it has ended by itself, its waiting sends are given up. */
   public void evict(Pid<?> local, Reason reason) {
     AnyPid.of(local).terminate(reason);
