@@ -2,6 +2,7 @@ package dev.troupe.names.directory;
 
 import dev.troupe.names.site.Backlog;
 import dev.troupe.names.wire.Question.Parting;
+import dev.troupe.process.WorkClass;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,8 @@ final class Candidacy implements Backlog.Job {
   }
 
   private void lookForWinner() {
-    directory.askReplicas(resident.name(), false, this::onSighting);
+    directory.askReplicas(
+        resident.name(), false, backlog.workClass() == WorkClass.LIVE, this::onSighting);
   }
 
   private void onSighting(Sighting sighting) {

@@ -28,7 +28,12 @@ public final class Directory {
 
   private static final int CLAIMS_AT_ONCE = 4096;
   private static final int FENCING_TRIES = 8;
-  private static final long FOR_ONE_REPLICA = Duration.ofMillis(50).toNanos();
+
+  /** How long a look-up waits for a few replicas before it asks all. */
+  private static final long BEFORE_WIDENING = Duration.ofMillis(50).toNanos();
+
+  /** In a recovery answers are slow anyway, and more questions would make them slower. */
+  private static final long BEFORE_WIDENING_IN_RECOVERY = Duration.ofSeconds(1).toNanos();
 
   final Site site;
   final Holder holder;
@@ -36,8 +41,10 @@ public final class Directory {
   private final Backlog otherClaims;
   private final Map<String, Resident> residents = new HashMap<>();
 
-  /** Look-ups that may so far have asked only one replica, oldest first. */
-  private final ArrayDeque<Lookup> narrow = new ArrayDeque<>();
+  /** Look-ups that may so far have asked only some replicas, oldest first. */
+  private final ArrayDeque<Lookup> narrowLive = new ArrayDeque<>();
+
+  private final ArrayDeque<Lookup> narrowInRecovery = new ArrayDeque<>();
 
   /** For {@code workers}, see {@link Backlog#recovery}. */
   public Directory(Site site, Holder holder, Executor workers) {
@@ -136,22 +143,28 @@ public final class Directory {
 
   /** Looks for the holder once. If {@code caching}, its node will recall it before it lets go. */
   public void lookUp(String name, boolean caching, Consumer<Sighting> then) {
+    lookUp(name, caching, true, then);
+  }
+
+  /** The same, for {@code live} work or for that of a recovery. */
+  public void lookUp(String name, boolean caching, boolean live, Consumer<Sighting> then) {
     if (!site.hasView()) {
       then.accept(new Sighting.Unsure());
     } else if (confirm(site.self(), name, caching) instanceof Answer.Here(long process)) {
       then.accept(new Sighting.Found(site.self(), process));
     } else {
-      askReplicas(name, caching, then);
+      askReplicas(name, caching, live, then);
     }
   }
 
-  void askReplicas(String name, boolean caching, Consumer<Sighting> then) {
-    var lookup = new Lookup(site, name, caching, then);
+  void askReplicas(String name, boolean caching, boolean live, Consumer<Sighting> then) {
+    var lookup = new Lookup(site, holder::isResponsive, name, caching, then);
+    ArrayDeque<Lookup> narrow = live ? narrowLive : narrowInRecovery;
     while (!narrow.isEmpty() && narrow.getFirst().isDone()) {
       narrow.remove();
     }
     narrow.add(lookup);
-    lookup.start(holder::isResponsive);
+    lookup.start();
   }
 
   /** Answers a {@link Question.Confirm}. */
@@ -185,8 +198,13 @@ public final class Directory {
   public void tick() {
     awaitedClaims.tick();
     otherClaims.tick();
+    widenAfter(BEFORE_WIDENING, narrowLive);
+    widenAfter(BEFORE_WIDENING_IN_RECOVERY, narrowInRecovery);
+  }
+
+  private void widenAfter(long nanos, ArrayDeque<Lookup> narrow) {
     long now = site.now();
-    while (!narrow.isEmpty() && now - narrow.getFirst().startedAt >= FOR_ONE_REPLICA) {
+    while (!narrow.isEmpty() && now - narrow.getFirst().startedAt >= nanos) {
       narrow.remove().widen();
     }
   }

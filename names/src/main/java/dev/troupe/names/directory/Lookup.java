@@ -18,12 +18,13 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search for a holder. It asks one replica, and then the node that this names. Only if that
- * fails or is slow does it ask the rest: one confirmation is enough, but to call a name vacant
- * takes a majority that names no true holder.
+ * One search for a holder. It asks one replica, and then the node that this names: one confirmation
+ * is enough. If that finds nobody it asks a majority, which it takes to call a name vacant. Only if
+ * that fails too, or is slow, does it ask the rest.
  */
 final class Lookup {
   private final Site site;
+  private final Predicate<NodeId> responsive;
   private final Question.Confirm confirm;
   private final Consumer<Sighting> then;
   private final View view;
@@ -34,17 +35,26 @@ final class Lookup {
   private final List<NodeId> named = new ArrayList<>(0);
 
   private final List<NodeId> denied = new ArrayList<>(0);
-  private @Nullable NodeId first;
   private @Nullable NodeId lostHolder;
   private long lapsesAt = Long.MAX_VALUE;
+
+  /** One bit for each seat that has been asked. */
+  private int asked;
+
   private boolean wide;
   private int outstanding;
   private int vacancies;
   private boolean orphan;
   private boolean done;
 
-  Lookup(Site site, String name, boolean caching, Consumer<Sighting> then) {
+  Lookup(
+      Site site,
+      Predicate<NodeId> responsive,
+      String name,
+      boolean caching,
+      Consumer<Sighting> then) {
     this.site = site;
+    this.responsive = responsive;
     this.then = then;
     confirm = new Question.Confirm(name, caching);
     startedAt = site.now();
@@ -53,15 +63,8 @@ final class Lookup {
   }
 
   /** Must be followed by {@link #widen}, in case the first replica or the holder is silent. */
-  void start(Predicate<NodeId> responsive) {
-    List<String> seats = group.seats();
-    int own = seats.indexOf(site.self().name());
-    int place = own >= 0 ? own : Math.floorMod(confirm.name().hashCode(), seats.size());
-    NodeId replica = site.reachable(seats.get(place));
-    if (replica != null && responsive.test(replica)) {
-      first = replica;
-      ask(replica);
-    } else {
+  void start() {
+    if (!askUpTo(1, responsive)) {
       widen();
     }
   }
@@ -72,12 +75,7 @@ final class Lookup {
       return;
     }
     wide = true;
-    for (String seat : group.seats()) {
-      NodeId replica = site.reachable(seat);
-      if (replica != null && (first == null || !first.name().equals(seat))) {
-        ask(replica);
-      }
-    }
+    askUpTo(group.seats().size(), _ -> true);
     if (outstanding == 0) {
       site.soon(this::review);
     }
@@ -87,9 +85,25 @@ final class Lookup {
     return done;
   }
 
-  private void ask(NodeId replica) {
-    outstanding++;
-    site.askIfRoom(replica, new Question.Find(confirm.name()), this::onReplica);
+  /**
+   * Asks more replicas until {@code total} have been asked, and tells whether it asked any. This
+   * node's own seat is the first, and the name decides the order of the others.
+   */
+  private boolean askUpTo(int total, Predicate<NodeId> fit) {
+    List<String> seats = group.seats();
+    int before = asked;
+    int own = seats.indexOf(site.self().name());
+    int first = Math.floorMod(confirm.name().hashCode(), seats.size());
+    for (int i = own < 0 ? 0 : -1; i < seats.size() && Integer.bitCount(asked) < total; i++) {
+      int place = i < 0 ? own : (first + i) % seats.size();
+      NodeId replica = site.reachable(seats.get(place));
+      if ((asked & 1 << place) == 0 && replica != null && fit.test(replica)) {
+        asked |= 1 << place;
+        outstanding++;
+        site.askIfRoom(replica, new Question.Find(confirm.name()), this::onReplica);
+      }
+    }
+    return asked != before;
   }
 
   private void onReplica(Answer answer) {
@@ -142,10 +156,12 @@ final class Lookup {
   private void review() {
     if (vacancies >= group.majority()) {
       finish(new Sighting.Vacant(orphan, site.now() - startedAt < Holder.GRANTS_OUTLAST_HOLDS));
-    } else if (outstanding == 0 && !wide) {
-      widen();
-    } else if (outstanding == 0) {
+    } else if (outstanding > 0 || done) {
+      return;
+    } else if (wide || Collections.frequency(named, lostHolder) >= group.majority()) {
       finish(new Sighting.Unsure(lostHolder, lapsesAt));
+    } else if (!askUpTo(group.majority(), responsive)) {
+      widen();
     }
   }
 

@@ -196,6 +196,7 @@ public final class Seeker {
     directory.lookUp(
         name,
         caching,
+        quest.isLive(),
         sighting -> {
           if (!(sighting instanceof Sighting.Unsure(var lostHolder, long lapsesAt))) {
             then.accept(sighting);
