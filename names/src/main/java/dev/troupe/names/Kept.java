@@ -39,7 +39,8 @@ public interface Kept<M> extends Named<M> {
    *
    * @param placement matters only if it is not running
    * @return completes once it has been spawned and its id is on disk, or fails with {@link
-   *     NameUnavailableException} after 10 s, in which case it may be running all the same
+   *     NameUnavailableException} after 10 s, in which case it may be running all the same. If
+   *     thousands are asked for at once, the wait for its turn does not count
    */
   CompletableFuture<Pid<M>> start(Placement placement);
 

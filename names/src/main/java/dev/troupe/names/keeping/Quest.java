@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Something that is tried again and again, until it has a result or its time is up. Each attempt
- * waits for its turn in a {@link Backlog}. The time counts from the first attempt, so a long line
- * makes no quest fail, unless its clock has been {@linkplain #startClock started} earlier.
+ * waits for its turn in a {@link Backlog}. Time in that line does not count, so a long line makes
+ * no quest fail, unless the quest is {@linkplain #strict strict}.
  */
 final class Quest<T> implements Backlog.Job {
   /** What to do with an answer that names no other node. */
@@ -24,10 +24,8 @@ final class Quest<T> implements Backlog.Job {
   }
 
   private static final int FREE_REDIRECTS = 2;
-  private static final long NOT_BEGUN = Long.MAX_VALUE;
 
   private final Site site;
-  private final Duration patience;
   private final T otherwise;
   private final Consumer<Quest<T>> attempt;
   private final Consumer<T> then;
@@ -35,7 +33,9 @@ final class Quest<T> implements Backlog.Job {
   private Backlog onceBlocked;
   private Backlog.@Nullable Slot slot;
   private Host.@Nullable Scheduled timeout;
-  private long deadline = NOT_BEGUN;
+  private long deadline;
+  private long queuedAt;
+  private boolean strict;
   private int attempts;
   private int failures;
   private int redirects;
@@ -52,15 +52,15 @@ final class Quest<T> implements Backlog.Job {
     this.site = site;
     this.backlog = backlog;
     onceBlocked = backlog;
-    this.patience = patience;
+    deadline = site.now() + patience.toNanos();
     this.otherwise = otherwise;
     this.attempt = attempt;
     this.then = then;
   }
 
   /** Has it end within its patience from now, whatever it is waiting for then. */
-  Quest<T> startClock() {
-    deadline = site.now() + patience.toNanos();
+  Quest<T> strict() {
+    strict = true;
     setTimer();
     return this;
   }
@@ -73,16 +73,21 @@ final class Quest<T> implements Backlog.Job {
 
   /** Puts it in line for an attempt. */
   void enqueue() {
-    if (!done) {
-      backlog.add(this);
+    if (done) {
+      return;
     }
+    if (!strict) {
+      cancelTimer();
+    }
+    queuedAt = site.now();
+    backlog.add(this);
   }
 
   @Override
   public void begin(Backlog.Slot slot) {
     this.slot = slot;
-    if (deadline == NOT_BEGUN) {
-      deadline = site.now() + patience.toNanos();
+    if (!strict) {
+      deadline += site.now() - queuedAt;
     }
     if (done || site.now() >= deadline) {
       finish(otherwise);
@@ -152,12 +157,17 @@ final class Quest<T> implements Backlog.Job {
   void finish(T result) {
     if (!done) {
       done = true;
-      if (timeout != null) {
-        timeout.cancel();
-      }
+      cancelTimer();
       backlog.workClass().run(() -> then.accept(result));
     }
     endAttempt();
+  }
+
+  private void cancelTimer() {
+    if (timeout != null) {
+      timeout.cancel();
+      timeout = null;
+    }
   }
 
   private void setTimer() {

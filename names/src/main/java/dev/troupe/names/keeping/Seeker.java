@@ -70,7 +70,7 @@ public final class Seeker {
   public void find(String name, boolean caching, Duration patience, Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest -> lookUp(quest, briefObstacles, name, caching, found -> conclude(quest, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then).startClock().enqueue();
+    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().enqueue();
   }
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
@@ -83,7 +83,7 @@ public final class Seeker {
     Consumer<Quest<Sighting>> attempt =
         quest ->
             lookUp(quest, briefObstacles, name, true, found -> use(quest, name, placement, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then).startClock().enqueue();
+    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().enqueue();
   }
 
   /**
