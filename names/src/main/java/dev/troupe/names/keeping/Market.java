@@ -49,7 +49,15 @@ final class Market {
   }
 
   void tick() {
-    byKind.values().forEach(stalls -> stalls.forEach(stall -> stall.open = isOpen(stall.node)));
+    for (List<Stall> stalls : byKind.values()) {
+      for (Stall stall : stalls) {
+        boolean wasOpen = stall.open;
+        stall.open = isOpen(stall.node);
+        if (wasOpen && !stall.open) {
+          site.abandonRequests(stall.node);
+        }
+      }
+    }
   }
 
   /** Where a process should first start, or null if no node will host it. */

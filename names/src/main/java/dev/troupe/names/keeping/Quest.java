@@ -6,6 +6,7 @@ import dev.troupe.names.site.Request;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Question;
+import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
 import java.time.Duration;
@@ -109,10 +110,12 @@ final class Quest<T> implements Backlog.Job {
       retry();
       return;
     }
+    boolean transferable =
+        question instanceof Question.Summon summon && summon.purpose() != Purpose.START;
     site.ask(
         node,
         question,
-        new Request(() -> !done, answer -> onAnswer(node, question, reader, answer)));
+        new Request(() -> !done, transferable, answer -> onAnswer(node, question, reader, answer)));
   }
 
   private void onAnswer(NodeId node, Question question, Reader reader, Answer answer) {

@@ -27,12 +27,12 @@ import java.util.function.Consumer;
 final class Conversation {
   private static final int NOTES_PER_BATCH = 256;
   private static final int BATCHES_PER_RECEIPT = 4;
-  private static final int NOTES_IN_FLIGHT = 2 * BATCHES_PER_RECEIPT * NOTES_PER_BATCH;
+  private static final int NOTES_IN_FLIGHT = 8192;
 
   /** So that a trickle of small batches is gathered into larger ones when the peer lags. */
-  private static final int LEAST_WEIGHT = 32;
+  private static final int LEAST_WEIGHT = 128;
 
-  private static final int BYTES_PER_NOTE = 128;
+  private static final int BYTES_PER_NOTE = 32;
   private static final int MOST_BEHIND = 32_768;
   private static final long NO_ANSWER = 0;
 
@@ -84,6 +84,16 @@ final class Conversation {
 
   void tell(Question question) {
     add(new Asked(NO_ANSWER, question));
+  }
+
+  /** Gives up the requests that another node could serve as well. They are answered UNSURE. */
+  void abandonRequests() {
+    for (var all = unanswered.values().iterator(); all.hasNext(); ) {
+      if (all.next() instanceof Request request && request.transferable()) {
+        all.remove();
+        agenda.add(() -> request.accept(Answer.Plain.UNSURE));
+      }
+    }
   }
 
   void onBatch(Batch batch) {

@@ -147,6 +147,14 @@ public final class Site {
     }
   }
 
+  /** The node has gone silent, so {@linkplain Request#transferable some} need not wait for it. */
+  public void abandonRequests(NodeId to) {
+    Conversation conversation = conversations.get(to);
+    if (conversation != null) {
+      conversation.abandonRequests();
+    }
+  }
+
   /** Asks a node, and wants no answer. */
   public void tell(NodeId to, Question question) {
     Conversation conversation = conversations.get(to);

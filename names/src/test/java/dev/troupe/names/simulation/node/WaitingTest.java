@@ -74,6 +74,33 @@ class WaitingTest {
     assertThat(stuck).noneMatch(CompletableFuture::isDone);
   }
 
+  @Test
+  void searchesDoNotWaitForTheStreamOfAnHeirThatHasDiedToo() {
+    startCrowdOn(1);
+    long death = simulation.now();
+    cluster.machine(1).crash();
+    simulation.runFor(ofMillis(2_600));
+    cluster.machine(2).crash();
+    simulation.runFor(ofMillis(500));
+
+    forAll(id -> room(0, id).reach()).forEach(cluster::await);
+
+    assertThat(since(death)).isLessThan(ofMillis(4_800));
+  }
+
+  @Test
+  void aRestartWithinASecondCostsNoMoreThanTheLease() {
+    startCrowdOn(1);
+    long death = simulation.now();
+    cluster.machine(1).kill();
+    simulation.runFor(ofMillis(900));
+    cluster.machine(1).start();
+
+    forAll(id -> room(0, id).reach()).forEach(cluster::await);
+
+    assertThat(since(death)).isLessThan(ofMillis(3_800));
+  }
+
   private void startCrowdOn(int node) {
     forAll(id -> room(node, id).start(Placement.NEAR_CALLER)).forEach(cluster::await);
     simulation.runFor(ofSeconds(2));
