@@ -105,6 +105,12 @@ public interface State {
    */
   boolean isConverging();
 
+  /**
+   * Whether it is {@linkplain #isConverging converging}, and this node is still fetching what it
+   * has missed. That has a deadline, so work that can wait should.
+   */
+  boolean isRepairing();
+
   /** This node's figures. */
   StateMetrics metrics();
 }

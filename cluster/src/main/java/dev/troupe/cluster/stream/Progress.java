@@ -60,7 +60,12 @@ final class Progress {
       positionAtPeriodStart = position;
       periodStart = now;
     }
-    mark = Math.max(LOWEST_MARK_BYTES, WINDOWS_TO_THE_MARK * window());
+    // Each exchange of a repair waits behind the whole bulk backlog, which need only fill the
+    // window.
+    mark =
+        carriesSignals
+            ? Math.max(LOWEST_MARK_BYTES, WINDOWS_TO_THE_MARK * window())
+            : 2 * largestWindow;
     if (position != positionAtTick || outbox.backlog() == 0) {
       positionAtTick = position;
       movedAt = now;

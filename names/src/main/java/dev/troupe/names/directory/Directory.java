@@ -26,8 +26,11 @@ public final class Directory {
   /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
   public static final Duration PATIENCE = Duration.ofMillis(4800);
 
-  private static final int CLAIMS_AT_ONCE = 4096;
+  private static final int CLAIMS_AT_ONCE = 2048;
   private static final int FENCING_TRIES = 8;
+
+  /** How long a live look-up waits for its replicas before it asks one more. */
+  private static final Duration BEFORE_HEDGING = Duration.ofMillis(5);
 
   /** How long a look-up waits for a few replicas before it asks all. */
   private static final long BEFORE_WIDENING = Duration.ofMillis(50).toNanos();
@@ -44,6 +47,7 @@ public final class Directory {
   /** Look-ups that may so far have asked only some replicas, oldest first. */
   private final ArrayDeque<Lookup> narrowLive = new ArrayDeque<>();
 
+  private final ArrayDeque<Lookup> unhedged = new ArrayDeque<>();
   private final ArrayDeque<Lookup> narrowInRecovery = new ArrayDeque<>();
 
   /** For {@code workers}, see {@link Backlog#recovery}. */
@@ -158,13 +162,30 @@ public final class Directory {
   }
 
   void askReplicas(String name, boolean caching, boolean live, Consumer<Sighting> then) {
-    var lookup = new Lookup(site, holder::isResponsive, name, caching, then);
+    var lookup = new Lookup(site, holder::isResponsive, name, caching, live, then);
     ArrayDeque<Lookup> narrow = live ? narrowLive : narrowInRecovery;
     while (!narrow.isEmpty() && narrow.getFirst().isDone()) {
       narrow.remove();
     }
     narrow.add(lookup);
     lookup.start();
+    if (live) {
+      unhedged.add(lookup);
+      if (unhedged.size() == 1) {
+        site.after(BEFORE_HEDGING, this::hedge);
+      }
+    }
+  }
+
+  /** One timer serves all look-ups, so each waits for one or two of its periods. */
+  private void hedge() {
+    long begunBy = site.now() - BEFORE_HEDGING.toNanos();
+    while (!unhedged.isEmpty() && unhedged.getFirst().startedAt <= begunBy) {
+      unhedged.remove().hedge();
+    }
+    if (!unhedged.isEmpty()) {
+      site.after(BEFORE_HEDGING, this::hedge);
+    }
   }
 
   /** Answers a {@link Question.Confirm}. */

@@ -27,6 +27,7 @@ final class Lookup {
   private final Predicate<NodeId> responsive;
   private final Question.Confirm confirm;
   private final Consumer<Sighting> then;
+  private final boolean live;
   private final View view;
   private final Group group;
   final long startedAt;
@@ -52,9 +53,11 @@ final class Lookup {
       Predicate<NodeId> responsive,
       String name,
       boolean caching,
+      boolean live,
       Consumer<Sighting> then) {
     this.site = site;
     this.responsive = responsive;
+    this.live = live;
     this.then = then;
     confirm = new Question.Confirm(name, caching);
     startedAt = site.now();
@@ -66,6 +69,13 @@ final class Lookup {
   void start() {
     if (!askUpTo(1, responsive)) {
       widen();
+    }
+  }
+
+  /** Asks one more replica if none has named a holder yet, since one may just have died. */
+  void hedge() {
+    if (!done && named.isEmpty()) {
+      askUpTo(Integer.bitCount(asked) + 1, responsive);
     }
   }
 
@@ -100,7 +110,7 @@ final class Lookup {
       if ((asked & 1 << place) == 0 && replica != null && fit.test(replica)) {
         asked |= 1 << place;
         outstanding++;
-        site.askIfRoom(replica, new Question.Find(confirm.name()), this::onReplica);
+        site.askIfRoom(replica, live, new Question.Find(confirm.name()), this::onReplica);
       }
     }
     return asked != before;
@@ -132,7 +142,7 @@ final class Lookup {
     }
     if (!named.contains(node)) {
       outstanding++;
-      site.askIfRoom(node, confirm, answer -> onHolder(node, answer));
+      site.askIfRoom(node, live, confirm, answer -> onHolder(node, answer));
     }
     named.add(node);
   }

@@ -28,4 +28,11 @@ public interface Ledger {
 
   /** The names that have a start. */
   CompletionStage<List<String>> list(int shard);
+
+  /**
+   * Whether the shared state beneath it is being repaired after a heal, which takes at most 3 s.
+   */
+  default boolean isRepairing() {
+    return false;
+  }
 }

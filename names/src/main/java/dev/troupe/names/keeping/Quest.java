@@ -114,6 +114,7 @@ final class Quest<T> implements Backlog.Job {
         question instanceof Question.Summon summon && summon.purpose() != Purpose.START;
     site.ask(
         node,
+        isLive(),
         question,
         new Request(() -> !done, transferable, answer -> onAnswer(node, question, reader, answer)));
   }

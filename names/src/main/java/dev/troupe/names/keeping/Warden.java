@@ -108,7 +108,7 @@ public final class Warden {
       if (due[shard] <= now) {
         due[shard] = NEVER;
         int inspected = shard;
-        site.soon(() -> inspect(inspected));
+        site.soon(false, () -> inspect(inspected));
       }
     }
     auditor.tick();

@@ -54,7 +54,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     directory = new Directory(site, holder, workers);
     registrar = new Registrar(directory);
     keeper = new Keeper(site, holder, directory, ledger, workers);
-    seeker = new Seeker(keeper, workers);
+    seeker = new Seeker(keeper, task -> afterRepair(ledger, () -> workers.execute(task)));
     warden = new Warden(keeper, replica);
   }
 
@@ -109,6 +109,15 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
+    }
+  }
+
+  /** Replicas must agree within 3 s of a heal. The crowd that returns then has no such deadline. */
+  private void afterRepair(Ledger ledger, Runnable task) {
+    if (ledger.isRepairing()) {
+      site.after(Holder.TICK, () -> afterRepair(ledger, task));
+    } else {
+      task.run();
     }
   }
 

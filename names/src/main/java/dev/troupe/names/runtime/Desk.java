@@ -70,13 +70,20 @@ final class Desk {
 
   /** Runs a task in the protocol that will end the request within a bounded time. */
   <T> CompletableFuture<T> request(Consumer<Request<T>> task) {
+    return request(true, task);
+  }
+
+  /** The same. Unless it is {@code live}, the task keeps no order with those that are. */
+  <T> CompletableFuture<T> request(boolean live, Consumer<Request<T>> task) {
     var request = new Request<T>();
     if (open.size() >= MOST_OPEN_REQUESTS) {
       request.fail("A million requests about names are open; wait for some", Reason.TIMEOUT);
       return request.future;
     }
     open.add(request);
-    post(() -> task.accept(request));
+    if (!isClosed()) {
+      protocol.site.soon(live, () -> task.accept(request));
+    }
     if (isClosed()) {
       refuse(request);
     }

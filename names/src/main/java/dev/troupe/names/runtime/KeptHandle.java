@@ -59,6 +59,7 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     return finder
         .desk()
         .request(
+            urgency != Urgency.RECOVERY,
             request ->
                 finder
                     .reaches()

@@ -168,7 +168,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
           }
         };
     var _ =
-        desk.request(task)
+        desk.request(urgency != Urgency.RECOVERY, task)
             .whenComplete(
                 (node, failure) -> holder.complete(failure == null ? node : Optional.empty()));
     return holder;

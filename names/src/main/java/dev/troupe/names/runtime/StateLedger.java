@@ -96,6 +96,11 @@ public final class StateLedger implements Ledger {
     return set.page(PAGE).thenCompose(page -> readOn(set, page, new ArrayList<>()));
   }
 
+  @Override
+  public boolean isRepairing() {
+    return state.isRepairing();
+  }
+
   /**
    * The stamps that the homes have, if most give an answer that is {@code acceptable}. Only a
    * {@code thorough} read waits for the rest.

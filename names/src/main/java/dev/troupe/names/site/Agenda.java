@@ -11,7 +11,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * All of the protocol's work but for its leases, in order.
+ * All of the protocol's work but for its leases. Live tasks run in order, and so do those of a
+ * recovery, but the two take turns, so that a live task never waits for a crowd of the others.
  *
  * <p>Invariant: at most one step of the host is the agenda's, and it is brief. So however much
  * waits here, a renewal waits for one such step, and a node that falls behind keeps its names.
@@ -23,7 +24,8 @@ final class Agenda {
   private static final long BEAT = Duration.ofMillis(20).toNanos();
 
   private final Host<?> host;
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> live = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> recovery = new ConcurrentLinkedQueue<>();
   private final AtomicInteger waiting = new AtomicInteger();
   private final Map<Long, List<Runnable>> byBeat = new HashMap<>();
 
@@ -33,7 +35,12 @@ final class Agenda {
 
   /** Thread-safe. */
   void add(Runnable task) {
-    tasks.add(task);
+    add(true, task);
+  }
+
+  /** Thread-safe. */
+  void add(boolean isLive, Runnable task) {
+    (isLive ? live : recovery).add(task);
     if (waiting.getAndIncrement() == 0) {
       host.execute(this::step);
     }
@@ -64,15 +71,25 @@ final class Agenda {
   }
 
   private void step() {
-    long start = host.nanoTime();
-    int most = Math.min(waiting.get(), TASKS_PER_STEP);
-    int done = 0;
-    do {
-      tasks.remove().run();
-    } while (++done < most && host.nanoTime() - start < LONGEST_STEP);
+    int most = waiting.get();
+    int done = runSome(live, most);
+    done += runSome(recovery, most - done);
     if (waiting.addAndGet(-done) > 0) {
       host.execute(this::step);
     }
+  }
+
+  private int runSome(Queue<Runnable> tasks, int most) {
+    long start = host.nanoTime();
+    int done = 0;
+    while (done < Math.min(most, TASKS_PER_STEP) && tasks.poll() instanceof Runnable task) {
+      task.run();
+      done++;
+      if (host.nanoTime() - start >= LONGEST_STEP) {
+        break;
+      }
+    }
+    return done;
   }
 
   /** It can still be cancelled when its time has come and it waits for its turn. */

@@ -158,7 +158,7 @@ public final class Backlog {
   private void stepSoon() {
     if (!stepDue && canBegin()) {
       stepDue = true;
-      site.soon(this::step);
+      site.soon(workClass == WorkClass.LIVE, this::step);
     }
   }
 

@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Numbered questions and their answers on one stream, in order.
+ * Numbered questions and their answers on one stream, in order. Each peer has two such
+ * conversations, and those of recovery's questions that need no order with any other go in the
+ * second, where they hold up no live one.
  *
  * <p>They leave in batches, and only so many may be unhandled at the peer. A burst therefore waits
  * here, and not at the peer or in front of this node's live traffic.
@@ -39,6 +41,7 @@ final class Conversation {
   private final Host<NamesMessage> host;
   private final Agenda agenda;
   private final NodeId peer;
+  private final boolean live;
   private final Site.Respondent respondent;
   private final ArrayDeque<Note> unsent = new ArrayDeque<>();
   private final Map<Long, Consumer<Answer>> unanswered = new HashMap<>();
@@ -54,10 +57,16 @@ final class Conversation {
   private boolean flushDue;
   private boolean ended;
 
-  Conversation(Host<NamesMessage> host, Agenda agenda, NodeId peer, Site.Respondent respondent) {
+  Conversation(
+      Host<NamesMessage> host,
+      Agenda agenda,
+      NodeId peer,
+      boolean live,
+      Site.Respondent respondent) {
     this.agenda = agenda;
     this.host = host;
     this.peer = peer;
+    this.live = live;
     this.respondent = respondent;
   }
 
@@ -91,14 +100,14 @@ final class Conversation {
     for (var all = unanswered.values().iterator(); all.hasNext(); ) {
       if (all.next() instanceof Request request && request.transferable()) {
         all.remove();
-        agenda.add(() -> request.accept(Answer.Plain.UNSURE));
+        agenda.add(live, () -> request.accept(Answer.Plain.UNSURE));
       }
     }
   }
 
   void onBatch(Batch batch) {
     unread.add(batch);
-    agenda.add(this::readNext);
+    agenda.add(live, this::readNext);
   }
 
   private void readNext() {
@@ -121,7 +130,7 @@ final class Conversation {
       }
     }
     if (batch.number() % BATCHES_PER_RECEIPT == 0 && !ended) {
-      host.send(peer, Lane.LIVE, new Receipt(batch.number()));
+      host.send(peer, Lane.LIVE, new Receipt(live, batch.number()));
     }
   }
 
@@ -130,7 +139,7 @@ final class Conversation {
       inFlight -= weights.remove();
     }
     if (!unsent.isEmpty()) {
-      agenda.add(this::flush);
+      agenda.add(live, this::flush);
     }
   }
 
@@ -141,7 +150,7 @@ final class Conversation {
     while (!unread.isEmpty()) {
       readNext();
     }
-    unanswered.values().forEach(asker -> agenda.add(() -> asker.accept(Answer.Plain.UNSURE)));
+    unanswered.values().forEach(asker -> agenda.add(live, () -> asker.accept(Answer.Plain.UNSURE)));
     unanswered.clear();
   }
 
@@ -156,7 +165,7 @@ final class Conversation {
     unsent.add(note);
     if (!flushDue) {
       flushDue = true;
-      agenda.add(this::flush);
+      agenda.add(live, this::flush);
     }
   }
 
@@ -170,7 +179,7 @@ final class Conversation {
       }
       weights.add(Math.max(weight, LEAST_WEIGHT));
       inFlight += weights.getLast();
-      host.send(peer, Lane.LIVE, new Batch(++batchesSent, List.copyOf(notes)));
+      host.send(peer, Lane.LIVE, new Batch(live, ++batchesSent, List.copyOf(notes)));
     }
     flushDue = !unsent.isEmpty();
   }
@@ -203,7 +212,7 @@ final class Conversation {
     @Override
     public void isStillWaiting(Consumer<Boolean> then) {
       if (ended) {
-        agenda.add(() -> then.accept(false));
+        agenda.add(live, () -> then.accept(false));
       } else {
         ask(new Question.StillWanted(number), answer -> then.accept(answer == Answer.Plain.YES));
       }

@@ -24,6 +24,12 @@ public final class Site {
     void onQuestion(Asker asker, Question question);
   }
 
+  private record Conversations(Conversation live, Conversation recovery) {
+    Conversation of(boolean isLive) {
+      return isLive ? live : recovery;
+    }
+  }
+
   private static final long FIRST_RETRY = Duration.ofMillis(4).toNanos();
   private static final long SLOWEST_RETRY = Duration.ofMillis(200).toNanos();
 
@@ -32,7 +38,7 @@ public final class Site {
   private final Respondent respondent;
   private final NodeId self;
   private final long origin;
-  private final Map<NodeId, Conversation> conversations = new LinkedHashMap<>();
+  private final Map<NodeId, Conversations> conversations = new LinkedHashMap<>();
   private volatile @Nullable View view;
 
   public Site(Host<NamesMessage> host, Respondent respondent) {
@@ -74,6 +80,11 @@ public final class Site {
   /** Runs a task after those that are waiting. Thread-safe. */
   public void soon(Runnable task) {
     agenda.add(task);
+  }
+
+  /** The same, among the {@code live} tasks or among those of a recovery. Thread-safe. */
+  public void soon(boolean live, Runnable task) {
+    agenda.add(live, task);
   }
 
   /** Runs a task after a random pause that grows with the failures, so that rivals fall apart. */
@@ -121,7 +132,12 @@ public final class Site {
 
   /** Asks a node. {@code then} runs once, in a later step; with UNSURE if the stream ends first. */
   public void ask(NodeId to, Question question, Consumer<Answer> then) {
-    Conversation conversation = conversations.get(to);
+    ask(to, true, question, then);
+  }
+
+  /** The same. Unless it is {@code live}, the question keeps no order with those that are. */
+  public void ask(NodeId to, boolean live, Question question, Consumer<Answer> then) {
+    Conversation conversation = find(to, live);
     if (conversation == null) {
       soon(() -> then.accept(Answer.Plain.UNSURE));
     } else {
@@ -130,8 +146,8 @@ public final class Site {
   }
 
   /** As {@link #ask}, for what will be asked again: the answer is UNSURE if the node is behind. */
-  public void askIfRoom(NodeId to, Question question, Consumer<Answer> then) {
-    Conversation conversation = conversations.get(to);
+  public void askIfRoom(NodeId to, boolean live, Question question, Consumer<Answer> then) {
+    Conversation conversation = find(to, live);
     if (conversation == null || conversation.isBehind()) {
       soon(() -> then.accept(Answer.Plain.UNSURE));
     } else {
@@ -139,9 +155,11 @@ public final class Site {
     }
   }
 
-  /** As {@link #tell}, for what will be told again: it is dropped if the node is behind. */
+  /**
+   * As {@link #tell}, for a recovery that will tell it again: it is dropped if the node is behind.
+   */
   public void tellIfRoom(NodeId to, Question question) {
-    Conversation conversation = conversations.get(to);
+    Conversation conversation = find(to, false);
     if (conversation != null && !conversation.isBehind()) {
       conversation.tell(question);
     }
@@ -149,37 +167,47 @@ public final class Site {
 
   /** The node has gone silent, so {@linkplain Request#transferable some} need not wait for it. */
   public void abandonRequests(NodeId to) {
-    Conversation conversation = conversations.get(to);
-    if (conversation != null) {
-      conversation.abandonRequests();
+    if (conversations.get(to) instanceof Conversations both) {
+      both.live().abandonRequests();
+      both.recovery().abandonRequests();
     }
   }
 
   /** Asks a node, and wants no answer. */
   public void tell(NodeId to, Question question) {
-    Conversation conversation = conversations.get(to);
+    Conversation conversation = find(to, true);
     if (conversation != null) {
       conversation.tell(question);
     }
   }
 
   public void onBatch(NodeId from, NamesMessage.Batch batch) {
-    conversation(from).onBatch(batch);
+    conversationsWith(from).of(batch.live()).onBatch(batch);
   }
 
   public void onReceipt(NodeId from, NamesMessage.Receipt receipt) {
-    conversation(from).onReceipt(receipt.number());
+    conversationsWith(from).of(receipt.live()).onReceipt(receipt.number());
   }
 
   public void onPeerUp(NodeId peer) {
-    conversations.put(peer, new Conversation(host, agenda, peer, respondent));
+    conversations.put(
+        peer,
+        new Conversations(
+            new Conversation(host, agenda, peer, true, respondent),
+            new Conversation(host, agenda, peer, false, respondent)));
   }
 
   public void onPeerDown(NodeId peer) {
-    Objects.requireNonNull(conversations.remove(peer)).end();
+    Conversations ended = Objects.requireNonNull(conversations.remove(peer));
+    ended.live().end();
+    ended.recovery().end();
   }
 
-  private Conversation conversation(NodeId peer) {
+  private @Nullable Conversation find(NodeId peer, boolean live) {
+    return conversations.get(peer) instanceof Conversations both ? both.of(live) : null;
+  }
+
+  private Conversations conversationsWith(NodeId peer) {
     return Objects.requireNonNull(conversations.get(peer), "a message came without a stream");
   }
 }

@@ -13,11 +13,14 @@ public sealed interface NamesMessage {
   /** The lease has run out, and its grants are void. */
   record Expired(long lease) implements NamesMessage {}
 
-  /** Questions and answers, in order. Batches are numbered from 1 on each stream. */
-  record Batch(long number, List<Note> notes) implements NamesMessage {}
+  /**
+   * Questions and answers, in order. A stream has a {@code live} conversation and one for recovery,
+   * and the batches of each are numbered from 1.
+   */
+  record Batch(boolean live, long number, List<Note> notes) implements NamesMessage {}
 
   /** The batches up to {@code number} have been handled. */
-  record Receipt(long number) implements NamesMessage {}
+  record Receipt(boolean live, long number) implements NamesMessage {}
 
   /** One item of a batch. */
   sealed interface Note {}

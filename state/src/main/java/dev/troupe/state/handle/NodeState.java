@@ -104,6 +104,11 @@ public final class NodeState implements State {
   }
 
   @Override
+  public boolean isRepairing() {
+    return gateway.protocol().isRepairing();
+  }
+
+  @Override
   public StateMetrics metrics() {
     return gateway.metrics();
   }

@@ -287,6 +287,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     }
   }
 
+  /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
+  public boolean isRepairing() {
+    return reach.isConverging() && puller.isPulling();
+  }
+
   /** Thread-safe. */
   public Reach reach() {
     return reach;

@@ -52,6 +52,7 @@ public final class Puller {
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final List<Source> active = new ArrayList<>();
   private boolean isChoiceDue;
+  private volatile boolean pulling;
 
   /** It tells {@code catchUp} what it has absorbed. */
   public Puller(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, CatchUp catchUp) {
@@ -110,6 +111,11 @@ public final class Puller {
     return new Merged(merged, newBytes);
   }
 
+  /** Whether this node still lacks something that it has been offered. Thread-safe. */
+  public boolean isPulling() {
+    return pulling;
+  }
+
   /** What was wanted from it is offered again when it is back. */
   public void onPeerDown(NodeId peer) {
     active.remove(sources.remove(peer));
@@ -156,6 +162,7 @@ public final class Puller {
     startPulls((peer, shard) -> peers.isHome(peer.name(), shard));
     startPulls((peer, shard) -> peers.view().group(shard).seats().contains(peer.name()));
     startPulls((_, _) -> true);
+    pulling = !sources.isEmpty();
   }
 
   /** After the steps that are waiting, which may bring a hundred more offers. */
