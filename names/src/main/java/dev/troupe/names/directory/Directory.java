@@ -26,7 +26,7 @@ public final class Directory {
   /** How long a node tries to win a name. With a tick to spare, a registration ends within 5 s. */
   public static final Duration PATIENCE = Duration.ofMillis(4800);
 
-  private static final int CLAIMS_AT_ONCE = 2048;
+  private static final int CLAIMS_AT_ONCE = 4096;
   private static final int FENCING_TRIES = 8;
 
   /** How long a live look-up waits for its replicas before it asks one more. */
