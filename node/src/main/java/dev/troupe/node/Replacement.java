@@ -79,7 +79,7 @@ final class Replacement implements AutoCloseable {
         ThreadHosts _ = hosts) {
       for (Channel channel : Channel.values()) {
         if (channel != Channel.PROTOCOLS) {
-          transport.streams().serve(channel, _ -> Receiver.DISCARDING);
+          transport.streams().serve(channel, _ -> Receiver.discarding());
         }
       }
       var _ =

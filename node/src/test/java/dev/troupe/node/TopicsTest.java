@@ -17,6 +17,7 @@ import dev.troupe.process.SpawnOptions;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Event;
+import dev.troupe.topics.Feeds;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -32,11 +33,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,46 @@ class TopicsTest {
   @AfterAll
   static void close() {
     nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aForwarderAndItsReaderFollowASetOfTopics() throws Exception {
+    EntityTopics<Say, Said> rooms = ROOMS.getFirst();
+    var updates = new LinkedBlockingQueue<FromRoom>();
+    Pid<FromRoom> process = nodes.getFirst().spawn((_, update) -> updates.add(update));
+    var feeds = new Feeds<Said, FromRoom>(rooms, FromRoom::new);
+    Reader<Said> reader = rooms.reader(process, FromRoom::new);
+    var heard = new ArrayList<String>();
+    Context.Callback<Map<String, Position>> follow =
+        limits -> {
+          feeds.follow(process, limits);
+          reader.follow(limits, (_, unread) -> From.after(unread), id -> heard.add("left " + id));
+          while (!limits.keySet().stream().allMatch(reader::isLive)) {
+            reader.onUpdate(
+                updates.take().update(),
+                event -> {
+                  if (event instanceof Event.Published<Said> said) {
+                    heard.add(said.message().text());
+                  }
+                });
+          }
+        };
+    Consumer<String> say =
+        text -> rooms.get("first").submit(null, ticket -> new Say("ada", text, ticket)).join();
+
+    say.accept("before the join");
+    Position joined = rooms.get("first").head().join();
+    say.accept("one");
+    Position joinedAgain = rooms.get("first").head().join();
+    say.accept("two");
+    follow.accept(Map.of("first", joined));
+    follow.accept(Map.of("second", rooms.get("second").head().join()));
+    await().until(() -> rooms.get("first").subscribers(0).join().total() == 0);
+    updates.clear();
+    say.accept("three");
+    follow.accept(Map.of("first", joinedAgain));
+
+    assertThat(heard).containsExactly("one", "two", "left first", "left second", "three");
   }
 
   @Test

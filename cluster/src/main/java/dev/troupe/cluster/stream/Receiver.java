@@ -6,14 +6,15 @@ package dev.troupe.cluster.stream;
  */
 public interface Receiver {
   /** For a channel that a node has no use for. */
-  Receiver DISCARDING =
-      new Receiver() {
-        @Override
-        public void onFrame(byte[] bytes, int offset, int length) {}
+  static Receiver discarding() {
+    return new Receiver() {
+      @Override
+      public void onFrame(byte[] bytes, int offset, int length) {}
 
-        @Override
-        public void onEnded(Ending ending) {}
-      };
+      @Override
+      public void onEnded(Ending ending) {}
+    };
+  }
 
   /**
    * The other end has opened the stream too, so whatever is sent there from now on arrives here, or

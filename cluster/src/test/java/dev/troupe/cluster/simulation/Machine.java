@@ -134,7 +134,7 @@ public final class Machine {
     simulation.fault("start", started);
     for (Channel channel : Channel.values()) {
       if (channel != Channel.PROTOCOLS) {
-        started.streams().serve(channel, _ -> Receiver.DISCARDING);
+        started.streams().serve(channel, _ -> Receiver.discarding());
       }
     }
     boot.accept(started);

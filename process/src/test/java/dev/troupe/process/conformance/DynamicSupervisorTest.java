@@ -72,6 +72,32 @@ class DynamicSupervisorTest extends SupervisorFixture {
   }
 
   @Test
+  void childrenAreDismissedOneAfterAnotherAndALatecomerToo() {
+    start(spec, "a", "b", "c");
+
+    var dismissed = supervisor.dismiss(Reason.NORMAL, SECOND, ofHours(1));
+    testbed.advance(ofMillis(1500));
+    assertThat(count()).isEqualTo(1);
+    testbed.await(supervisor.startChild("late"));
+    assertThat(dismissed).isNotDone();
+    testbed.advance(SECOND);
+
+    assertThat(count()).isZero();
+    assertThat(dismissed).isDone();
+  }
+
+  @Test
+  void aDismissalGoesFasterIfItWouldTakeTooLong() {
+    start(spec, "a", "b", "c", "d");
+
+    var dismissed = supervisor.dismiss(Reason.NORMAL, ofHours(1), SECOND);
+    testbed.advance(SECOND);
+
+    assertThat(count()).isZero();
+    assertThat(dismissed).isDone();
+  }
+
+  @Test
   void s37_childrenStopConcurrentlyAndTheLateAreKilled(Probe<String> watcher) {
     List.of("a", "b", "c").forEach(key -> workers.stopSlowly(key, ofSeconds(4)));
     workers.stopSlowly("late", ofHours(1));
