@@ -65,6 +65,12 @@ final class User implements Behavior<UserMessage> {
   /** The rooms that it has joined or left, where the replica has yet to show that. */
   private Set<String> written = Set.of();
 
+  /**
+   * The joins being written of rooms that it is in. A leave in doubt may show before such a join,
+   * and is not passed on by itself: its clients would forget how far they have read since.
+   */
+  private int repeatedJoins;
+
   private boolean inDoubt;
 
   User(Chat chat, String name) {
@@ -162,7 +168,7 @@ final class User implements Behavior<UserMessage> {
     self.onComplete(
         joins.readAgreed().thenApply(agreed -> Joins.firstByRoom(agreed.value())),
         agreed -> {
-          if (agreed.equals(heard)) {
+          if (agreed.equals(heard) && repeatedJoins == 0) {
             inDoubt = false;
             believe(self, agreed);
             self.become(this); // Admits the sessions that have waited.
@@ -198,10 +204,13 @@ final class User implements Behavior<UserMessage> {
     } else {
       forgetWrite(room); // What the replica shows next may be a write that this cancels.
     }
+    boolean isRepeatedJoin = isMember && head != null;
+    repeatedJoins += isRepeatedJoin ? 1 : 0;
     Write write = head == null ? joins.remove(room) : joins.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
+          repeatedJoins -= isRepeatedJoin ? 1 : 0;
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             forgetWrite(room);
           } else if (isMember && head != null) {
