@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -94,6 +95,21 @@ final class Fetches {
       }
     }
     return served;
+  }
+
+  /** The owner has sent its head. That answers the requests which are older than the attachment. */
+  void onHead(long attachment, HeadRequest.Reply reply) {
+    if (waiting.get(TopicMessage.Fetch.HEAD_ONLY) instanceof Group group) {
+      for (var each = group.waiters.iterator(); each.hasNext(); ) {
+        if (each.next() instanceof HeadRequest request && request.attachment != attachment) {
+          request.answer(reply);
+          each.remove();
+        }
+      }
+      if (group.waiters.isEmpty()) {
+        waiting.remove(group.after);
+      }
+    }
   }
 
   /** Those whose fetch is not open. */

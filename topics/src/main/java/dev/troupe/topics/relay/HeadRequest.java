@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A request for the owner's head. It is a fetch after a position that no topic has, so all requests
- * that wait at a relay share one round trip, and the page that answers them is empty.
+ * that wait at a relay share one round trip, and the page that answers them is empty. A relay that
+ * has yet to attach needs no fetch, since the owner answers that with its head.
  */
 public final class HeadRequest implements PageWaiter {
   /** The head, and who said so. */
@@ -23,6 +24,9 @@ public final class HeadRequest implements PageWaiter {
   private final Engine engine;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private final Alarm timeout;
+
+  /** The relay's last attempt to attach when the request came. */
+  long attachment;
 
   HeadRequest(Engine engine, TopicName topic) {
     this.engine = engine;
@@ -38,8 +42,11 @@ public final class HeadRequest implements PageWaiter {
 
   @Override
   public void onPage(FetchedPage page, Delivery delivery) {
+    answer(new Reply(new Position(page.after().epoch(), page.head()), page.owner()));
+  }
+
+  void answer(Reply result) {
     timeout.cancel();
-    var result = new Reply(new Position(page.after().epoch(), page.head()), page.owner());
     engine.execute(() -> reply.complete(result));
   }
 

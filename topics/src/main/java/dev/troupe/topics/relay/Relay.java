@@ -110,6 +110,9 @@ final class Relay extends Upstream {
 
   void fetch(Position after, PageWaiter waiter) {
     fetches = fetches != null ? fetches : new Fetches();
+    if (waiter instanceof HeadRequest request) {
+      request.attachment = attachment();
+    }
     fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE);
     if (suspension() != null) {
       waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
@@ -223,6 +226,10 @@ final class Relay extends Upstream {
     epoch = head.epoch();
     offset = head.offset();
     succession = message.succession();
+    if (fetches != null) {
+      fetches.onHead(
+          attachment(), new HeadRequest.Reply(head, Objects.requireNonNull(link()).node()));
+    }
     if (news && size > 0) {
       Update.Head<Object> update = head();
       workClass.run(
