@@ -167,6 +167,7 @@ public final class Keeper {
 
   public void onPeerDown(NodeId peer) {
     market.onOffer(peer, List.of());
+    mover.onPeerDown();
   }
 
   public void tick() {

@@ -1,17 +1,31 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.view.View;
+import dev.troupe.names.directory.Sighting;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join. */
+/**
+ * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join.
+ *
+ * <p>A share is never urgent, and its heir's code is cold. So it goes only as fast as the heir gets
+ * the processes running, and not at all while the cluster recovers from a loss.
+ */
 final class Mover {
   private static final int MOVES_AT_ONCE = 256;
+
+  /** So many processes of its share are on their way to a new node, from all others together. */
+  private static final int ARRIVING_AT_ONCE = 128;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(40);
+  private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
+  private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
 
   /** A new node can be so slow that the wardens start some of its share elsewhere. */
   private static final int ROUNDS_PER_SHARE = 4;
@@ -29,8 +43,8 @@ final class Mover {
    * @param ours the part of that which this node gives
    */
   private record Share(String member, Kind kind, double fair, double ours, int round, long due) {
-    Share again(long later) {
-      return new Share(member, kind, fair, ours, round + 1, later);
+    Share inRound(int next, long later) {
+      return new Share(member, kind, fair, ours, next, later);
     }
   }
 
@@ -59,6 +73,7 @@ final class Mover {
   private final List<Runnable> awaitingDrain = new ArrayList<>();
   private Set<String> members = Set.of();
   private int moving;
+  private long restUntil;
   private boolean stepDue;
 
   Mover(Keeper keeper) {
@@ -67,6 +82,14 @@ final class Mover {
 
   void drain(Runnable then) {
     awaitingDrain.add(then);
+    planned.removeIf(move -> move.heir() != null);
+  }
+
+  /** What is left of a share is planned anew after the rest. */
+  void onPeerDown() {
+    restUntil = keeper.site.now() + AFTER_A_LOSS;
+    planned.removeIf(move -> move.heir() != null);
+    owed.replaceAll(share -> share.inRound(1, restUntil));
   }
 
   /** A node that restarts is not new, and gets back nothing: its processes have a home already. */
@@ -79,7 +102,7 @@ final class Mover {
           double own = kind.running();
           double all =
               own + keeper.market.load(kind.name, node -> !node.equals(keeper.site.self()));
-          owed.add(new Share(member, kind, all / next.size(), own / all, 1, 0));
+          owed.add(new Share(member, kind, all / next.size(), own / all, 1, restUntil));
         }
       }
     }
@@ -94,6 +117,9 @@ final class Mover {
         owed.stream().filter(this::isReady).findFirst().ifPresent(this::planShare);
       }
       step();
+    } else {
+      long later = Math.max(restUntil, keeper.site.now() + BETWEEN_ROUNDS);
+      owed.replaceAll(share -> share.round() > 1 ? share.inRound(share.round(), later) : share);
     }
   }
 
@@ -112,7 +138,7 @@ final class Mover {
     // Rounded at random, so that many nodes with few processes each still give their part.
     long count = (long) (Math.max(0, missing) * share.ours() + keeper.site.random().nextDouble());
     if (share.round() < ROUNDS_PER_SHARE && missing >= 1) {
-      owed.add(share.again(keeper.site.now() + BETWEEN_ROUNDS));
+      owed.add(share.inRound(share.round() + 1, keeper.site.now() + BETWEEN_ROUNDS));
     }
     keeper
         .wards(share.kind())
@@ -135,7 +161,7 @@ final class Mover {
 
   private void step() {
     stepDue = false;
-    while (moving < MOVES_AT_ONCE && !planned.isEmpty()) {
+    while (!planned.isEmpty() && moving < mostAtOnce(planned.element())) {
       Move move = planned.remove();
       Ward ward = move.ward();
       if (!ward.mayMove()) {
@@ -145,11 +171,34 @@ final class Mover {
       if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         var slot = new Slot();
         if (move.heir() != null && ward.isRunning()) {
-          ward.moveIfAble(heir, slot::free, _ -> slot.free());
+          ward.moveIfAble(
+              heir,
+              slot::free,
+              _ -> freeOnArrival(slot, ward.name(), keeper.site.now() + TO_ARRIVE));
         } else {
           ward.moveTo(heir, slot::free, _ -> slot.free());
         }
       }
+    }
+  }
+
+  private int mostAtOnce(Move move) {
+    return move.heir() == null ? MOVES_AT_ONCE : Math.max(1, ARRIVING_AT_ONCE / members.size());
+  }
+
+  private void freeOnArrival(Slot slot, String name, long deadline) {
+    Consumer<Sighting> then =
+        sighting -> {
+          if (sighting instanceof Sighting.Found
+              || sighting instanceof Sighting.Dormant
+              || keeper.site.now() > deadline) {
+            slot.free();
+          } else {
+            freeOnArrival(slot, name, deadline);
+          }
+        };
+    if (!slot.freed) {
+      keeper.site.after(BETWEEN_LOOKS, () -> keeper.directory.lookUp(name, false, then));
     }
   }
 

@@ -212,6 +212,26 @@ class KeepingStoriesTest implements Scenario {
     assertThat(stage.all().stream().anyMatch(it -> it.node() == joiner)).isEqualTo(rebalancing);
   }
 
+  @Test
+  void aJoinerGetsItsShareOnlyWhenTheClusterHasRecoveredFromALoss() {
+    NamesProtocol host = NamesLoad.protocolOf(simulation.machine(HOST).node());
+    for (int i = 0; i < 80; i++) {
+      String name = "lamp/" + i;
+      host.site.soon(() -> host.seeker.start(name, Placement.NEAR_CALLER, _ -> {}));
+    }
+    simulation.runFor(ofSeconds(2));
+    simulation.machine((HOST + 1) % 5).crash();
+    simulation.runFor(ofSeconds(4));
+
+    SimulatedNode joiner = simulation.join().node();
+    publish(FIVE);
+    simulation.runFor(ofSeconds(10));
+    assertThat(stage.all()).noneMatch(it -> it.node() == joiner);
+
+    simulation.runFor(ofSeconds(10));
+    assertThat(stage.all()).hasSize(80).anyMatch(it -> it.node() == joiner);
+  }
+
   private void use(int node) {
     Sighting sighting = ask(node, (it, then) -> it.seeker.use(NAME, Placement.NEAR_CALLER, then));
     assertThat(sighting).isInstanceOf(Sighting.Found.class);
