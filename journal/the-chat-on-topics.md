@@ -2,7 +2,7 @@
 
 **Problem.** The chat made "once, in order, or a gap" out of monitors. That worked, but it could only signal a loss and never repair it. Every deploy gave 38% of the other nodes'
 clients a gap, a room of 400,000 overflowed when its members attached, and moving one user without a gap took six classes. Topics now do all that in the library.
-This entry is about what was left for the chat to decide. Unless figures are given, an option was rejected by reasoning and not built.
+This entry is about what was left for the chat to decide. [A simpler chat](a-simpler-chat.md) has since replaced several of these answers. Unless figures are given, an option was rejected by reasoning and not built.
 
 ## Who holds what
 A room publishes and keeps nothing. A user forwards, and keeps only what shared state tells it again. A session holds the positions, and its client holds them beyond that.
@@ -78,5 +78,4 @@ About half of the extra CPU was the compiler, still at work on so few cores. The
 The package went from 1,852 lines to about 1,600, or from 1,170 to 970 without comments, imports and blank lines. We had aimed at 900 in all. The hand-over is gone, but joins, hooks and the drain took much of its place.
 
 ## Left as it is
-- If only the link from a room to a user is cut, and within 3 s the link from that user to its session, the client may be told after up to 6 s: its own node has seen nothing of the first cut.
 - A client that signs in across a cut from where it joined a room is not told of that room until the heal.

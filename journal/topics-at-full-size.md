@@ -31,5 +31,7 @@ Those runs were useful all the same. They showed wrong answers that only overloa
 - A replica that was too busy to answer counted as agreeing with a stale list of rooms.
 
 ## Known and not mended
+Both have been [mended since](a-simpler-chat.md).
+
 - After a heal, a post was once accepted 7 s after its author had left the room on another device (1 of 39,052). Keeping every interrupted session out until 3 s after a heal should mend it, and would delay recovery by up to as much.
 - In a rolling restart, a session whose rooms change just after a node has exited can be interrupted for 2 s. Nothing is lost. That node probably still counts as a replica within reach.
