@@ -98,6 +98,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
       case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
+      // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
+      case FromUser.Rooms _ when user == null -> {}
       case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
