@@ -74,6 +74,20 @@ class PlannedEventsTest {
   }
 
   @Test
+  void aDrainWaitsUntilALongLogHasBeenCopied() {
+    cluster.place(LOBBY, 1);
+    Position had = cluster.post(1, LOBBY, "one");
+    cluster.post(1, LOBBY, Collections.nCopies(300, "x".repeat(30_000)).toArray(String[]::new));
+    cluster.simulation().network().delay(cluster.machine(1), Duration.ofMillis(10));
+
+    cluster.drainAndRestart(1);
+
+    assertThat(cluster.subscribe(2, LOBBY, From.after(had)).transcript())
+        .hasSize(301)
+        .noneMatch(line -> line.startsWith("Gap"));
+  }
+
+  @Test
   void aCrashInPlaceShowsNothing() {
     Subscriber ada = cluster.subscribe(2, LOBBY, From.now());
     cluster.post(0, LOBBY, "one");
