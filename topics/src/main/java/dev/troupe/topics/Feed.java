@@ -5,7 +5,7 @@ public interface Feed extends Subscription {
   /**
    * Has the feed say again where the topic stands, or that it is suspended. Call it when the
    * forwarder has a new reader, which would otherwise wait for the next message. Other readers take
-   * no notice.
+   * no notice. Calls that come before the forwarder has handled the first answer share it.
    */
   void repeatHead();
 }

@@ -13,6 +13,12 @@ final class FeedSubscriber extends Subscriber {
   /** One suspension is sent even to a full mailbox, but no more than one. */
   private boolean suspended;
 
+  /**
+   * After a fault all readers of a forwarder come back together. A head that it has yet to pass on
+   * will reach them all, so one is enough.
+   */
+  private volatile boolean hasUnreadHead;
+
   FeedSubscriber(AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     super(process);
     this.toMessage = toMessage;
@@ -36,6 +42,20 @@ final class FeedSubscriber extends Subscriber {
   }
 
   @Override
+  void onOwnHead(Update.Head<Object> head, Delivery delivery) {
+    if (hasRoom()) {
+      suspended = false;
+      hasUnreadHead = true;
+      delivery.send(process, head, Delivery.NOTICE_BYTES, () -> read(head), toMessage);
+    }
+  }
+
+  @Override
+  boolean hasUnreadHead() {
+    return hasUnreadHead;
+  }
+
+  @Override
   void onSuspended(Event.Suspended<Object> suspension, Delivery delivery) {
     if (!suspended) {
       suspended = true;
@@ -46,5 +66,11 @@ final class FeedSubscriber extends Subscriber {
   @Override
   void onRepeat() {
     suspended = false;
+  }
+
+  /** In the forwarder's turn, just before its handler gets the head. */
+  private Update<Object> read(Update.Head<Object> head) {
+    hasUnreadHead = false;
+    return head;
   }
 }

@@ -100,7 +100,7 @@ final class Relay extends Upstream {
   void tellWhereItStands(Subscriber subscriber) {
     var delivery = new Delivery(kind.engine);
     if (isAttached()) {
-      subscriber.onHead(head(), delivery);
+      subscriber.onOwnHead(head(), delivery);
     } else if (suspension() instanceof Reason reason) {
       subscriber.onSuspended(new Event.Suspended<>(id, reason), delivery);
     } else {

@@ -36,6 +36,16 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   abstract void onHead(Update.Head<Object> head, Delivery delivery);
 
+  /** The same for a head that no other subscriber is being sent. */
+  void onOwnHead(Update.Head<Object> head, Delivery delivery) {
+    onHead(head, delivery);
+  }
+
+  /** Whether such a head is still in its mailbox. Any thread may ask. */
+  boolean hasUnreadHead() {
+    return false;
+  }
+
   abstract void onSuspended(Event.Suspended<Object> suspended, Delivery delivery);
 
   /** Returns false if it has been cancelled already. */
@@ -85,7 +95,7 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   @Override
   public final void repeatHead() {
-    if (relay instanceof Relay joined) {
+    if (relay instanceof Relay joined && !hasUnreadHead()) {
       joined.execute(
           () -> {
             if (!hasLeft()) {

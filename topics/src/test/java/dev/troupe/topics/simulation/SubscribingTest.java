@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.data.Percentage.withPercentage;
 
+import dev.troupe.process.Script;
+import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.TopicUnavailableException;
+import dev.troupe.topics.Update;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -115,6 +119,25 @@ class SubscribingTest {
     cluster.awaitRest();
 
     assertThat(late.transcript()).containsExactly("two", "three", "Live");
+  }
+
+  @Test
+  void requestsToRepeatTheHeadShareAnAnswerThatIsStillUnread() {
+    var updates = new ArrayList<Update<Post>>();
+    TopicsNode node = TopicsNode.of(cluster.machine(2).node());
+    Script<Update<Post>> forwarder =
+        self -> {
+          Feed feed = node.topic(LOBBY).feed(self.pid(), update -> update);
+          for (int round = 0; round < 3; round++) {
+            updates.add(self.receive(ofSeconds(5)).orElseThrow());
+            self.receive(ofMillis(100)).ifPresent(updates::add);
+            IntStream.range(0, 4).forEach(_ -> feed.repeatHead());
+          }
+        };
+
+    cluster.await(node.processes().whenDown(node.processes().spawn(forwarder)));
+
+    assertThat(updates).hasSize(3).hasOnlyElementsOfType(Update.Head.class);
   }
 
   @Test
