@@ -67,7 +67,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [The chat on topics](the-chat-on-topics.md): who holds a position, what a join stores, and how old clients go on working.
 - [A simpler chat](a-simpler-chat.md): who decides which rooms a user is in, two cuts in a row, and what heavy churn really cost.
 - [What topics cost](what-topics-cost.md): where the heap went, and where CPU still misses its target.
-- [Topics at full size](topics-at-full-size.md): what the large runs showed, and why recovery is slower than before.
+- [Topics at full size](topics-at-full-size.md): what the first large runs showed, and why recovery was slower than before.
+- [What a fault costs a topic's readers](topics-after-a-fault.md): a new epoch without a fetch, classes of work, and a busy room that never caught up.
 
 **Speed**
 - [The baseline](the-baseline.md): the figures before any tuning.
