@@ -28,7 +28,7 @@ public interface Resources {
    *
    * @param likely the heir of a move, which is asked first
    * @return a node that held the name a moment ago; nothing if none was found in about a minute, or
-   *     this node is closed. It completes on a worker. Cancel it to give up the place in line.
+   *     this node is closed. It completes on a worker. Complete it to give up the place in line.
    */
   CompletableFuture<Optional<NodeId>> locate(String kind, String id, @Nullable NodeId likely);
 

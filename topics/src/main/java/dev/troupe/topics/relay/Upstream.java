@@ -235,10 +235,16 @@ abstract class Upstream extends Serial {
     }
     CompletableFuture<Optional<NodeId>> begun =
         hasCrowd()
-            ? WorkClass.LIVE.call(() -> kind.names.locateFirst(kind.name, id, likely))
+            ? kind.names.locateFirst(kind.name, id, likely)
             : workClass().call(() -> kind.names.locate(kind.name, id, likely));
     search = begun;
-    var _ = begun.thenAccept(owner -> execute(() -> onLocated(begun, owner.orElse(null))));
+    var _ =
+        begun.thenAccept(
+            owner -> {
+              if (search == begun) { // Only to spare a step, which looks again.
+                execute(() -> onLocated(begun, owner.orElse(null)));
+              }
+            });
   }
 
   private void onLocated(CompletableFuture<?> ended, @Nullable NodeId owner) {
@@ -248,10 +254,11 @@ abstract class Upstream extends Serial {
     }
   }
 
+  /** Completing it is as good as cancelling it, and makes no stack trace. */
   private void cancelSearch() {
-    if (search != null) {
-      search.cancel(false);
+    if (search instanceof CompletableFuture<Optional<NodeId>> open) {
       search = null;
+      open.complete(Optional.empty());
     }
   }
 
