@@ -45,6 +45,3 @@ Replay needs a window of bytes for each destination, and a stream's bulk lane al
 
 A page held 8 posts, and a relay has one fetch open, so a reader gained nothing unless a round trip took under 4 ms. With a dozen readers at different positions each got a twelfth of that, and since they all moved at one speed they never met.
 Now the newest is served every other time, and is soon done, while the oldest collects the others on its way. A page is cut down to the room in each reader's mailbox.
-
-## Results
-RESULTS
