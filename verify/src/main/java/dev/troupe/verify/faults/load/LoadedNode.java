@@ -4,9 +4,6 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.Node;
 import dev.troupe.node.NodeFailedException;
-import dev.troupe.process.Behavior;
-import dev.troupe.process.Context;
-import dev.troupe.process.Reason;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
@@ -25,17 +22,6 @@ import java.util.stream.Collectors;
 /** A node of the chat service that also runs every load on the public API. */
 public final class LoadedNode {
   private static final int FAILED = 70;
-
-  /** It lives until the node stops all its processes. */
-  private record StopRecorder(Recorder recorder) implements Behavior<Object> {
-    @Override
-    public void onMessage(Context<Object> self, Object message) {}
-
-    @Override
-    public void onStop(Context<Object> self, Reason reason) {
-      recorder.record(new Fact.ProcessesStopped());
-    }
-  }
 
   private final Node node;
   private final Recorder recorder;
@@ -75,7 +61,10 @@ public final class LoadedNode {
     var recorder = new Recorder(histories, node.id().toString(), clock);
     recording.complete(recorder);
     var loaded = new LoadedNode(node, recorder, settings);
-    node.spawn(new StopRecorder(recorder));
+    // A process that nothing else knows of lives until the node stops all its processes.
+    var _ =
+        node.whenDown(node.spawn((_, _) -> {}))
+            .thenRun(() -> recorder.record(new Fact.ProcessesStopped()));
     var watching = new Pulse(recorder, 1);
     watching.every(50, "health", loaded::recordChanges);
     watching.every(1_000, "starvation", new Starvation(recorder));
