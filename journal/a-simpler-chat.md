@@ -17,7 +17,7 @@ A user hears of its rooms from one replica, which may be behind. Each *session* 
 | No subscription: the user is the only writer | Saves 570 bytes a user, but needs a new read after each heal, and a membership could not be imported |
 | **The user doubts, and the homes agree** | Three reads, and only when there is a reason |
 
-Now only the user judges, and a session believes every list. The user doubts a change that it has not written, a list that a session does not expect, and a list that it loads within 3 s of a heal.
+Now only the user judges, and a session believes every list. The user doubts a change that it has not written, a list that a session does not expect, and a list that it loads soon after a heal.
 It then asks `Shared.readAgreed`, which is new. No waiting is needed if all three homes agree, because a change is answered as done only after a home has shown it. One slow home is left out after 200 ms.
 So a sign-in after a heal takes a read longer, where it took 3 s.
 
@@ -71,4 +71,6 @@ A share now goes only as fast as its processes arrive, and rests for 15 s after 
 Two smaller things: a join's request for the head is answered by the attachment that it causes, which saves a round trip, and sign-ins and presence run as recovery.
 
 ## What failed
+- **We first trusted the promised 3 s.** With seven nodes on four cores, repair after a heal took up to 10 s, and a `signed_in` at 5 s lacked a room that had been joined in the cut. Probably the only home that knew of it
+  was slow, and was left out. For 15 s after a heal, users now doubt their first list and no home in reach is left out.
 - **A crashed session stayed silent for 4.5 s.** Its supervisor hears of the death only after its last post has found a room, which was beyond a cut. The session now tells its client itself.

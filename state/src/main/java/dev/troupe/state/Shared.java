@@ -24,7 +24,8 @@ public interface Shared<V, C> {
    * behind would do harm. It costs a read of each home, and suits keys that are seldom written.
    *
    * <p>Homes that are out of reach are left out, and so is one that is slow if the other two agree.
-   * But while the replicas are {@linkplain State#isConverging converging}, it takes all three.
+   * But for 3 s after a heal it takes all three, and while they may be {@linkplain
+   * State#isConverging converging} it takes all in reach.
    *
    * @return fails with {@link StateUnavailableException} if they have not agreed after 4 s
    */

@@ -100,14 +100,15 @@ public interface State {
   State replica(String name);
 
   /**
-   * Whether this node has seen a cut heal in the last 3 s. In that time a replica may still lack
-   * what was written on the other side; see {@link Shared#readAgreed}.
+   * Whether this node has seen a cut heal in the last 15 s. Replicas agree after 3 s, unless they
+   * are starved of CPU. Until they do, one may lack what was written on the other side; see {@link
+   * Shared#readAgreed}.
    */
   boolean isConverging();
 
   /**
-   * Whether it is {@linkplain #isConverging converging}, and this node is still fetching what it
-   * has missed. That has a deadline, so work that can wait should.
+   * Whether a cut has healed in the last 3 s, and this node is still fetching what it has missed.
+   * That has a deadline, so work that can wait should.
    */
   boolean isRepairing();
 

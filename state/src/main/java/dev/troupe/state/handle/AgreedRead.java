@@ -108,7 +108,7 @@ final class AgreedRead<V> {
     boolean allInReach = homes.stream().filter(reach::includes).allMatch(answers::containsKey);
     boolean allButASlowOne =
         2 * values.size() > homes.size() && gateway.nanoTime() - began >= BETWEEN_ROUNDS.toNanos();
-    return (allInReach || allButASlowOne) && !reach.isConverging()
+    return (allInReach && !reach.hasJustHealed()) || (allButASlowOne && !reach.isConverging())
         ? new Agreed<>(values.getFirst(), false)
         : null;
   }

@@ -14,16 +14,21 @@ public final class Reach {
   /** P4: connected replicas converge within this time. */
   private static final long CONVERGENCE = Duration.ofSeconds(3).toNanos();
 
+  /** On machines without a spare core it has taken 10 s, and that must cost no right answer. */
+  private static final long WITH_SLACK = Duration.ofSeconds(15).toNanos();
+
   private final Host<?> host;
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
   private final Map<String, NodeId> lastSeen = new HashMap<>();
   private volatile long convergesAt;
+  private volatile long convergesAtTheLatest;
 
   /** Before any stream. */
   public Reach(Host<?> host) {
     this.host = host;
     inReach.add(host.self().name());
     convergesAt = host.nanoTime();
+    convergesAtTheLatest = convergesAt;
   }
 
   /**
@@ -34,6 +39,9 @@ public final class Reach {
     NodeId earlier = lastSeen.put(peer.name(), peer);
     if (earlier == null ? view.members().containsKey(peer.name()) : earlier.equals(peer)) {
       convergesAt = host.nanoTime() + CONVERGENCE;
+    }
+    if (peer.equals(earlier)) {
+      convergesAtTheLatest = host.nanoTime() + WITH_SLACK;
     }
     inReach.add(peer.name());
   }
@@ -57,6 +65,11 @@ public final class Reach {
 
   /** See {@link dev.troupe.state.State#isConverging}. */
   public boolean isConverging() {
+    return hasJustHealed() || convergesAtTheLatest - host.nanoTime() > 0;
+  }
+
+  /** Whether the time that P4 allows for converging is still running. */
+  public boolean hasJustHealed() {
     return convergesAt - host.nanoTime() > 0;
   }
 }

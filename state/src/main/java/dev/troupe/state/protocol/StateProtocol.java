@@ -289,7 +289,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
   public boolean isRepairing() {
-    return reach.isConverging() && puller.isPulling();
+    return reach.hasJustHealed() && puller.isPulling();
   }
 
   /** Thread-safe. */

@@ -70,6 +70,21 @@ class AgreedReadTest {
   }
 
   @Test
+  void aSlowHomeIsWaitedForWellBeyondTheTimeThatConvergingShouldTake() {
+    var story = new Story(1, 5);
+    Machine slow = story.homes(KEY).getFirst();
+    SharedSet<String> set = setOn(story, story.others(KEY).getFirst());
+    Damage cut = story.isolate(List.of(slow));
+    story.pass(5_000);
+    cut.heal();
+    story.pass(8_000);
+
+    slow.node().pause(Duration.ofSeconds(1));
+
+    assertThat(within(story, Duration.ofSeconds(2), set).byAllHomes()).isTrue();
+  }
+
+  @Test
   void aRestartIsNoHeal() {
     var story = new Story(1, 5);
     story.pass(3_000);
