@@ -35,6 +35,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Bringing processes back](bringing-processes-back.md) when their node dies.
 - [Finishing before a move](finishing-before-a-move.md): waits that depend on each other, and whom to let in.
 - [Telling a holder that was never found](telling-an-unfound-holder.md): who must hear of a dropped send by name, and a late signal that was none.
+- [The end of a sender](the-end-of-a-sender.md): news of a death that is neither late nor ahead of the last messages.
 - [Keeping leases under a backlog](keeping-leases-under-a-backlog.md), and cheaper claims.
 - [Keys that collide](keys-that-collide.md): tables that clients cannot slow down.
 - [Resting after too many crashes](resting-after-too-many-crashes.md): why a kept process is not given up for good.

@@ -27,8 +27,8 @@ own requests to it. Only a reply counts there, and no other send by pid, or a se
 ## What else kept the senders waiting
 The simulator demands that nothing sent by name is lost on a steady side with a majority. It failed 7 of 390 seeds. Three of those were the fault of the system:
 
-- **The last sends.** A process's death waits for its own messages by name. One was for a name beyond a cut, so the successor started 10 s late. We could have handed over the name at once,
-  but then the successor's "join" could overtake its predecessor's "leave". So those messages are dropped, only when others have waited 7 s, and the reason is `Kept.UNFINISHED`.
+- **The last sends.** A process's successor waits for its messages by name. One was for a name beyond a cut, so the successor started 10 s late. We could have handed over the name at once,
+  but then the successor's "join" could overtake its predecessor's "leave". So those messages are dropped, only when others have waited 7 s. (Its watchers [no longer wait](the-end-of-a-sender.md) for that.)
 - **The disks.** A stop held the name until it was written, which took 5 s a try with two of three homes away. An earlier version of the check excused that. But a waiting sender starts the process
   again whatever the disks say, so the name is now released for it as soon as the stop has its stamp. The excuse is gone.
 

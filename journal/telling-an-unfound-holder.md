@@ -25,11 +25,10 @@ A message that comes back no longer excuses the holder's watches, and these must
 
 We first demanded that order of every holder. Seed 2000087 showed why not: a new holder had had the name for 29 ms, and the sender's node still had the old one cached.
 That message was lost on its way to the old holder, and the sender's monitor of the name fired. Seed 2008151 (at 93de915) was the same under the older rule of 15 s. So the check now
-asks the sender's node which holder it has cached, and holds that one's watches to the send.
+asks the sender's node which holder it has cached, and holds that one's watches to the send. A reviewer found that this would excuse a cache that stayed stale for good, so it is believed for only 5 s.
 
-Random seeds seldom reach the case. With the signal taken out again, 510 seeds of `node` passed. So did 40 of a scenario that left one node at a time with a single link,
-which was not kept: the holder must also watch a sender that has not cached its name. So there is no planted bug for this. `UnfoundHolderTest` fails without the signal, and
-`DeliveryCheckTest` shows that the check would object.
+Random seeds seldom reach the case. With the signal taken out again, 510 seeds of `node` passed. So did 40 that left one node at a time with a single link: the holder must also watch the sender, and for as long
+as the message waits. In the scenario `stranded` holders therefore watch all who write to them. It catches the planted bug `unfound-holder` in 2 of 40 seeds with nine nodes.
 
 A holder on the sender's own node is not told. It is found without any other node, so it misses a message only if it takes more than 10 s to finish its work before a move.
 
@@ -37,10 +36,3 @@ A holder on the sender's own node is not told. It is found without any other nod
 Seed 1000060 (at 63065de, 1 of 7,600) reported a monitor that had not fired within 5 s. The target's node was paused for 2.1 s, woke, answered the watcher's node, and
 crashed 4 ms later. The monitor fired 3.0 s after the crash. The history looks at the nodes every 50 ms, had missed the waking, and counted from the pause. It now
 takes the time of a waking from the node (`SignalCheckTest`).
-
-## An end that waited too long
-Three of 5,500 seeds at 93de915 (2001159, 2002354, 2005006) left a call without a signal for 15 s. Each call had waited behind a send by name, and its target had stopped
-meanwhile. But the target's end was waiting for its own last sends by name, and was still unreported 5.5, 10.7 and 12.7 s after its stop hook. The two waits add up.
-
-The check was right, and P2 gives 5 s. **This is not mended.** We let the last sends wait only 4 s and then dropped them. That passed 240 seeds, but a sweep of 5,600 then failed 20 times,
-mostly with messages that were lost although no fault excused it. So we took it back. Delivering the last sends after the news of the death would break the order instead.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.names.Name;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -124,6 +125,38 @@ class UnfoundHolderTest {
     cut.heal();
     cluster.simulation().runFor(ofSeconds(4));
     assertThat(holder.heard).containsExactly("last words");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeThatIsSlowToSayWhetherItHasTheHolderIsSignalledInTimeAndLosesNothing(Tie tie) {
+    sayLastWords(
+        sender -> {
+          holderPid.send(new Watch(tie, sender));
+          cluster.simulation().after(ofMillis(990), this::holdUpTheHoldersNames);
+        });
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(3));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
+  }
+
+  /** Such a watch may have spent most of its 5 s on the way. */
+  @ParameterizedTest
+  @EnumSource
+  void aWatchAfterTheEndWaitsLessThanHalfASecondForSuchANode(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> {});
+    holdUpTheHoldersNames();
+    holderPid.send(new Watch(tie, sender));
+    cluster.simulation().runFor(ofMillis(500));
+
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  private void holdUpTheHoldersNames() {
+    cluster.node(1).simulated().holdUp(NamesProtocol.NAME, ofMillis(1200));
   }
 
   /** Runs a process on n0 that sends to the holder's name and ends. Returns its pid. */

@@ -1,0 +1,35 @@
+# The end of a sender
+
+**Problem.** A process stops while its sends by name are still waiting for their holders. P1 wants the news of its death to follow those messages. P2 wants the news within 5 s. A send may wait
+10 s. At first the process stayed "alive" until its sends had left, and all its watchers waited. `node` seed 4008240 (at 61c43b2, one seed in 5,000) left a call without a signal for 15 s.
+It was so rare only because the check counted P2's time from that late death. On real nodes, a supervisor heard of a crashed session 4.5 s late.
+
+## Options
+| | |
+| --- | --- |
+| Drop the last sends after 4 s | Built and taken back. 21 of 5,600 seeds failed, mostly with a message lost without a fault: a holder that is being moved may keep its senders waiting for 7 s |
+| Tell everybody at once, and deliver afterwards | Breaks the order for the one watcher that cares, the receiver |
+| Send the messages along with the news, for each node to deliver if it has the holder | Not built. It needs no round trip, but a holder that moves between two watching nodes could get a message twice |
+| **Hold a node's signals only while a waiting send may be for that node** | Chosen (`DeathSignals`) |
+
+The process now dies at once. Each watching node is asked whether it has the holder. Most do not, and are told after one round trip. If one does, the holder has been found, even where no replica is in
+reach, and the messages go first. The dead pid stays in the table until its sends are gone, so that a watch that comes later waits in the same way.
+
+The successor of a kept process still waits for the last sends, but the watchers do not wait with it. So they can no longer be told, by `Kept.UNFINISHED`, that those sends were dropped in the end.
+A receiver that watches has either had its message, or `NO_CONNECTION`.
+
+## A wrong guess: that it needs no deadline
+With the death now timed from the stop, the check became far sharper, and the first version failed 2 of 300 seeds. One link had a delay of up to 1.4 s, and the other lost 28% of its packets. A stream may take 4 s over a
+signal before it is ended. So any round trip before the signal can be one too many, whatever the design.
+
+After 1 s the watchers therefore get `NO_CONNECTION`. That does not say that the process is dead, so the messages may still follow, and nothing is dropped. The price is a wrong reason on a very slow link, or
+on a node whose names take over a second to answer: a linked process that would have ignored `NORMAL` then dies.
+
+That failed 2 of 450 seeds more, both with a watch that came after the death. Its 5 s include its own way there, and a stream allows 4.5 s for the way there and back, *if the answer leaves at once*. So something does leave at
+once: `SignalFollows`, on which the watcher's node waits only 0.4 s more.
+
+For these times to suffice in calm, a holder that is being moved must take the message soon. It used to let such a sender in only once it had worked off its mailbox, and had recalled all its senders, even dead ones.
+It now does so after 50 ms in any case.
+
+## What is left
+A holder that is in a long stop hook takes no message, but is still reported as the holder. The watchers on its node then get `NO_CONNECTION` in time, instead of the true reason.
