@@ -28,7 +28,22 @@ claim, so that start tried again at the end of the line, with its clock running.
 **Fewer questions.** A look-up asks one replica, then a majority, and only then all: a majority always has one that is not stale. In a recovery it waits a second, not 50 ms, before it asks all.
 A request to an heir that goes silent is made elsewhere after a second, and not when that stream ends.
 
-RESULTS
+**Live look-ups keep apart all the way.** A line of their own was not enough: each still passed five queues that it shared with recovery, and bystanders waited 200 to 400 ms. So the protocol's thread
+has a second queue, and each pair of nodes a second conversation, for recovery's look-ups and requests to heirs. Claims stay in the first, since they must keep their order under a lease. A live look-up asks one more
+replica after 5 to 10 ms.
+
+## Repair must still go first
+We hoped that classes of work would make the pause after a heal needless. They did not: replicas agreed only after 3.35 s. We then made two changes, and did not measure them apart. Recovery's line of
+searches stands still while this node is fetching what it missed (`State.isRepairing`). And the bulk lane, on which each exchange of a repair waited behind a megabyte of replay, holds its senders back at 256 KB.
+
+| `partition.json`, seconds after the heal | rooms live | replicas agree | audit |
+| --- | --- | --- | --- |
+| before | 10.6 | | fails |
+| one kind of line, no pause; with the changes to topics, the chat and classes of work | 5.5 | **3.35** | fails |
+| and repair first; with cheaper writes | 5.7 | 1.3 | passes |
+
+The target of 3 s is missed. All cores are busy for those seconds.
+
 ## What a lost entity costs
 In `node-death.json`, from the death until it runs again, by reading and from the log of one survivor:
 
