@@ -24,6 +24,7 @@ The hard part is a job that waits for a silent node, which must not keep its slo
 
 **Nothing times out in line.** At first a request's time began with its first attempt. The drills then failed on 8 cores, for the very first of 83,000 starts: a node has no leases yet when it makes its first
 claim, so that start tried again at the end of the line, with its clock running. Time in line now never counts. Starts have a window of 16,384, since those of one shard share a write.
+On 8 cores both drills now pass: they set up in 11 s, and the last process ran again 4.3 and 3.6 s after the last death.
 
 **Fewer questions.** A look-up asks one replica, then a majority, and only then all: a majority always has one that is not stale. In a recovery it waits a second, not 50 ms, before it asks all.
 A request to an heir that goes silent is made elsewhere after a second, and not when that stream ends.
