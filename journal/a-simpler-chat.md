@@ -70,6 +70,13 @@ A share now goes only as fast as its processes arrive, and rests for 15 s after 
 
 Two smaller things: a join's request for the head is answered by the attachment that it causes, which saves a round trip, and sign-ins and presence run as recovery.
 
+One run of each then gave this, with 2 cores a node, and together with that day's changes to state, names and the scheduler:
+
+| | Audit | Last signal | Recovery | Missed targets |
+| --- | --- | --- | --- | --- |
+| `churn-and-moves.json`, cut to 55 s | passes | 1.8 s | 18 s | Joins' p99 is 2.6 s from 10 s after the death, against 126 ms in calm. Leaves are as slow, so the wait is in shared state |
+| `tight.json` | passes | 2.6 s | 14.6, 10.8 and 18.1 s | Recovery should take 12 s. Bystanders' p99 is 230 ms, and 7.2 s in the worst second |
+
 ## What failed
 - **We first trusted the promised 3 s.** With seven nodes on four cores, repair after a heal took up to 10 s, and a `signed_in` at 5 s lacked a room that had been joined in the cut. Probably the only home that knew of it
   was slow, and was left out. For 15 s after a heal, users now doubt their first list and no home in reach is left out.
