@@ -45,3 +45,23 @@ Replay needs a window of bytes for each destination, and a stream's bulk lane al
 
 A page held 8 posts, and a relay has one fetch open, so a reader gained nothing unless a round trip took under 4 ms. With a dozen readers at different positions each got a twelfth of that, and since they all moved at one speed they never met.
 Now the newest is served every other time, and is soon done, while the oldest collects the others on its way. A page is cut down to the room in each reader's mailbox.
+
+## Results
+Each is one run on one machine, and includes the same day's changes to names, state, the chat and the scheduler. So the table does not say what each change gave.
+
+| | before | now | target |
+| --- | --- | --- | --- |
+| `partition`: all rooms live after the heal | 10.6 s; fails | 6.7 s; passes | 3 s |
+| A room of 333,000 on four nodes of 3 cores, one of which dies: last signal | 5.0 s; fails | 4.0 s; passes | 5 s |
+| the same: all rooms live | 13.6 s | 10.1 s | |
+| `stadium`'s first event on three nodes: the hot room's p99; the other rooms' | | 94 ms; 12 ms | 150 ms; 10 ms |
+
+"Before" for the large room already had the new epoch without a fetch, and other work disturbed that run. It loses a quarter of its cluster, where the room of a million loses a twelfth. By the profile, most of the crowd is live again within 5 s of the death.
+The rest of the time goes to small rooms and displaced clients, whose recovery gives way to the crowd's posts.
+
+## What is left
+- **A heal is now bound by CPU, and no part stands out.** In the 8 s around it a node used about 20 s: workers 5.8, the compiler 4, shared state 3.5, the network 2.6, names 2.4. Topics are about a tenth of that, and little of what is allocated.
+  About half of all users and rooms lose their names in that cut, and each of their sessions has to find them again.
+- **In `partition` the bystanders' worst second is 31 s**, just after the heal. We take these to be posts that fell due in the moment between a user's loss of its name and its sessions being told: they are replayed after the heal, but do not count as replayed.
+  We did not trace them. A reader could fetch once when it loses its forwarder, but that would add a fetch for each reader just when the signals are due.
+- **Joins are live work.** The other rooms' p99 is 55 ms for the 2 s in which 50,000 members join on each node, and about 6 ms during a hot post. As recovery, joins would run into their 3 s and be made again.

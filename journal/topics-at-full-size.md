@@ -17,7 +17,7 @@ excuses only 10 s, so the run fails.
   Its window fell to the smallest size and stayed there, since the questions to some peer were backed up.
 - **Sessions of one user now share a place** in that line. Four runs before had taken 11.1 to 14.3 s, and the one run after took 10.6.
 
-Not tried yet: attaching straight to the last owner when its stream is back, which needs no look-up for about half of all relays; putting the new epoch's first messages into the page that announces it, which halves the fetches;
+[What was done next](topics-after-a-fault.md) began from this list: attaching straight to the last owner when its stream is back, which needs no look-up for about half of all relays; putting the new epoch's first messages into the page that announces it, which halves the fetches;
 and ending the pause of 3 s when repair is done, which is after 1.3 to 2 s.
 
 ## Two cores are not enough for heavy churn

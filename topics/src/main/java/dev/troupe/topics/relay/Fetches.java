@@ -100,12 +100,16 @@ final class Fetches {
   /** The owner has sent its head. That answers the requests which are older than the attachment. */
   void onHead(long attachment, HeadRequest.Reply reply) {
     if (waiting.get(TopicMessage.Fetch.HEAD_ONLY) instanceof Group group) {
-      for (var each = group.waiters.iterator(); each.hasNext(); ) {
-        if (each.next() instanceof HeadRequest request && request.attachment != attachment) {
+      var younger = new ArrayList<PageWaiter>();
+      for (PageWaiter waiter : group.waiters) {
+        if (waiter instanceof HeadRequest request && request.attachment != attachment) {
           request.answer(reply);
-          each.remove();
+        } else {
+          younger.add(waiter);
         }
       }
+      group.waiters.clear();
+      group.waiters.addAll(younger);
       if (group.waiters.isEmpty()) {
         waiting.remove(group.after);
       }
