@@ -56,7 +56,7 @@ Each is one run on one machine, and includes the same day's changes to names, st
 | the same: all rooms live | 13.6 s | 10.1 s | |
 | `stadium`'s first event on three nodes: the hot room's p99; the other rooms' | | 94 ms; 12 ms | 150 ms; 10 ms |
 
-"Before" for the large room already had the new epoch without a fetch, and other work disturbed that run. It loses a quarter of its cluster, where the room of a million loses a twelfth. By the profile, most of the crowd is live again within 5 s of the death.
+"Before" for the large room already had the new epoch without a fetch, and other work disturbed that run, which also had 22 s more of calm before the death. It loses a quarter of its cluster, where the room of a million loses a twelfth. By the profile, most of the crowd is live again within 5 s of the death.
 The rest of the time goes to small rooms and displaced clients, whose recovery gives way to the crowd's posts.
 
 ## What is left
