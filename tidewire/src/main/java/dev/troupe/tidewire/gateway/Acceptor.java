@@ -3,32 +3,31 @@ package dev.troupe.tidewire.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Stops accepting while the gateway has all the sockets that it may, so that the node keeps its
- * reserve of files. New clients wait in the kernel meanwhile. Each socket that closes lets one more
- * in, and strangers who have had their time are closed to make room.
+ * Accepts clients as fast as the {@link Roster} has places for them. The rest of a crowd waits in
+ * the kernel, where it takes none of the node's files or memory.
  */
 final class Acceptor extends ChannelInboundHandlerAdapter {
   private static final int RETRY_MILLIS = 10;
 
-  private final long maxSockets;
   private final Roster roster;
-  private final AtomicLong sockets = new AtomicLong();
+  private final ChannelFutureListener onClosed;
 
-  Acceptor(long maxSockets, Roster roster) {
-    this.maxSockets = maxSockets;
+  Acceptor(Roster roster) {
+    onClosed = closed -> roster.onClosed(closed.channel());
     this.roster = roster;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel listener = context.channel();
-    ((Channel) accepted).closeFuture().addListener(_ -> sockets.decrementAndGet());
-    if (sockets.incrementAndGet() >= maxSockets && listener.config().isAutoRead()) {
+    roster.arrive((Channel) accepted);
+    ((Channel) accepted).closeFuture().addListener(onClosed);
+    if (!roster.hasPlace() && listener.config().isAutoRead()) {
       listener.config().setAutoRead(false);
       resumeLater(listener);
     }
@@ -40,7 +39,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
         .eventLoop()
         .schedule(
             () -> {
-              if (sockets.get() < maxSockets) {
+              if (roster.hasPlace()) {
                 listener.config().setAutoRead(true);
               } else {
                 roster.dropSlowStrangers();

@@ -1,7 +1,5 @@
 package dev.troupe.tidewire.gateway;
 
-import dev.troupe.node.Node;
-import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.topics.Position;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -25,9 +23,6 @@ import org.slf4j.LoggerFactory;
 /** Signs one client in, and then passes its requests to its session. */
 final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-
-  /** What all connections share. */
-  record Service(Node node, Chat chat, Tokens tokens, Roster roster) {}
 
   private final Service service;
   private final Outbox outbox;
@@ -101,7 +96,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
-      client = new SocketClient(user, positions, service.node(), outbox);
+      client = new SocketClient(user, positions, service, outbox);
       var unused =
           service
               .chat()

@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
 /** Why a connection is closed, with the code that the client sees. */
@@ -25,7 +26,10 @@ enum Farewell {
     this.code = code;
   }
 
-  CloseWebSocketFrame frame() {
-    return new CloseWebSocketFrame(code, name().toLowerCase(Locale.ROOT));
+  Frame frame() {
+    byte[] reason = name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII);
+    var payload =
+        ByteBuffer.allocate(Short.BYTES + reason.length).putShort((short) code).put(reason);
+    return Frame.of(Frame.CLOSE, payload.array());
   }
 }

@@ -7,25 +7,28 @@ import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Chat;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
-import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,13 +38,15 @@ public final class Gateway implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
   private static final int KERNEL_BUFFER_BYTES = 64 << 10;
-  private static final int FRAMES_PER_FLUSH = 64;
+
+  /** One for all, where Netty would keep a guess for each connection. */
+  private static final RecvByteBufAllocator READS =
+      new FixedRecvByteBufAllocator(2 << 10).maxMessagesPerRead(16);
+
   private static final int CLOSING_MILLIS = 3000;
 
-  private final Connection.Service service;
-  private final Limits limits;
-  private final Unread unreadOfAll = new Unread();
-  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final Service service;
+  private final Map<EventExecutor, Sweep> sweeps = new HashMap<>();
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
@@ -57,7 +62,7 @@ public final class Gateway implements AutoCloseable {
    * @throws IllegalStateException if it cannot listen there
    */
   public Gateway(Node node, Chat chat, Tokens tokens, InetSocketAddress address, Limits limits) {
-    this.limits = limits;
+
     OpenFiles files = OpenFiles.ofThisJvm();
     var roster = new Roster(files.forApplication());
     if (roster.maxSignedIn() < Limits.MAX_CONNECTIONS) {
@@ -66,8 +71,9 @@ public final class Gateway implements AutoCloseable {
           roster.maxSignedIn(),
           files.limit());
     }
-    service = new Connection.Service(node, chat, tokens, roster);
-    listener = listen(address, new Acceptor(files.forApplication(), roster));
+    service = new Service(node, chat, tokens, limits, roster, new RecentPosts(), new AtomicLong());
+    loops.forEach(loop -> sweeps.put(loop, new Sweep(loop)));
+    listener = listen(address, new Acceptor(roster));
     String host = address.getHostString();
     int port = ((InetSocketAddress) listener.localAddress()).getPort();
     uri = URI.create("ws://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + port + PATH);
@@ -85,10 +91,21 @@ public final class Gateway implements AutoCloseable {
 
   /** Stops listening, and tells every client to go elsewhere. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (loops.isShuttingDown()) {
+      return;
+    }
     listener.close().awaitUninterruptibly(CLOSING_MILLIS);
-    connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(Farewell.GOING_AWAY));
-    connections.newCloseFuture().awaitUninterruptibly(CLOSING_MILLIS);
+    service
+        .roster()
+        .strangers()
+        .forEach(channel -> channel.pipeline().fireUserEventTriggered(Farewell.GOING_AWAY));
+    sweeps.forEach((loop, sweep) -> loop.execute(() -> sweep.dismissAll(Farewell.GOING_AWAY)));
+    try {
+      service.roster().awaitEmpty(Duration.ofMillis(CLOSING_MILLIS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
     loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly(CLOSING_MILLIS);
   }
 
@@ -96,9 +113,10 @@ public final class Gateway implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) DirectChannel.Listener::new)
             .handler(acceptor)
             .childOption(ChannelOption.SO_SNDBUF, KERNEL_BUFFER_BYTES)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READS)
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -118,47 +136,22 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void greet(Channel channel) {
-    connections.add(channel);
-    service.roster().arrive(channel);
-    var deadline =
-        channel
-            .eventLoop()
-            .schedule(
-                () -> dismissStranger(channel), limits.signInWithin().toMillis(), MILLISECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            _ -> {
-              deadline.cancel(false);
-              service.roster().forgetStranger(channel);
-            });
+    service.roster().setDeadline(channel, service.limits().signInWithin());
     channel
         .pipeline()
         .addLast(
-            new FlushConsolidationHandler(FRAMES_PER_FLUSH, true),
             new HttpServerCodec(),
             new HttpObjectAggregator(0, true),
-            new Handshake(this::takesClients, this::speakFrames));
-  }
-
-  private boolean takesClients() {
-    return service.chat().takesClients() && !service.roster().isFull();
-  }
-
-  private void dismissStranger(Channel channel) {
-    if (service.roster().isStranger(channel)) {
-      channel.pipeline().fireUserEventTriggered(Farewell.NOT_SIGNED_IN);
-    }
+            new Handshake(service::takesClients, this::speakFrames));
   }
 
   private void speakFrames(ChannelPipeline pipeline) {
-    var outbox = new Outbox(pipeline.channel(), limits, unreadOfAll);
-    var allowance = new Allowance(limits.framesPerSecond(), System.nanoTime());
-    pipeline.addLast(
-        new IdleStateHandler(
-            limits.maxSilence().toMillis() / 2, limits.maxStall().toMillis(), 0, MILLISECONDS),
-        new Meter(outbox, allowance),
-        new WebSocketFrameAggregator(Limits.MAX_MESSAGE_BYTES),
-        new Connection(service, outbox, allowance));
+    var channel = (DirectChannel) pipeline.channel();
+    var outbox = new Outbox(channel, service);
+    var allowance = new Allowance(service.limits().framesPerSecond(), System.nanoTime());
+    var meter = new Meter(outbox, allowance, service.limits().maxSilence());
+    service.roster().onUpgraded(channel);
+    Objects.requireNonNull(sweeps.get(channel.eventLoop())).add(meter);
+    pipeline.addLast(meter, new Connection(service, outbox, allowance));
   }
 }

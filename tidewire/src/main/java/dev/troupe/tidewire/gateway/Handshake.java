@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.BooleanSupplier;
@@ -65,13 +66,17 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** Any origin may connect: it is the token that signs in, and no browser adds that by itself. */
   private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
     try {
-      new WebSocketServerHandshaker13(Gateway.PATH, null, FRAMES)
-          .handshake(context.channel(), request)
-          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      var handshaker = new WebSocketServerHandshaker13(Gateway.PATH, null, FRAMES);
+      // Frames bypass Netty, so the response must be out. A new socket has room for it.
+      if (!handshaker.handshake(context.channel(), request).isSuccess()) {
+        context.close();
+        return;
+      }
     } catch (WebSocketHandshakeException _) {
       answer(context, HttpResponseStatus.BAD_REQUEST, "This path takes only WebSockets.");
       return;
     }
+    context.pipeline().remove(WebSocketFrameEncoder.class);
     onUpgrade.accept(context.pipeline());
     context.pipeline().remove(this);
   }

@@ -50,7 +50,13 @@ final class Inbound {
 
   /** JSON can spell half of a surrogate pair, which has no UTF-8 and could not be passed on. */
   static boolean isUnicode(String text) {
-    return text.codePoints().noneMatch(point -> Character.getType(point) == Character.SURROGATE);
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   OptionalLong id() {

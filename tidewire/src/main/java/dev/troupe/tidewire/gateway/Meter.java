@@ -1,27 +1,39 @@
 package dev.troupe.tidewire.gateway;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import io.netty.handler.timeout.IdleState;
-import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import java.time.Duration;
 
 /** Holds a client to its pace: charges for every frame, pings too, and notices when it stops. */
 final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
+  private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
+
   private final Outbox outbox;
   private final Allowance allowance;
+  private final long pingAfterNanos;
 
-  Meter(Outbox outbox, Allowance allowance) {
+  /** When the last frame came, or else when the client was pinged for its silence. */
+  private long quietSince = System.nanoTime();
+
+  private boolean isPinged;
+
+  Meter(Outbox outbox, Allowance allowance, Duration maxSilence) {
+    pingAfterNanos = maxSilence.toNanos() / 2;
     this.outbox = outbox;
     this.allowance = allowance;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
-    allowance.spend(frame.content().readableBytes(), System.nanoTime());
+    quietSince = System.nanoTime();
+    isPinged = false;
+    allowance.spend(frame.content().readableBytes(), quietSince);
     if (allowance.isFlooded()) {
       outbox.close(Farewell.FLOOD);
       outbox.stopListening();
@@ -29,24 +41,49 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     }
     switch (frame) {
       case CloseWebSocketFrame _ -> outbox.hangUp();
-      case PingWebSocketFrame ping -> outbox.send(new PongWebSocketFrame(ping.content().copy()));
+      case PingWebSocketFrame ping ->
+          outbox.send(Frame.of(Frame.PONG, ByteBufUtil.getBytes(ping.content())));
       case PongWebSocketFrame _ -> {}
-      default -> context.fireChannelRead(frame.retain());
+      default -> passOn(context, frame);
     }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    switch (event) {
-      case IdleStateEvent stall when stall.state() == IdleState.WRITER_IDLE -> {
-        if (!context.channel().isWritable()) {
-          outbox.close(Farewell.TOO_SLOW);
-        }
-      }
-      case IdleStateEvent silence when silence.isFirst() -> outbox.send(new PingWebSocketFrame());
-      case IdleStateEvent _ -> outbox.close(Farewell.SILENT);
-      case Farewell why -> outbox.close(why);
-      default -> context.fireUserEventTriggered(event);
+    if (event instanceof Farewell why) {
+      dismiss(why);
     }
+  }
+
+  void dismiss(Farewell why) {
+    outbox.close(why);
+  }
+
+  boolean isOpen() {
+    return outbox.isOpen();
+  }
+
+  /** Pings or closes, if a deadline has passed. */
+  void checkDeadlines(long now) {
+    if (now - quietSince <= pingAfterNanos) {
+      outbox.closeIfStalled(now);
+    } else if (isPinged) {
+      outbox.close(Farewell.SILENT);
+    } else {
+      outbox.send(PING);
+      isPinged = true;
+      quietSince = now;
+    }
+  }
+
+  /** Few clients send fragments, so only those get what it takes to join them. */
+  private static void passOn(ChannelHandlerContext context, WebSocketFrame frame) {
+    if (!frame.isFinalFragment()
+        && context.pipeline().get(WebSocketFrameAggregator.class) == null) {
+      context
+          .pipeline()
+          .addAfter(context.name(), null, new WebSocketFrameAggregator(Limits.MAX_MESSAGE_BYTES));
+    }
+    context.fireChannelRead(frame.retain());
   }
 }

@@ -1,29 +1,33 @@
 package dev.troupe.tidewire.gateway;
 
-import dev.troupe.tidewire.chat.Post;
-import dev.troupe.topics.Event.Published;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
- * All that is sent to one client, from any thread and without waiting. Once one frame is dropped,
- * so is every later one, and the connection closes.
+ * All that is sent to one client, from any thread and without waiting. The caller's own thread
+ * writes to the socket. Only what the kernel does not take goes into a backlog, which the event
+ * loop writes when there is room.
+ *
+ * <p>Invariant: the client gets a prefix of the frames that were sent. Once one is dropped, so is
+ * every later one, and the connection closes.
  */
 final class Outbox {
-  /** About what a frame costs beside its content, while it waits. */
+  /** A generous guess at what a frame costs beside its content, while it waits. */
   private static final int OVERHEAD_BYTES = 200;
 
   private static final int ALWAYS_ALLOWED_BYTES = 4 << 10;
+
+  /** With more than this waiting, a client must not stall. */
+  private static final int MUCH_BYTES = 64 << 10;
 
   /** How far a replay may run ahead of what the kernel has taken. */
   private static final int REPLAY_BYTES = 32 << 10;
@@ -34,47 +38,42 @@ final class Outbox {
   /** A socket that is closed while the client is sending is reset, which can lose the farewell. */
   private static final int LINGER_SECONDS = 2;
 
-  private final Channel channel;
-  private final Limits limits;
-  private final Unread unreadOfAll;
-  private final AtomicLong unread = new AtomicLong();
-  private final AtomicBoolean closing = new AtomicBoolean();
+  /** Netty is given so much of a backlog, to learn when the kernel has room again. */
+  private static final int PROBE_BYTES = 1 << 10;
 
-  Outbox(Channel channel, Limits limits, Unread unreadOfAll) {
+  private static final class Backlog {
+    final Queue<Frame> frames = new ArrayDeque<>();
+
+    /** How much of the first frame has been written, or given to Netty. */
+    int written;
+
+    long lastProgress = System.nanoTime();
+  }
+
+  private final DirectChannel channel;
+  private final Service service;
+
+  /** Null unless something waits. */
+  private @Nullable Backlog backlog;
+
+  private volatile long unread;
+  private volatile boolean isClosing;
+
+  Outbox(DirectChannel channel, Service service) {
     this.channel = channel;
-    this.limits = limits;
-    this.unreadOfAll = unreadOfAll;
+    this.service = service;
   }
 
   void send(byte[] json) {
-    send(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)));
+    send(Frame.of(Frame.TEXT, json));
   }
 
-  void send(WebSocketFrame frame) {
-    if (!admitsMore()) {
-      frame.release();
-      return;
+  synchronized void send(Frame frame) {
+    if (backlog != null && unread > allowedBytes()) {
+      close(Farewell.TOO_SLOW);
     }
-    int bytes = frame.content().readableBytes() + OVERHEAD_BYTES;
-    count(bytes, bytes);
-    onEventLoop(() -> write(frame, () -> count(-bytes, -bytes)));
-  }
-
-  /** Sends a post whose bytes count in full for this client, and once for all together. */
-  void sendShared(Published<Post> post) {
-    if (!admitsMore()) {
-      return;
-    }
-    ByteBuf frame = unreadOfAll.hold(post, channel.alloc());
-    int bytes = frame.readableBytes() + OVERHEAD_BYTES;
-    count(bytes, OVERHEAD_BYTES);
-    Runnable done =
-        () -> {
-          count(-bytes, -OVERHEAD_BYTES);
-          unreadOfAll.release(post);
-        };
-    if (!onEventLoop(() -> write(frame.retainedDuplicate(), done))) {
-      done.run();
+    if (!isClosing) {
+      append(frame);
     }
   }
 
@@ -84,8 +83,8 @@ final class Outbox {
    */
   void awaitCapacity() {
     long began = System.nanoTime();
-    while (unread.get() > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing()) {
-      if (System.nanoTime() - began > limits.maxStall().toNanos()) {
+    while (unread > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing) {
+      if (System.nanoTime() - began > service.limits().maxStall().toNanos()) {
         close(Farewell.TOO_SLOW);
       }
       // The longer the client has taken, the less often it is worth a look.
@@ -94,34 +93,23 @@ final class Outbox {
     }
   }
 
-  private boolean admitsMore() {
-    if (unread.get() > allowedBytes()) {
-      close(Farewell.TOO_SLOW);
-    }
-    return !isClosing();
-  }
-
-  private long allowedBytes() {
-    return unreadOfAll.bytes() > limits.maxUnreadOfAll()
-        ? ALWAYS_ALLOWED_BYTES
-        : limits.maxUnread();
-  }
-
   /** Says why after what has been sent so far. The first reason stands. */
-  void close(Farewell why) {
-    if (closing.compareAndSet(false, true)) {
+  synchronized void close(Farewell why) {
+    if (!isClosing) {
+      isClosing = true;
+      append(why.frame());
       onEventLoop(
-          () -> {
-            channel.writeAndFlush(why.frame());
-            channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, TimeUnit.SECONDS);
-          });
+          () -> channel.eventLoop().schedule(this::closeNow, LINGER_SECONDS, TimeUnit.SECONDS));
     }
   }
 
   /** Closes without waiting for the client's farewell, since that has come. */
-  void hangUp() {
-    close(Farewell.GOODBYE);
-    onEventLoop(channel::close);
+  synchronized void hangUp() {
+    if (!isClosing) {
+      isClosing = true;
+      append(Farewell.GOODBYE.frame());
+    }
+    closeNow();
   }
 
   /** Reads no more from a client that is being closed. A decoder would ask for more by itself. */
@@ -138,34 +126,108 @@ final class Outbox {
     }
   }
 
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
   boolean isClosing() {
-    return closing.get();
+    return isClosing;
   }
 
-  private void write(Object frame, Runnable done) {
-    channel
-        .writeAndFlush(frame)
-        .addListener(
-            written -> {
-              done.run();
-              if (!written.isSuccess()) {
-                channel.close();
-              }
-            });
+  /** Closes if much waits, and the client has read nothing for too long. */
+  void closeIfStalled(long now) {
+    if (unread > MUCH_BYTES) {
+      synchronized (this) {
+        if (backlog != null && now - backlog.lastProgress > service.limits().maxStall().toNanos()) {
+          close(Farewell.TOO_SLOW);
+        }
+      }
+    }
   }
 
-  private void count(int forThisClient, int forAll) {
-    unread.addAndGet(forThisClient);
-    unreadOfAll.add(forAll);
+  private void append(Frame frame) {
+    try {
+      if (backlog == null) {
+        int written = channel.writeNow(frame.from(0));
+        if (written == frame.length()) {
+          return;
+        }
+        backlog = new Backlog();
+        backlog.written = written;
+        onEventLoop(this::flush);
+      }
+      backlog.frames.add(frame);
+      unread += frame.length() + OVERHEAD_BYTES;
+      service.unreadOfAll().addAndGet(frame.hold() + OVERHEAD_BYTES);
+    } catch (IOException _) {
+      closeNow();
+    }
   }
 
-  /** Queues even when it is on the loop, so that nothing overtakes what other threads have sent. */
-  private boolean onEventLoop(Runnable task) {
+  /** Writes as much of the backlog as the kernel takes, and runs again when it has taken more. */
+  private synchronized void flush() {
+    Backlog waiting = backlog;
+    if (waiting == null) {
+      return;
+    }
+    waiting.lastProgress = System.nanoTime();
+    try {
+      for (Frame frame; (frame = waiting.frames.peek()) != null; waiting.written = 0) {
+        waiting.written += channel.writeNow(frame.from(waiting.written));
+        if (waiting.written < frame.length()) {
+          ByteBuffer probe = frame.from(waiting.written);
+          probe.limit(Math.min(probe.limit(), probe.position() + PROBE_BYTES));
+          waiting.written += probe.remaining();
+          channel
+              .writeAndFlush(Unpooled.wrappedBuffer(probe))
+              .addListener(
+                  written -> onEventLoop(written.isSuccess() ? this::flush : this::closeNow));
+          return;
+        }
+        release(waiting.frames.remove());
+      }
+      backlog = null;
+    } catch (IOException _) {
+      closeNow();
+    }
+  }
+
+  /**
+   * If something still waits, the connection is reset. That frees what the kernel holds for the
+   * client at once, and tells it of an error instead of an orderly end in the middle of a frame.
+   */
+  private synchronized void closeNow() {
+    isClosing = true;
+    boolean isCutShort = backlog != null;
+    if (backlog != null) {
+      backlog.frames.forEach(this::release);
+      backlog = null;
+    }
+    onEventLoop(
+        () -> {
+          if (isCutShort && channel.isOpen()) {
+            channel.config().setSoLinger(0);
+          }
+          channel.close();
+        });
+  }
+
+  private void onEventLoop(Runnable task) {
     try {
       channel.eventLoop().execute(task);
-      return true;
     } catch (RejectedExecutionException _) {
-      return false; // The gateway has stopped, and has closed the channel.
+      // The gateway has stopped, and has closed the channel.
     }
+  }
+
+  private void release(Frame frame) {
+    unread -= frame.length() + OVERHEAD_BYTES;
+    service.unreadOfAll().addAndGet(-frame.release() - OVERHEAD_BYTES);
+  }
+
+  private long allowedBytes() {
+    return service.unreadOfAll().get() > service.limits().maxUnreadOfAll()
+        ? ALWAYS_ALLOWED_BYTES
+        : service.limits().maxUnread();
   }
 }

@@ -1,27 +1,42 @@
 package dev.troupe.tidewire.gateway;
 
 import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who is connected. Strangers, who have not signed in, are counted apart and the oldest makes room
- * for the newest, so holding connections open keeps nobody out.
+ * Who is connected. Strangers, who have not signed in, have a limited number of places. While none
+ * is free newcomers wait, and the oldest strangers go once they have had a second. So a crowd of
+ * real clients all get in, one after the other, and holding connections open keeps nobody out.
  */
 final class Roster {
-  /** What a stranger is given to sign in while others wait for its socket. */
+  /**
+   * What a stranger is given to sign in while others wait for its place: from connecting, and again
+   * from its handshake.
+   */
   private static final long HURRIED_SIGN_IN_NANOS = 1_000_000_000;
 
+  /** So few go at a time, since places may be freed by sign-ins meanwhile. */
+  private static final int DROPPED_AT_ONCE = 16;
+
+  private final long maxSockets;
   private final long maxSignedIn;
   private final SequencedMap<Channel, Long> strangersSince = new LinkedHashMap<>();
   private final Map<String, Integer> connectionsOfUser = new HashMap<>();
+  private final Map<Channel, Future<?>> deadlines = new HashMap<>();
+  private int sockets;
   private int signedIn;
 
   /** Some of the sockets stay free of users, so that a client can be told that the node is full. */
   Roster(long maxSockets) {
+    this.maxSockets = maxSockets;
     long forRefusals = Math.min(maxSockets / 8, Limits.SOCKETS_FOR_REFUSALS);
     maxSignedIn = Math.min(maxSockets - forRefusals, Limits.MAX_CONNECTIONS);
   }
@@ -30,27 +45,53 @@ final class Roster {
     return maxSignedIn;
   }
 
+  synchronized boolean hasPlace() {
+    return sockets < maxSockets && strangersSince.size() < Limits.MAX_STRANGERS;
+  }
+
   synchronized void arrive(Channel channel) {
+    sockets++;
     strangersSince.put(channel, System.nanoTime());
-    if (strangersSince.size() > Limits.MAX_STRANGERS) {
-      strangersSince.pollFirstEntry().getKey().close();
+  }
+
+  /** Tells a stranger to go, unless it has signed in by then. */
+  synchronized void setDeadline(Channel channel, Duration within) {
+    Runnable dismiss = () -> channel.pipeline().fireUserEventTriggered(Farewell.NOT_SIGNED_IN);
+    if (strangersSince.containsKey(channel)) {
+      deadlines.put(
+          channel, channel.eventLoop().schedule(dismiss, within.toNanos(), TimeUnit.NANOSECONDS));
     }
   }
 
-  /** The gateway has no socket left. */
-  synchronized void dropSlowStrangers() {
-    while (!strangersSince.isEmpty()
-        && System.nanoTime() - strangersSince.firstEntry().getValue() > HURRIED_SIGN_IN_NANOS) {
-      strangersSince.pollFirstEntry().getKey().close();
+  /** It could not have signed in before now. */
+  synchronized void onUpgraded(Channel channel) {
+    if (strangersSince.containsKey(channel)) {
+      strangersSince.putLast(channel, System.nanoTime());
     }
   }
 
-  synchronized void forgetStranger(Channel channel) {
-    strangersSince.remove(channel);
+  /** No place is free. */
+  void dropSlowStrangers() {
+    slowStrangers().forEach(Channel::close);
   }
 
-  synchronized boolean isStranger(Channel channel) {
-    return strangersSince.containsKey(channel);
+  synchronized List<Channel> strangers() {
+    return List.copyOf(strangersSince.keySet());
+  }
+
+  synchronized void onClosed(Channel channel) {
+    forgetStranger(channel);
+    if (--sockets == 0) {
+      notifyAll();
+    }
+  }
+
+  /** Waits until all sockets are closed, or the time is up. */
+  synchronized void awaitEmpty(Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (long left; sockets > 0 && (left = deadline - System.nanoTime()) > 0; ) {
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
   }
 
   synchronized boolean isFull() {
@@ -65,7 +106,7 @@ final class Roster {
     if (connectionsOfUser.getOrDefault(user, 0) >= Limits.MAX_CONNECTIONS_OF_USER) {
       return Farewell.TOO_MANY_CONNECTIONS;
     }
-    strangersSince.remove(channel);
+    forgetStranger(channel);
     connectionsOfUser.merge(user, 1, Integer::sum);
     signedIn++;
     return null;
@@ -78,5 +119,21 @@ final class Roster {
 
   synchronized int signedIn() {
     return signedIn;
+  }
+
+  private synchronized List<Channel> slowStrangers() {
+    return strangersSince.entrySet().stream()
+        .limit(DROPPED_AT_ONCE)
+        .filter(stranger -> System.nanoTime() - stranger.getValue() > HURRIED_SIGN_IN_NANOS)
+        .map(Map.Entry::getKey)
+        .filter(Channel::isRegistered)
+        .toList();
+  }
+
+  private void forgetStranger(Channel channel) {
+    strangersSince.remove(channel);
+    if (deadlines.remove(channel) instanceof Future<?> deadline) {
+      deadline.cancel(false);
+    }
   }
 }

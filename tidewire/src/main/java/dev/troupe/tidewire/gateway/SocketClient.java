@@ -1,7 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
 import dev.troupe.process.Pid;
-import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Notice;
@@ -22,17 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketClient implements Client {
   private final String user;
-  private final Processes processes;
+  private final Service service;
   private final Outbox outbox;
   private volatile @Nullable Pid<SessionMessage> session;
   private volatile Optional<Map<String, Position>> positions;
   private volatile boolean ended;
 
   SocketClient(
-      String user, Optional<Map<String, Position>> positions, Processes processes, Outbox outbox) {
+      String user, Optional<Map<String, Position>> positions, Service service, Outbox outbox) {
     this.user = user;
     this.positions = positions;
-    this.processes = processes;
+    this.service = service;
     this.outbox = outbox;
   }
 
@@ -49,7 +48,8 @@ final class SocketClient implements Client {
   @Override
   public void onStart(Pid<SessionMessage> started) {
     session = started;
-    var unused = processes.whenDown(started).thenRun(() -> outbox.close(Farewell.SESSION_LOST));
+    var unused =
+        service.node().whenDown(started).thenRun(() -> outbox.close(Farewell.SESSION_LOST));
     if (ended) {
       started.send(new Request.Close());
     }
@@ -57,8 +57,8 @@ final class SocketClient implements Client {
 
   @Override
   public void onEvent(Event<Post> event) {
-    if (event instanceof Event.Published<Post> post && Unread.isWorthSharing(post)) {
-      outbox.sendShared(post);
+    if (event instanceof Event.Published<Post> post) {
+      outbox.send(service.recentPosts().frameOf(post));
     } else {
       outbox.send(Outbound.event(event));
     }
@@ -71,7 +71,7 @@ final class SocketClient implements Client {
     } else if (notice instanceof Notice.Left(var room)) {
       forget(List.of(room));
     }
-    outbox.send(Outbound.notice(notice, user, processes.id().name()));
+    outbox.send(Outbound.notice(notice, user, service.node().id().name()));
   }
 
   @Override

@@ -6,6 +6,6 @@
  * ever waits for a socket.
  *
  * <p>A frame passes {@code Handshake} (once), {@code Meter} and {@code Connection} on its way in,
- * and {@code Outbox} on its way out.
+ * on an event loop. On its way out the session's own thread writes it, through the {@code Outbox}.
  */
 package dev.troupe.tidewire.gateway;

@@ -257,6 +257,26 @@ class LimitsTest {
   }
 
   @Test
+  void aNewcomerWaitsForAPlaceUntilTheOldestStrangerHasHadItsSecond() throws IOException {
+    start(AGES, PLENTY);
+    var held = new ArrayList<Socket>();
+    long began = System.nanoTime();
+    try {
+      while (held.size() <= Limits.MAX_STRANGERS) {
+        held.add(new Socket("127.0.0.1", server.gateway().uri().getPort()));
+      }
+      held.getFirst().setSoTimeout((int) PATIENCE.toMillis());
+
+      assertThat(held.getFirst().getInputStream().read()).isEqualTo(-1);
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofSeconds(1));
+    } finally {
+      for (Socket socket : held) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void aTakenPortAndAWeakSecretAreExplained() throws IOException {
     start(AGES, PLENTY);
     var taken = new InetSocketAddress("127.0.0.1", server.gateway().uri().getPort());

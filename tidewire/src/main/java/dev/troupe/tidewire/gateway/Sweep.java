@@ -1,0 +1,48 @@
+package dev.troupe.tidewire.gateway;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The WebSockets of one event loop. In place of a timer for each, it looks at them all about twice
+ * a second, a few at a time. Only that loop calls it.
+ */
+final class Sweep {
+  private static final int TICK_MILLIS = 50;
+  private static final int TICKS_PER_ROUND = 10;
+
+  /** A closed one stays until the sweep comes by. */
+  private final List<Meter> meters = new ArrayList<>();
+
+  private int next;
+
+  Sweep(EventExecutor loop) {
+    loop.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void add(Meter meter) {
+    meters.add(meter);
+  }
+
+  void dismissAll(Farewell why) {
+    meters.forEach(meter -> meter.dismiss(why));
+  }
+
+  private void tick() {
+    long now = System.nanoTime();
+    for (int left = Math.ceilDiv(meters.size(), TICKS_PER_ROUND); left > 0 && !meters.isEmpty(); ) {
+      next = next < meters.size() ? next : 0;
+      Meter meter = meters.get(next);
+      if (meter.isOpen()) {
+        meter.checkDeadlines(now);
+        next++;
+        left--;
+      } else {
+        meters.set(next, meters.getLast());
+        meters.removeLast();
+      }
+    }
+  }
+}
