@@ -138,6 +138,14 @@ public class Tally {
     }
   }
 
+  /** The user has joined a room, whose posts follow from this position on. */
+  public final synchronized void joined(int room, Position position) {
+    int slot = findOrAdd(room);
+    follow(slot, position, 0);
+    backUp(slot);
+    review();
+  }
+
   /** The client has been told that it has caught up, at this position. */
   public final synchronized void live(int room, Position position) {
     int slot = findOrAdd(room);

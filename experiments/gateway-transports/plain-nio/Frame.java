@@ -1,0 +1,62 @@
+package dev.troupe.tidewire.gateway;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Bytes that are ready for a socket. Many clients may be sent the same ones. */
+final class Frame {
+  static final int CONTINUATION = 0;
+  static final int TEXT = 1;
+  static final int BINARY = 2;
+  static final int CLOSE = 8;
+  static final int PING = 9;
+  static final int PONG = 10;
+
+  /** The bit of a frame's first byte that says that its message ends with it. */
+  static final int FINAL = 0x80;
+
+  /** These two stand in place of a length of 126 or more, which then follows. */
+  static final int TWO_BYTE_LENGTH = 126;
+
+  static final int EIGHT_BYTE_LENGTH = 127;
+
+  private final byte[] bytes;
+  private final AtomicInteger backlogs = new AtomicInteger();
+
+  /** Bytes that go out as they are, such as the answer to a handshake. */
+  Frame(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** A whole WebSocket message in one frame. */
+  static Frame of(int opcode, byte[] payload) {
+    int length = payload.length;
+    int lengthBytes =
+        length < TWO_BYTE_LENGTH ? 0 : length <= Character.MAX_VALUE ? Short.BYTES : Long.BYTES;
+    ByteBuffer frame = ByteBuffer.allocate(2 + lengthBytes + length).put((byte) (FINAL | opcode));
+    switch (lengthBytes) {
+      case 0 -> frame.put((byte) length);
+      case Short.BYTES -> frame.put((byte) TWO_BYTE_LENGTH).putShort((short) length);
+      default -> frame.put((byte) EIGHT_BYTE_LENGTH).putLong(length);
+    }
+    return new Frame(frame.put(payload).array());
+  }
+
+  int length() {
+    return bytes.length;
+  }
+
+  ByteBuffer from(int offset) {
+    return ByteBuffer.wrap(bytes, offset, bytes.length - offset);
+  }
+
+  /** It waits for one more client. Returns by how many bytes that makes all backlogs grow. */
+  int hold() {
+    return backlogs.getAndIncrement() == 0 ? bytes.length : 0;
+  }
+
+  /** It waits for one client fewer. Returns how many bytes that frees. */
+  int release() {
+    return backlogs.decrementAndGet() == 0 ? bytes.length : 0;
+  }
+}
