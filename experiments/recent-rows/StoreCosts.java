@@ -36,6 +36,7 @@ void main(String[] arguments) {
       store.rows().within(user % shards, "online/u" + user, ROOT, Bytes.EMPTY, 64, true);
     }
   });
+  time("list 100 keys", 20, () -> IntStream.range(0, 20).forEach(i -> store.rows().keys("online/", "online/u" + i, 100, _ -> true)));
   time("open", ROWS, () -> new Store(storage.open(), cells, 0));
   storage.close();
 }

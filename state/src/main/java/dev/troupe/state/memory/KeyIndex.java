@@ -10,10 +10,15 @@ import java.util.function.IntPredicate;
  */
 final class KeyIndex {
   private static final int LEAST_SLOTS = 4;
+  private static final int READ_AHEAD = 128;
 
   private final RowCells rows;
   private long[] slots = new long[LEAST_SLOTS];
   private int size;
+
+  /** It keeps the compiler from dropping the reads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int unused;
 
   KeyIndex(RowCells rows) {
     this.rows = rows;
@@ -50,14 +55,26 @@ final class KeyIndex {
     }
   }
 
-  /** Visits the root of each key in no special order, and returns whether all were wanted. */
-  boolean forEachRoot(IntPredicate visitor) {
-    for (long slot : slots) {
-      if (slot != 0 && !visitor.test((int) slot)) {
-        return false;
+  /** Visits the root of each key in no special order, until told "false". */
+  void forEachRoot(IntPredicate visitor) {
+    int[] roots = new int[Math.min(READ_AHEAD, size)];
+    for (int slot = 0; slot < slots.length; ) {
+      int count = 0;
+      for (; slot < slots.length && count < READ_AHEAD; slot++) {
+        if (slots[slot] != 0) {
+          roots[count++] = root(slot);
+        }
+      }
+      // These reads do not wait for each other, so their cache misses overlap.
+      for (int i = 0; i < count; i++) {
+        unused += rows.touch(roots[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        if (!visitor.test(roots[i])) {
+          return;
+        }
       }
     }
-    return true;
   }
 
   /** Moves up each key that the gap would part from its home. */

@@ -50,6 +50,11 @@ record RowCells(Cells cells) {
     return cells.getInt(row, link);
   }
 
+  /** Brings the start of a row's entry into the cache. */
+  int touch(int row) {
+    return cells.getInt(row, ENTRY_LENGTH) + cells.getInt(row, ENTRY + Long.BYTES);
+  }
+
   void setLink(int row, int link, int to) {
     cells.putInt(row, link, to);
   }
