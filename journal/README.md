@@ -45,6 +45,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Storing shared state](storing-shared-state.md): a row for each writer, and removals that leave nothing.
 - [Repairing replicas](repairing-replicas.md): one round trip, and the wrong answers that the simulator found.
 - [Pulling a recovery](pulling-a-recovery.md): one kind of line instead of six pacers, and a death noticed by its refused redial.
+- [What a write costs](what-a-write-costs.md): hashed keys, one log and shared syncs, and the timeouts that made more work.
 - [Healing under load](healing-under-load.md): from 20 s to under 2, and why more threads would not have helped.
 - [Answering after lost disks](answering-after-lost-disks.md): three invariants in place of a patch for each seed.
 - [Completing half-done removals](completing-half-done-removals.md): why every removal leaves a trace for a moment.

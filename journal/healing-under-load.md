@@ -17,7 +17,7 @@ search of a skip list that missed the cache. More threads would have had no core
 | A log, applied to the table later | Putting the work off hides which row a write replaces, and which subscriber a removal concerns. Not built |
 | Rows as objects on the heap | 1.2 million rows would add some 600 bytes to each Tidewire process. Not built |
 | **Recent rows in a tree outside the heap, made durable by a log** | Chosen. A commit is one entry of RocksDB for each shard. Rows get entries of their own only when memory runs short |
-| The same, with a hash table of keys in front | A third faster, but listing keys would have to visit every row. [Kept as a patch](../experiments/recent-rows) |
+| The same, with a hash table of keys in front | A third faster, but listing keys would have to visit every row. [Taken later](what-a-write-costs.md) all the same |
 
 | µs of the store's thread, among 1.2 million rows | all in RocksDB | tree | hashed |
 | --- | --- | --- | --- |
