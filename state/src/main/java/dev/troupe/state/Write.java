@@ -27,6 +27,9 @@ public abstract class Write extends CompletableFuture<WriteOutcome.Acknowledged>
    */
   public abstract Write retry();
 
-  /** This write, retried with pauses until it is acknowledged, cannot be, or patience runs out. After an overload it waits until there is room. */
+  /**
+   * This write, retried with pauses until it is acknowledged, cannot be, or patience runs out.
+   * After an overload it waits until there is room.
+   */
   public abstract Write retrying(Duration patience);
 }

@@ -230,7 +230,7 @@ public final class Gateway {
           reads.decrementAndGet();
           finish(workClass, abort, () -> future.completeAsync(value, Runnable::run));
         };
-    enter(abort, () -> start.accept(result));
+    enter(abort, () -> workClass.run(() -> start.accept(result)));
     return future;
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.NodeId;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Outbox;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Lookup extends Fetch {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  final boolean isRecovery = WorkClass.current() == WorkClass.RECOVERY;
   private final @Nullable String replica;
   private @Nullable Answer result;
 

@@ -28,17 +28,22 @@ public final class Reader {
   private static final Duration BEFORE_TRYING_AGAIN = Duration.ofMillis(150);
   private static final int WINDOW = 2048;
 
+  /** Whatever is in flight stands in queues ahead of live work, so recovery may have less. */
+  private static final int RECOVERY_WINDOW = 512;
+
   private final Host<StateMessage> host;
   private final Peers peers;
   private final Disturbances disturbances;
   private final Outbox<Query> queries;
   private final TimeoutCheck check;
   private final Alarm nextTry;
-  private final List<Fetch> stranded = new ArrayList<>();
+  private final List<Lookup> stranded = new ArrayList<>();
   private final Deque<Fetch> waiting = new ArrayDeque<>();
+  private final Deque<Fetch> waitingRecovery = new ArrayDeque<>();
   private final Map<Long, Fetch> running = new LinkedHashMap<>();
   private final Map<NodeId, Long> lastAnswer = new HashMap<>();
   private int runningWeight;
+  private int lookups;
   private long lastId;
 
   /** Callers bound the number of fetches. */
@@ -64,7 +69,7 @@ public final class Reader {
       // The writes in flight have a window of their own, and must not wait behind reads.
       start(new Observation(peers, disturbances, numbered, done, host.nanoTime()));
     } else {
-      waiting.add(new Lookup(peers, numbered, replica, done, host.nanoTime()));
+      enqueue(new Lookup(peers, numbered, replica, done, host.nanoTime()));
       startWaiting();
     }
     check.set(running.size());
@@ -92,8 +97,7 @@ public final class Reader {
   }
 
   private void startWaiting() {
-    while (runningWeight < WINDOW && !waiting.isEmpty()) {
-      Fetch fetch = waiting.remove();
+    for (Fetch fetch; (fetch = nextWaiting()) != null; ) {
       if (fetch.isOverdue(host.nanoTime())) {
         fetch.done.accept(fetch.atTimeout());
       } else {
@@ -102,8 +106,26 @@ public final class Reader {
     }
   }
 
+  private void enqueue(Lookup lookup) {
+    (lookup.isRecovery ? waitingRecovery : waiting).add(lookup);
+  }
+
+  /** One whose time is up needs no room, and must not wait for it. */
+  private @Nullable Fetch nextWaiting() {
+    if (runningWeight < WINDOW && !waiting.isEmpty()) {
+      return waiting.remove();
+    }
+    Fetch next = waitingRecovery.peek();
+    boolean isDue =
+        next != null
+            && ((lookups < RECOVERY_WINDOW && runningWeight < WINDOW)
+                || next.isOverdue(host.nanoTime()));
+    return isDue ? waitingRecovery.remove() : null;
+  }
+
   private void start(Fetch fetch) {
     running.put(fetch.query.id(), fetch);
+    lookups += fetch instanceof Lookup ? 1 : 0;
     runningWeight += Query.weight(fetch.query.limit());
     advance(fetch);
   }
@@ -134,16 +156,16 @@ public final class Reader {
     Optional<Answer> result = fetch.advance(host.nanoTime(), queries);
     if (result.isPresent()) {
       finish(fetch, result.get());
-    } else if (fetch instanceof Lookup && fetch.awaited.isEmpty()) {
+    } else if (fetch instanceof Lookup lookup && fetch.awaited.isEmpty()) {
       // With nobody to ask, it must not keep the reads of other shards out of the window.
       stop(fetch);
-      stranded.add(fetch);
+      stranded.add(lookup);
       nextTry.set();
     }
   }
 
   private void tryStrandedAgain() {
-    waiting.addAll(stranded);
+    stranded.forEach(this::enqueue);
     stranded.clear();
     startWaiting();
     check.set(running.size());
@@ -151,6 +173,7 @@ public final class Reader {
 
   private void stop(Fetch fetch) {
     running.remove(fetch.query.id());
+    lookups -= fetch instanceof Lookup ? 1 : 0;
     runningWeight -= Query.weight(fetch.query.limit());
   }
 

@@ -23,6 +23,8 @@ import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.store.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class Feeds {
     final NodeId follower;
     final long id;
     final String key;
+    final int shard;
     final Bytes scope;
 
     /** Null until the first slice is read: earlier changes are part of that. */
@@ -53,7 +56,8 @@ public final class Feeds {
 
     @Nullable Feed nextOfKey;
 
-    Feed(NodeId follower, long id, String key, Bytes scope) {
+    Feed(NodeId follower, long id, String key, int shard, Bytes scope) {
+      this.shard = shard;
       this.follower = follower;
       this.id = id;
       this.key = key;
@@ -71,6 +75,9 @@ public final class Feeds {
 
   /** The first feed of each key. */
   private final Index<String, Feed> byKey = new Index<>(feed -> feed.key);
+
+  /** The shards that may have feeds, so that most views need no pass over those. */
+  private final BitSet fed = new BitSet();
 
   private Bytes lastScope = Bytes.EMPTY;
 
@@ -97,7 +104,13 @@ public final class Feeds {
       lastScope = request.scope().equals(lastScope) ? lastScope : request.scope();
       Feed other = byKey.get(request.key());
       var feed =
-          new Feed(from, request.feed(), other == null ? request.key() : other.key, lastScope);
+          new Feed(
+              from,
+              request.feed(),
+              other == null ? request.key() : other.key,
+              peers.view().shardOf(request.key()),
+              lastScope);
+      fed.set(feed.shard);
       feed.nextOfKey = other;
       byKey.put(feed);
       byFollower.computeIfAbsent(from, _ -> new Index<>(each -> each.id)).put(feed);
@@ -126,9 +139,14 @@ public final class Feeds {
 
   /** Ends the feeds of shards that this node no longer answers for. */
   public void endUnserved() {
+    int[] unserved = fed.stream().filter(caughtUp.negate()).toArray();
+    if (unserved.length == 0) {
+      return;
+    }
+    Arrays.stream(unserved).forEach(fed::clear);
     byFollower.values().stream()
         .flatMap(Index::values)
-        .filter(feed -> !canServe(feed.key))
+        .filter(feed -> !fed.get(feed.shard))
         .toList()
         .forEach(feed -> end(feed, ""));
   }
@@ -154,14 +172,13 @@ public final class Feeds {
       host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
       return;
     }
-    int shard = peers.view().shardOf(feed.key);
     queue
         .clients()
         .run(
             Query.weight(limit),
             store -> {
               store.watch(feed.key, true);
-              return store.rows().within(shard, feed.key, feed.scope, from, limit, true);
+              return store.rows().within(feed.shard, feed.key, feed.scope, from, limit, true);
             },
             slice -> loaded(feed, slice),
             () -> end(feed, ""));

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admission {
   private static final int WINDOW = 2048;
+
+  /**
+   * What is in flight stands in queues ahead of other writes, so beside those presence has less.
+   */
+  private static final int SHARED_PRESENCE_WINDOW = 512;
+
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
   /** One that started any later would probably end as unknown, and a refusal is more useful. */
@@ -58,8 +64,8 @@ public final class Admission {
     final Deque<Attempt> due = new ArrayDeque<>();
     int runningWeight;
 
-    boolean mayStartOne() {
-      return runningWeight < WINDOW && !due.isEmpty();
+    boolean mayStartOne(int window) {
+      return runningWeight < window && !due.isEmpty();
     }
   }
 
@@ -141,8 +147,9 @@ public final class Admission {
       return;
     }
     starting = true;
-    while (others.mayStartOne() || presence.mayStartOne()) {
-      start((others.mayStartOne() ? others : presence).due.remove());
+    while (others.mayStartOne(WINDOW)
+        || presence.mayStartOne(others.runningWeight > 0 ? SHARED_PRESENCE_WINDOW : WINDOW)) {
+      start((others.mayStartOne(WINDOW) ? others : presence).due.remove());
     }
     starting = false;
   }

@@ -5,11 +5,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.process.WorkClass;
 import dev.troupe.state.Presence;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A crowd of writes takes its time, but makes no more work and holds up no other kind. */
@@ -29,6 +33,19 @@ class CrowdedWritesTest {
     story.await(story.on(writer).set("members", String.class).add("ada"));
 
     assertThat(crowd.stream().filter(Write::isDone).count()).isLessThan(crowd.size() / 2);
+  }
+
+  @Test
+  void aCrowdOfRecoveringReadersDoesNotHoldUpALiveOne() {
+    SharedSet<Integer> set = story.on(writer).set("members", Integer.class);
+    List<CompletableFuture<Set<Integer>>> crowd =
+        WorkClass.RECOVERY.call(() -> Stream.generate(set::read).limit(20_000).toList());
+
+    story.await(set.read());
+
+    assertThat(crowd.stream().filter(CompletableFuture::isDone).count())
+        .isLessThan(crowd.size() / 2);
+    crowd.forEach(story::await);
   }
 
   @Test
