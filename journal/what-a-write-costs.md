@@ -59,7 +59,7 @@ The last row is the price, for which we had [once turned hashing down](healing-u
 | A home that took over 1 s got company, also when all homes were that busy. Each such copy was a hint, which repair then had to move | A home that still answers is passed over only if another has been faster |
 | After 1 s of silence, all of a home's subscriptions moved at once | Each moves when its turn comes, and the rest stay if the home speaks again |
 | A write that was refused for overload tried again after a pause. Three million presence entries made 3.4 million refusals | It waits in a queue, and is pulled when other writes end. A million make 0.7 million refusals, one for each that did not fit at first |
-| Joins waited behind the presence of a lost node's sessions | Presence has a line of its own |
+| Joins waited behind the presence of a lost node's sessions | Presence has a line of its own, and so have the reads of a recovery. Each may have only 512 in flight beside live work |
 
 One node now writes a million presence entries in 8.8 s, with three cold JVMs on 8 cores. The aim was 5 s. The state's thread is the limit, at 4.4 µs for each.
 
