@@ -65,6 +65,17 @@ One node now writes a million presence entries in 8.8 s, with three cold JVMs on
 
 `Admission` and `Intake` stay. [Classes of work](the-scheduler-to-come.md) order the turns of processes, while those two bound what is on the wire and share out the protocol's own thread.
 
+## At full size
+Other changes were made at the same time, in names, topics and the scheduler, so these single runs show the whole and not this page's part of it.
+
+| | before | after |
+| --- | --- | --- |
+| `churn-and-moves.json` on 2 cores a node | fails | passes |
+| its joins' p99 from 10 s after the kill; calm's | 2.6 s, before the reads of a recovery had their own line | 383 ms; 49 ms. The aim was twice calm's |
+| `partition.json`: subscribers agree after the heal | 2.5 to 3.3 s, since recovery no longer waits for repair | 1.3 and 1.6 s |
+
+A trace of the heal shows that the first answer to a pull takes 0.3 to 0.65 s, while the new stream carries everything else too. The merging itself then takes half a second.
+
 ## Not built: repair that ignores quiet writers
 A pull still outlines every writer of a shard. We see one way to end that, which needs no hash tree. Each ledger stamps a writer with a version when it changes. A home remembers the version up to which it has
 absorbed each donor, asks which writers have changed since, and outlines only those. For a writer that changes in between, the donor sends all that it has. The collection of fences and the sweep of presence
