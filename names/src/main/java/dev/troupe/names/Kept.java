@@ -22,7 +22,10 @@ import java.util.concurrent.CompletableFuture;
  * onIdle} or with {@link KeepAliveOptions#withIdleTimeout}. Neither loses a message sent by name.
  */
 public interface Kept<M> extends Named<M> {
-  /** Why a process stops when it is handed to another node. */
+  /**
+   * Why a process stops when it is handed to another node. It has handled all that was sent to it
+   * by name. This says nothing of its own last messages by name, which may still be waiting.
+   */
   Reason MOVED = new Reason.Shutdown("moved");
 
   /**

@@ -99,7 +99,7 @@ final class KeptRun extends Tenure implements Worker, Author {
     return reason == LINK_MOVED || RestartBudget.isLoss(pid, reason);
   }
 
-  /** {@link Kept#MOVED} tells a watcher that nothing was lost, which is not so after a signal. */
+  /** {@link Kept#MOVED} tells a watcher that all work was done, which is not so after a signal. */
   @Override
   public Reason deathBy(Reason signal) {
     return signal.equals(Kept.MOVED) ? LINK_MOVED : signal;

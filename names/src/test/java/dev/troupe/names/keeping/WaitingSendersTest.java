@@ -72,6 +72,33 @@ class WaitingSendersTest {
     assertThat(cluster.await(answered)).isTrue();
   }
 
+  @Test
+  void theHolderOfThatNameIsSignalledAndDoesNotGetThemAfterTheSuccessorHasStarted() {
+    String farAway = idWithMostSeatsAway(this::echo, true);
+    Pid<Ping> holder = cluster.await(echo(farAway).start(Placement.on("n4")));
+    String id = idWithMostSeatsAway(this::echo, false);
+    cluster.await(echo(id).start(Placement.on("n1")));
+    var seenThere = cluster.await(cluster.node(4).kept("echo", id).whereIs()).orElseThrow();
+    var signal = cluster.node(4).processes().whenDown(seenThere);
+    var cut =
+        cluster
+            .simulation()
+            .network()
+            .isolate(cluster.machine(4), cluster.machine(5), cluster.machine(6));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    lastWordsTo = farAway;
+    var _ = echo(id).moveTo("n2");
+    cluster.simulation().runFor(ofMillis(100));
+    assertThat(cluster.await(echo(id).<Boolean>ask(Ping::new, ofSeconds(20)))).isTrue();
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(signal).isCompletedWithValue(Reason.NO_CONNECTION);
+    // The last words are no ping, and would have crashed it.
+    assertThat(cluster.await(echo(farAway).whereIs())).contains(holder);
+  }
+
   /** The older send might be for the same process, and asking that takes a round trip. */
   @Test
   void aMessageBehindASendToAnotherNameDoesNotMissItsAdmission() {

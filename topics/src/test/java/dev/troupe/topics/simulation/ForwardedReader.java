@@ -3,10 +3,13 @@ package dev.troupe.topics.simulation;
 import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
+import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
@@ -35,6 +38,9 @@ public final class ForwardedReader extends Subscriber {
   /** From its timer. */
   record FindForwarder() implements Message {}
 
+  /** See {@link dev.troupe.cluster.Cluster#onOverdue}. */
+  record Overdue(NodeId node) implements Message {}
+
   ForwardedReader(TopicCluster cluster, TopicName topic, SimulatedNode node, From from) {
     super(cluster, topic, node, from, true);
     spawn(new Following(), null);
@@ -54,6 +60,8 @@ public final class ForwardedReader extends Subscriber {
               .kind(topic.kind())
               .reader(self.pid(), update -> new Updated(update, null));
       reader.add(topic.id(), reading.from);
+      Pid<Message> pid = self.pid();
+      WholeNode.of(reading.node).cluster().onOverdue(node -> pid.send(new Overdue(node)));
       self.continueWith(new FindForwarder());
     }
 
@@ -69,19 +77,30 @@ public final class ForwardedReader extends Subscriber {
           Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
         }
         case FindForwarder _ -> findForwarder(self);
+        case Overdue(var node) -> {
+          if (monitored.stream().anyMatch(forwarder -> forwarder.node().equals(node))) {
+            suspend(self, Reason.TIMEOUT);
+          }
+        }
       }
     }
 
     @Override
     public void onDown(Context<Message> self, Down down) throws Exception {
       cluster.simulation().count("forwarders lost by a reader");
-      Objects.requireNonNull(reader).suspendAll(down.reason(), ForwardedReader.this::onEvent);
-      reading.onNewForwarder(null);
       monitored.remove(down.pid());
       if (down.pid().equals(followed)) {
         followed = null;
         self.sendAfter(BETWEEN_TRIES, new FindForwarder());
-      } else if (followed != null) {
+      }
+      suspend(self, down.reason());
+    }
+
+    /** If the forwarder that it follows is still there, that one's answer ends the suspension. */
+    private void suspend(Context<Message> self, Reason reason) throws Exception {
+      Objects.requireNonNull(reader).suspendAll(reason, ForwardedReader.this::onEvent);
+      reading.onNewForwarder(null);
+      if (followed != null) {
         followed.send(new Forwarder.Follow(self.pid()));
       }
     }

@@ -113,10 +113,7 @@ final class Reading {
     }
   }
 
-  /**
-   * The checks of time, for a subscriber that handles its messages at once. A forwarder that is
-   * lost cannot tell that it has lost the owner, so then the 5 s run from its own loss.
-   */
+  /** The checks of time, for a subscriber that handles its messages at once. */
   void look() {
     checkItKeepsUp();
     checkItsForwarderIsInReach();
@@ -126,9 +123,6 @@ final class Reading {
     ownerInReachAt = Math.max(ownerInReachAt, node.awakeSince());
     if (fedBy != null) {
       ownerInReachAt = Math.max(ownerInReachAt, fedBy.awakeSince());
-      if (!fedBy.isRunning()) {
-        ownerInReachAt = Math.max(ownerInReachAt, fedBy.awakeAt());
-      }
     }
     check(
         simulation.now() - ownerInReachAt <= FIVE_SECONDS,
