@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Finds, starts, moves and stops processes by name, wherever they are. Each request keeps trying
  * while nodes fail and processes move, and ends as unsure when its time is up.
  *
- * <p>Requests stand in one of three lines, so that a message's look-up never waits for a crowd that
- * is recovering, or for starts that wait for disks.
+ * <p>Requests stand in separate lines, so that a message's look-up never waits for a crowd that is
+ * recovering, or for starts that wait for disks. A recovery has two: a process that has been
+ * reached goes on to locate its topics, and should not stand behind all who have yet to be reached.
  */
 public final class Seeker {
   /** Long enough for a node to be lost, and then the one that was to take over. */
@@ -43,7 +44,8 @@ public final class Seeker {
   private final Directory directory;
   private final Market market;
   private final Backlog live;
-  private final Backlog recovery;
+  private final Backlog reaching;
+  private final Backlog locating;
   private final Backlog commands;
   private final Obstacles briefObstacles;
   private final Obstacles longObstacles;
@@ -55,7 +57,8 @@ public final class Seeker {
     directory = keeper.directory;
     market = keeper.market;
     live = Backlog.live(site, LOOKUPS_AT_ONCE);
-    recovery = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
+    reaching = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
+    locating = Backlog.recovery(site, LOOKUPS_AT_ONCE, workers);
     commands = Backlog.live(site, COMMANDS_AT_ONCE);
     briefObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(1));
     longObstacles = new Obstacles(site, keeper.holder, Duration.ofSeconds(5));
@@ -93,7 +96,7 @@ public final class Seeker {
   public void reach(String name, Placement placement, Urgency urgency, Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest -> lookUpPatiently(quest, name, true, found -> use(quest, name, placement, found));
-    search(urgency, UNSURE, attempt, then);
+    search(urgency, reaching, UNSURE, attempt, then);
   }
 
   /**
@@ -123,7 +126,7 @@ public final class Seeker {
             lookUpPatiently(quest, name, false, found -> locate(quest, name, placement, found));
           }
         };
-    search(urgency, Optional.empty(), attempt, then);
+    search(urgency, locating, Optional.empty(), attempt, then);
   }
 
   /** See {@link Question.Hurry}. It is tried once, since it only saves time. */
@@ -161,12 +164,17 @@ public final class Seeker {
     briefObstacles.tick();
     longObstacles.tick();
     live.tick();
-    recovery.tick();
+    reaching.tick();
+    locating.tick();
     commands.tick();
   }
 
   private <T> void search(
-      Urgency urgency, T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {
+      Urgency urgency,
+      Backlog recovery,
+      T otherwise,
+      Consumer<Quest<T>> attempt,
+      Consumer<T> then) {
     new Quest<>(
             site,
             urgency == Urgency.RECOVERY ? recovery : live,

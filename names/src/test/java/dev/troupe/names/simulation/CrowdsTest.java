@@ -109,7 +109,7 @@ class CrowdsTest implements Scenario {
     simulation.runFor(ofSeconds(10));
 
     assertThat(late).isZero();
-    assertThat(taken).isGreaterThan(Directory.PATIENCE);
+    assertThat(taken).isBetween(Directory.PATIENCE, ofSeconds(12));
     assertThat(wonInTenSeconds.get()).isGreaterThan(CROWD * 3 / 4);
   }
 
