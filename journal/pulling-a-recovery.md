@@ -45,6 +45,18 @@ searches stands still while this node is fetching what it missed (`State.isRepai
 
 The target of 3 s is missed. All cores are busy for those seconds.
 
+## Deaths are still slower than their targets
+One shortened run each, at full size with 4 cores a node, and with the other changes of the same day. All passed their audits.
+
+| | recovery, s | target | before | bystanders' worst second, ms |
+| --- | --- | --- | --- | --- |
+| `node-death` | 6.2 | 5 | 8.1 | 400; 1,690 before live look-ups were kept apart |
+| `quick-restart` | 6.1, with the last signal after 1.1 | 4 | | 770 |
+| `two-deaths` | 8.6 and 7.1 | 5 | | 940 |
+
+In the simulator, where work takes no time, 5,000 searches end within 3.8 s of a kill. So what is missing is CPU in the three seconds after the lease. We did not trace where bystanders still wait. One suspect is
+a recovery's claims, which share the live conversation. Searches for topics have a line apart from those for processes, since at 2 cores a node they stood behind all sign-ins; that change was not measured there.
+
 ## What a lost entity costs
 In `node-death.json`, from the death until it runs again, by reading and from the log of one survivor:
 
