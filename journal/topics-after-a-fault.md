@@ -59,6 +59,9 @@ Each is one run on one machine, and includes the same day's changes to names, st
 "Before" for the large room already had the new epoch without a fetch, and other work disturbed that run, which also had 22 s more of calm before the death. It loses a quarter of its cluster, where the room of a million loses a twelfth. By the profile, most of the crowd is live again within 5 s of the death.
 The rest of the time goes to small rooms and displaced clients, whose recovery gives way to the crowd's posts.
 
+We also tried handing a crowd up to 8 waiting frames in one pass ([the patch](../experiments/frames-together)). That run passed too, but took 14.0 s, with the last signal after 4.4 s. It was also about 50% slower in calm seconds with a single post,
+which the patch does not touch, so the machine was probably busier. It shows no gain, and we left the patch out. It also shows how far one run of this workload can be from the next.
+
 ## What is left
 - **A heal is now bound by CPU, and no part stands out.** In the 8 s around it a node used about 20 s: workers 5.8, the compiler 4, shared state 3.5, the network 2.6, names 2.4. Topics are about a tenth of that, and little of what is allocated.
   About half of all users and rooms lose their names in that cut, and each of their sessions has to find them again.
