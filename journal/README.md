@@ -7,6 +7,7 @@ and the code that lost is in [experiments/](../experiments/README.md).
 **Processes**
 - [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
 - [Handlers that compute for long](busy-handlers.md), and a node that cannot go on.
+- [Classes of work](classes-of-work.md): how recovery gives way, and what else bystanders waited for.
 - [The scheduler's final form](the-scheduler-to-come.md): a sketch.
 - [Bounding mailboxes](bounding-mailboxes.md): why the receiver dies, and not the message.
 - [Supervising many children](supervising-many-children.md): why there are two types of supervisor.

@@ -44,6 +44,8 @@ the same holder within 1 s. With the confining switched off, its first call time
   then waits until every busy thread has had a time slice. Sparing carriers in cold code did not help, and nor did loading those classes early. Starting a crowd's handlers 15 ms apart did: 10 of 10 runs passed.
   That keeps the crowd small while the code around it is cold. It does not remove the wait.
 - The test found that the cores were never given back: the watchdog went to sleep before the watch had ended.
+- A node that was merely short of CPU looked like a crowd: its workers stood still for 10 ms, and its threads waited for carriers. All threads were then kept off half of the cores, for the
+  sake of a crowd that did not exist, in the middle of a recovery. We saw it when the threads' CPU time on two cores added up to one. Now the cores are split only once over two carriers a core are busy.
 
 ## What remains
 - Code that runs for the first time beside a full crowd can probably still stall for a second or more.
