@@ -42,6 +42,22 @@ cards. Nearly all were clean again, since a mailbox is empty microseconds after 
 The fault workloads above were compared before this step. Later most messages [stopped making cards](scheduling-the-main-job.md), and
 pauses fell to 3 ms. At 2.8 M a second on two nodes G1 then had a p99 of 4.7 and 5.7 ms, Shenandoah 27 and ZGC 171.
 
+## In a recovery
+We asked again once recovery had a [lower class](classes-of-work.md), since a prototype had then reached 13 to 23 ms with a concurrent collector, against 117 with G1. That was before topics.
+These are single runs of one commit: four nodes of 4 cores, of which one dies, with 1.4 GB of heap, which for each process is a little more than a node of 3 GB has.
+
+| | worst second, ms | recovery, s | pauses in the recovery | cores over the run |
+| --- | --- | --- | --- | --- |
+| **G1**, two runs | **276, 121** | **4.7, 4.8** | one of 40-90 ms | 1.4 |
+| G1 with a young generation of 96 MB | 369 | 4.9 | a dozen of 15-40 ms | 1.4 |
+| generational Shenandoah | 307 | 6.1 | up to 24 ms | 1.7 |
+| ZGC | 893 | 5.8 | allocation stalled | 1.7 |
+
+Two earlier commits gave the same order: 1,790 ms for G1, 2,410 for Shenandoah and 2,790 for ZGC; and 920 for G1 against 1,800 for Shenandoah, which fell back to stopping the node.
+
+**G1 stays.** A recovery allocates about a gigabyte in two seconds, while the live data grows by a third. A concurrent collector then takes most of a core, just when there is none to spare, and in this heap it still falls behind.
+The price is that G1's one pause rules out a worst second of 30 ms. We did not run the concurrent collectors on 2 cores or 1, or at 500,000 messages a second: they lost with 4 cores at the default rate, for want of CPU and heap, and those cases have less of both.
+
 ## Wrong guesses
 - We expected ZGC to win, as it does for Pekko, and had already made it the default for large heaps when `scattered` came in.
 - A small young generation was to make the pauses short. They shrank to 5-15 ms and came several times a second.
