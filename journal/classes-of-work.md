@@ -42,7 +42,13 @@ Single runs on a busy machine whose cores were not all equally fast, so only lar
 | both, and sessions start as recovery | 390 | 4.8 |
 | niceness 10 instead of idle cores; live look-ups have queues of their own in `names` | **280, 120** | 4.7, 4.8 |
 
-ONECORE
+**On one core**, at half the rate, two of eight nodes died 4 s apart (`one8.json`, the first 95 s of `tight.json`). The audit passed: nobody healthy was suspected, the last signal came after 2.7 s, and all was whole 43 s after a death.
+But in the worst second only 30% of the bystanders' posts were accepted. The worker gets a fifth of the core and gives half of that to recovery, so posts are late and are refused, and their retries cost as much as accepting them would.
+With a quarter for recovery, 57% were accepted, but recovery took 80 s. That run was on slower cores, and the benchmark's own full collection had cost a node its streams before it began. So it decides nothing, and we kept the half.
+A *silent* death of one node in four, on one core and with the compiler at niceness 10, broke P2 (7.6 s). It has not been repeated without the niceness.
+
+**Slow receivers** (`slow.json`, three nodes) gave a worst second of 72 ms, in which 333 handlers a node began to block and were found one by one. G1's pauses gave seconds of 13 to 33 ms. A watchdog that
+[looks every 50 µs](../experiments/classes-of-work/finding-blocked-handlers-sooner.patch) while it keeps finding them gave 19 and 55 ms at the start, but 92 and 75 ms, instead of 33, when their backlogs were released. We left it out.
 
 ## What else bystanders waited for
 - **Half of the cores stood idle.** The defence against [busy handlers](busy-handlers.md) took a node that was short of CPU for one with a crowd of spinners.
