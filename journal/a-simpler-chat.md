@@ -81,3 +81,8 @@ One run of each then gave this, with 2 cores a node, and together with that day'
 - **We first trusted the promised 3 s.** With seven nodes on four cores, repair after a heal took up to 10 s, and a `signed_in` at 5 s lacked a room that had been joined in the cut. Probably the only home that knew of it
   was slow, and was left out. For 15 s after a heal, users now doubt their first list and no home in reach is left out.
 - **A crashed session stayed silent for 4.5 s.** Its supervisor hears of the death only after its last post has found a room, which was beyond a cut. The session now tells its client itself.
+
+## Not mended
+- **A rolling restart showed signals on a starved machine.** Two outside checks shared 7 cores, and in one, moves took over 1.5 s and clients got 316 needless signals. Nothing was lost. There was no control run.
+  A drained user starts as recovery on its heir, while its sessions' grace is running, which may be the cause.
+- Less inlining may cost CPU once a node is warm. The only comparison above is with a node that had not finished compiling.
