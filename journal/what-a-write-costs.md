@@ -63,7 +63,7 @@ The last row is the price, for which we had [once turned hashing down](healing-u
 
 One node now writes a million presence entries in 8.8 s, with three cold JVMs on 8 cores. The aim was 5 s. The state's thread is the limit, at 4.4 µs for each.
 
-`Admission` and `Intake` stay. [Classes of work](the-scheduler-to-come.md) order the turns of processes, while those two bound what is on the wire and share out the protocol's own thread.
+`Admission` and `Intake` stay. Classes of work order the turns of processes, while those two bound what is on the wire and share out the protocol's own thread.
 
 ## At full size
 Other changes were made at the same time, in names, topics and the scheduler, so these single runs show the whole and not this page's part of it.
