@@ -103,10 +103,13 @@ final class Departure implements Phase {
     ward.waitingSenders().forEach(release::onWantedBy);
   }
 
-  /** The summons goes after the release, or the heir would find the name taken. */
+  /**
+   * The summons goes after the release, or the heir would find the name taken. It is live, since a
+   * planned move must not be felt.
+   */
   private void handOver(NodeId node) {
     ward.leave(Parting.ABANDON, new Answer.Elsewhere(node), new Release.Moved(node));
-    var summon = new Question.Summon(ward.name(), Purpose.REVIVE, false);
+    var summon = new Question.Summon(ward.name(), Purpose.REVIVE, true);
     keeper.site.soon(() -> keeper.site.tell(node, summon));
     then.accept(true);
   }
