@@ -46,6 +46,18 @@ in NATS being better at the highest rate than at the one before. So **these figu
 **What is left is not in the gateway.** A profile of the version without Netty, at Tidewire's rate: writing to clients 14% of a node's CPU, and the rest of the gateway 10%; the thread for the other nodes 26%; workers 22%; the compiler 9%;
 the watchdog 5%; state, names and membership 11%. Much of each is going to sleep and being woken. NATS has no TLS between its servers, no receipts and no presence.
 
+## Faults
+
+One run each of `workloads/sockets/`, with all nodes on 4 cores in all.
+
+| workload | result |
+| --- | --- |
+| `node-death` | Passed, with the gateway that has no Netty: nothing missed or failed; last signal 3.4 s; all clients back after 6.1 s |
+| `rolling-restart` | Passed: nothing missed or failed, and no gap. But the drains took all four cores: p99 was 3 s, and clients were told 52,089 times that a room was out of reach |
+| `partition` | **Failed**, with nothing lost. Five seconds after the heal one member's sign-in omitted a room that it had joined, since an agreed read had left out a slow home. That has been mended. Writes also took up to 10.5 s to converge, on cores that were full. Two more violations were the benchmark's own; see the last point below. A second run was stopped before its end, so **it has yet to pass** |
+
+`sockets.json` itself has not been run to its end with the default limit on frames. `steps.json` has the same world and passed.
+
 ## Wrong guesses, and what failed
 
 - The first run of a storm of reconnects ran out of files in the *client*, which opened its new sockets before its event loop had closed the old ones.
