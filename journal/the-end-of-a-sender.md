@@ -31,5 +31,11 @@ once: `SignalFollows`, on which the watcher's node waits only 0.4 s more.
 For these times to suffice in calm, a holder that is being moved must take the message soon. It used to let such a sender in only once it had worked off its mailbox, and had recalled all its senders, even dead ones.
 It now does so after 50 ms in any case.
 
+## What 14,000 more seeds found
+Two failed (at 0b8c519b).
+- `stranded` 7200011: `NO_CONNECTION` between sound nodes. The watching node was asked for its holder only once in each search. That holder was just stopping, and the next one started on the same node. It is now asked again.
+- `node` 7900052 was an older bug, in links. After a lost message both nodes sever the link between the two processes, and each told the other by an ordinary unlink. A process that linked again at once had its new link
+  removed by that unlink, without a signal. Severing now has a frame of its own, which signals such a link (`LinkRacesTest`).
+
 ## What is left
 A holder that is in a long stop hook takes no message, but is still reported as the holder. The watchers on its node then get `NO_CONNECTION` in time, instead of the true reason.

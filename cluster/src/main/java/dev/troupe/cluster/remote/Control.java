@@ -25,7 +25,10 @@ sealed interface Control {
 
   record Unlink(long from, long to, long id) implements Control {}
 
-  /** Answers an {@link Unlink}. */
+  /** An {@link Unlink} that no process has asked for, after a loss. So it must not be silent. */
+  record Sever(long from, long to, long id) implements Control {}
+
+  /** Answers an {@link Unlink} or a {@link Sever}. */
   record Unlinked(long from, long to, long id) implements Control {}
 
   record LinkBroken(long from, long to, Reason reason) implements Control {

@@ -68,8 +68,18 @@ final class LinkTable {
     End end = active(local, remote);
     if (end != null) {
       end.local.linkBroken(end.remote, Reason.NO_CONNECTION);
-      unlink(local, remote);
+      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId));
+      out.accept(new Control.Sever(local, remote, lastUnlinkId));
     }
+  }
+
+  /**
+   * An end that is active now is of a newer link, which the other node has ignored or severed. Its
+   * process relies on it, and has had no signal for it.
+   */
+  void onSever(long local, long remote, long id) {
+    onBroken(local, remote, Reason.NO_CONNECTION);
+    out.accept(new Control.Unlinked(local, remote, id));
   }
 
   /** Tells later whether the two have been linked from now until then, without a break. */

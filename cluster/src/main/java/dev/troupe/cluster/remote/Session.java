@@ -205,6 +205,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.SignalFollows it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
       case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
+      case Control.Sever it -> held.addSignal(it.from(), it.to(), step);
       case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
       // These keep their place while they can, but no message is worth losing for them.
       case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
@@ -246,6 +247,8 @@ final class Session implements Receiver, HeldFrames.Owner {
       }
       case Control.Unlink(long from, long to, long id) ->
           whileOpen(() -> links.onUnlink(to, from, id));
+      case Control.Sever(long from, long to, long id) ->
+          whileOpen(() -> links.onSever(to, from, id));
       case Control.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
       case Control.LinkBroken(long from, long to, Reason reason) ->

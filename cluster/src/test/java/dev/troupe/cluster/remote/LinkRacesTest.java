@@ -65,6 +65,19 @@ class LinkRacesTest extends TwoNodes {
     assertThat(agreedLink(ann, bob, "after the unlink")).isFalse();
   }
 
+  @Test
+  void aLinkThatIsMadeAgainJustAfterALossDoesNotVanishWithoutASignal() {
+    ann.run(self -> self.link(ann.see(bob)));
+    network.settle();
+
+    AnyPid.of(ann.see(bob)).signalLoss(ann.pid.number());
+    ann.run(self -> self.link(ann.see(bob)));
+    network.settle();
+    b.engine.kill(bob.pid);
+
+    assertThat(arrivals(ann)).as("a signal for each of the two links").hasSize(2);
+  }
+
   private void take(int step, Puppet near, Puppet far) {
     switch (step) {
       case 0, 1, 2 -> near.run(self -> self.link(near.see(far)));

@@ -40,7 +40,7 @@ final class Lobby implements Slot {
    * One search for the holder. Several questions may be open for it, and the first result counts.
    */
   private static final class Search {
-    /** The node that has been asked directly. */
+    /** The node that is being asked directly. */
     @Nullable NodeId likely;
   }
 
@@ -186,7 +186,15 @@ final class Lobby implements Slot {
           node,
           routes.name(id),
           holder -> onFound(search, holder, this::flush),
-          holder -> onFound(search, holder, this::flushForLeavingHolder));
+          holder -> onFound(search, holder, this::flushForLeavingHolder),
+          () -> onNotFoundOn(node, search));
+    }
+  }
+
+  /** That node may have the next holder too, and must then be asked again. */
+  private synchronized void onNotFoundOn(NodeId node, Search search) {
+    if (node.equals(search.likely)) {
+      search.likely = null;
     }
   }
 

@@ -34,9 +34,10 @@ public interface Resolver {
 
   /**
    * Like {@link #resolve}, but it asks only {@code node}, and only once. That takes neither a view
-   * nor the name's replicas. If it finds nobody, neither callback runs.
+   * nor the name's replicas.
    */
-  void resolveOn(NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving);
+  void resolveOn(
+      NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving, Runnable failed);
 
   /** Has a holder that is finishing its work answer the present search soon, as leaving. */
   void hurry(String name);

@@ -77,13 +77,15 @@ record Finder(
 
   @Override
   public void resolveOn(
-      NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving) {
+      NodeId node, String name, Consumer<Pid<?>> found, Consumer<Pid<?>> leaving, Runnable failed) {
     Consumer<Answer> then =
         answer -> {
           if (answer instanceof Answer.Here(long holder)) {
             found.accept(pids.apply(node, holder));
           } else if (answer instanceof Answer.Leaving(long holder)) {
             leaving.accept(pids.apply(node, holder));
+          } else {
+            failed.run();
           }
         };
     Question question =
