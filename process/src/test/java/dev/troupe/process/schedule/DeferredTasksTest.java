@@ -13,9 +13,13 @@ import org.junit.jupiter.api.Test;
 /** How real workers share their time among the priorities. */
 class DeferredTasksTest {
   private static final int CROWD = 20_000;
+  private static final int SIGNALS_MEASURED = 4000;
+  private static final long TASK_NANOS = 50_000;
+  private static final Duration HALF_A_SECOND = Duration.ofMillis(500);
 
   private final AtomicInteger left = new AtomicInteger(CROWD);
   private final AtomicInteger liveTasks = new AtomicInteger();
+  private volatile long lastSignalAt;
 
   @Test
   void recoveryGetsAShareOfTheTimeEvenIfLiveTasksAreLong() {
@@ -40,6 +44,17 @@ class DeferredTasksTest {
       awaitThat(scheduler.deferred::isOverdue);
       keepBusy(scheduler, 0);
       awaitThat(() -> liveTasks.get() > CROWD);
+    }
+  }
+
+  @Test
+  void afterHalfASecondEachCrowdOfSignalsGoesAheadOfBusyLiveWork() throws InterruptedException {
+    try (var scheduler = new Scheduler("test", 1)) {
+      keepBusy(scheduler, TASK_NANOS);
+
+      assertThat(liveShareOnceSignalsHaveWaited(scheduler)).isLessThan(0.25);
+      Thread.sleep(100); // Without a pause, the two would count as one crowd.
+      assertThat(liveShareOnceSignalsHaveWaited(scheduler)).isLessThan(0.25);
     }
   }
 
@@ -71,6 +86,48 @@ class DeferredTasksTest {
     assertThat(deferred.poll(0)).isSameAs(recovery);
   }
 
+  /**
+   * Keeps signals coming, and returns the share of the time that live tasks get from half a second
+   * on. That should be an eighth, and is half while signals give way. It is reckoned from the count
+   * of live tasks, so a busy machine can only lower it.
+   */
+  private double liveShareOnceSignalsHaveWaited(Scheduler scheduler) throws InterruptedException {
+    left.set(Integer.MAX_VALUE);
+    long began = System.nanoTime();
+    for (int i = 0; i < 16; i++) {
+      signalUntilNoneLeft(scheduler);
+    }
+    if (scheduler.deferred.isOverdue()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(HALF_A_SECOND);
+    }
+    Thread.sleep(HALF_A_SECOND.plusMillis(1));
+    assertThat(scheduler.deferred.isOverdue()).isTrue();
+
+    long from = System.nanoTime();
+    liveTasks.set(0);
+    left.set(SIGNALS_MEASURED);
+    awaitThat(() -> left.get() <= 0 && scheduler.deferred.isEmpty());
+    return (double) liveTasks.get() * TASK_NANOS / (lastSignalAt - from);
+  }
+
+  private void signalUntilNoneLeft(Scheduler scheduler) {
+    scheduler.submit(
+        _ -> {
+          spin(TASK_NANOS);
+          lastSignalAt = System.nanoTime();
+          if (left.decrementAndGet() > 0) {
+            signalUntilNoneLeft(scheduler);
+          }
+        },
+        Priority.SIGNAL);
+  }
+
+  private static void spin(long nanos) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
+      Thread.onSpinWait();
+    }
+  }
+
   private static void noteSeat(Set<Integer> seats) {
     if (Worker.current() instanceof Worker worker && worker.step() != Worker.DETACHED) {
       seats.add(worker.seat);
@@ -83,9 +140,7 @@ class DeferredTasksTest {
         Priority.LIVE,
         () -> {
           liveTasks.addAndGet(left.get() > 0 ? 1 : 0);
-          for (long start = System.nanoTime(); System.nanoTime() - start < nanos; ) {
-            Thread.onSpinWait();
-          }
+          spin(nanos);
         });
   }
 
