@@ -232,6 +232,10 @@ public final class Keeper {
     } else if (summons.purpose() == Purpose.LOCATE && ward.hasResource()) {
       summons.asker().reply(directory.holds(ward) ? Plain.YES : Plain.UNSURE);
     } else if (summons.purpose() == Purpose.REVIVE) {
+      if (summons.live()) {
+        ward.onMovingIn();
+        directory.hurry(ward);
+      }
       ward.doubtIfDormant();
     } else {
       ward.summon(summons);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One kept process on this node. It keeps the name while the process is restarted. */
 final class Ward extends KeptName {
   private short startsAsked;
+  private boolean startsLive;
 
   private @Nullable Worker worker;
   private @Nullable Restarts restarts;
@@ -66,6 +67,11 @@ final class Ward extends KeptName {
   /** It wraps around, and so tells only whether there have been more. */
   int startsAsked() {
     return startsAsked;
+  }
+
+  /** It comes by a planned move, so its start is live work although nobody waits for it yet. */
+  void onMovingIn() {
+    startsLive = worker == null;
   }
 
   void summon(Summons summons) {
@@ -374,7 +380,8 @@ final class Ward extends KeptName {
     }
     Resource resource = resourceHold == null ? null : resourceHold.resource();
     // A live message wakes the process at once, whichever class its start has.
-    boolean awaited = waiting != null && waiting.stream().anyMatch(Summons::live);
+    boolean awaited = startsLive || (waiting != null && waiting.stream().anyMatch(Summons::live));
+    startsLive = false;
     worker =
         (awaited ? WorkClass.LIVE : WorkClass.RECOVERY)
             .call(() -> kind.factory.spawn(name(), hold(), resource));

@@ -13,6 +13,7 @@ import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Recipient;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ class MovingTest {
   private final Set<Job> seen = new HashSet<>();
   private final List<Integer> done = new ArrayList<>();
   private final List<Outcome<Boolean>> transfers = new ArrayList<>();
+  private final List<WorkClass> starts = new ArrayList<>();
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           1,
@@ -73,6 +75,20 @@ class MovingTest {
 
     assertThat(done).isEqualTo(upTo(100));
     assertThat(cluster.await(down)).isEqualTo(how.equals("stop") ? Reason.SHUTDOWN : Kept.MOVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"move", "drain"})
+  void itStartsAgainAsLiveWorkAlthoughNobodyAsksForIt(String how) {
+    var _ = startAndWatch("a");
+    starts.clear();
+
+    CompletableFuture<?> left =
+        how.equals("move") ? serial("a").moveTo("n2") : cluster.node(1).drain();
+    cluster.await(left);
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(starts).containsExactly(WorkClass.LIVE);
   }
 
   @Test
@@ -333,6 +349,11 @@ class MovingTest {
   /** Does one job at a time, and postpones the others. */
   private final class Serial implements Behavior<Job> {
     private boolean busy;
+
+    @Override
+    public void onStart(Context<Job> self) {
+      starts.add(WorkClass.current());
+    }
 
     @Override
     public void onMessage(Context<Job> self, Job job) {
