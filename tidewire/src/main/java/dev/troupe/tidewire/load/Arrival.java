@@ -90,15 +90,23 @@ final class Arrival {
   private Recorder takeIn(int user, int device) throws IOException {
     arrived.add(Popularity.session(user, device));
     Recorder client = new Recorder(crowd, user, device);
-    Optional<SavedClients.Saved> saved = find(user, device);
-    saved.ifPresentOrElse(it -> client.resume(it.slots, it.displacedAt), client::restoreNothing);
-    crowd.add(client);
-    saved.ifPresent(it -> it.posts.forEach(crowd.posts()::resume));
+    List<SavedClients.Saved> saved = find(user, device);
+    if (!saved.isEmpty() && saved.getLast().whole) {
+      client.resume(saved.getLast().slots, saved.getLast().displacedAt);
+    } else {
+      client.restoreNothing();
+    }
+    // Others may have got these posts, so they must reach a ledger even if the positions are lost.
+    crowd.add(client, saved.stream().flatMap(it -> it.posts.stream()).distinct().toList());
     return client;
   }
 
-  /** If its last node went before the client had got there, the node before that has saved it. */
-  private Optional<SavedClients.Saved> find(int user, int device) throws IOException {
+  /**
+   * What its nodes have saved of a client, from the last one back to one that has saved all of it.
+   * The last may have gone before the client had got there.
+   */
+  private List<SavedClients.Saved> find(int user, int device) throws IOException {
+    List<SavedClients.Saved> found = new ArrayList<>(1);
     for (int earlier = move; earlier >= 0; earlier--) {
       if (hosting.displaces(user, earlier)) {
         var route =
@@ -107,12 +115,13 @@ final class Arrival {
           log(route).readOn();
         }
         Optional<SavedClients.Saved> saved = log(route).take(user, device);
-        if (saved.isPresent()) {
-          return saved;
+        saved.ifPresent(found::add);
+        if (saved.isPresent() && saved.get().whole) {
+          break;
         }
       }
     }
-    return Optional.empty();
+    return found;
   }
 
   private SavedClients log(Route route) {

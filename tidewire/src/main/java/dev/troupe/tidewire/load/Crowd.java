@@ -6,6 +6,7 @@ import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.workload.World;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -74,7 +75,7 @@ final class Crowd {
     for (int user : newcomers) {
       for (int device = 0; device < world.sessions(user); device++) {
         Recorder recorder = stage.access().newClient(this, user, device);
-        add(recorder);
+        add(recorder, List.of());
         window.run(() -> connect(recorder));
       }
     }
@@ -82,9 +83,10 @@ final class Crowd {
   }
 
   /** A client is on this node from now on. Its posts wait until it has {@link #connect}ed. */
-  void add(Recorder recorder) {
+  void add(Recorder recorder, List<Draft> brought) {
     put(recorder);
     size.incrementAndGet();
+    brought.forEach(posts::resume); // Before it is enrolled, which says that all of it is saved.
     Departure leaving = departure;
     if (leaving != null) {
       leaving.enrol(recorder);

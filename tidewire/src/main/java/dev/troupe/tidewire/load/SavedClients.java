@@ -26,7 +26,8 @@ final class SavedClients {
     /** When it lost its node, in microseconds. */
     long displacedAt;
 
-    private boolean whole;
+    /** False if its node was killed before it had saved all the slots. It saves the posts first. */
+    boolean whole;
   }
 
   private final Path file;
@@ -61,10 +62,9 @@ final class SavedClients {
     return ended;
   }
 
-  /** Takes a client, if all of it was saved. */
+  /** Takes whatever was saved of a client. */
   Optional<Saved> take(int user, int device) {
-    Saved saved = clients.remove(Popularity.session(user, device));
-    return saved != null && saved.whole ? Optional.of(saved) : Optional.empty();
+    return Optional.ofNullable(clients.remove(Popularity.session(user, device)));
   }
 
   private void apply(Line kind, long client, long[] numbers, LongList departed) {

@@ -1,0 +1,97 @@
+package dev.troupe.tidewire.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.tidewire.chat.Chat;
+import dev.troupe.tidewire.ledger.Entry;
+import dev.troupe.tidewire.ledger.LedgerReader;
+import dev.troupe.tidewire.ledger.LedgerWriter;
+import dev.troupe.tidewire.witness.Witness;
+import dev.troupe.tidewire.workload.Hosting;
+import dev.troupe.tidewire.workload.Popularity;
+import dev.troupe.tidewire.workload.WorkloadFile;
+import dev.troupe.tidewire.workload.World;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 1 is killed, and the only client of its only user comes to node 0. */
+class ArrivalTest {
+  private static final int USER = 1;
+  private static final String WORKLOAD =
+      """
+      {"seed": 1, "nodes": 2, "users_per_node": 1, "rooms_per_node": 1, "sessions_per_user": [1, 1],
+       "duration_s": 100, "events": [{"at_s": 1, "kind": "kill", "nodes": [1]}]}
+      """;
+
+  private final World world = new World(WorkloadFile.of(WORKLOAD).workload());
+  private final Hosting hosting = new Hosting(world);
+  private final RunClock clock = new RunClock();
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(Duration.ofSeconds(30));
+  private final Chat chat = new Chat(node, new RestartLimit(3, Duration.ofSeconds(1)));
+  private final Path folder;
+
+  ArrivalTest(@TempDir Path folder) {
+    this.folder = folder;
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  /** Otherwise the audit would find that clients got more posts than were made. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOpenPostIsEnteredInDoubtWhetherOrNotItsClientsPositionsWereSavedInTime(boolean inTime)
+      throws Exception {
+    clock.set(Instant.now().minusSeconds(5), 0);
+    Crowd killed = crowd(1);
+    var client = new Recorder(killed, USER, 0);
+    killed.add(client, List.of());
+    var departure = new Departure(killed.stage(), hosting, 0);
+    departure.opened(new Draft(USER, 0, 0, 900_000, 42, 7));
+    if (inTime) {
+      departure.enrol(client);
+    }
+
+    Crowd heir = crowd(0);
+    new Arrival(heir, hosting, 0).run(new int[] {USER}, () -> false);
+    heir.stopRecording();
+    heir.finish();
+    heir.stage().ledger().flush();
+
+    List<Entry> entries = new ArrayList<>();
+    LedgerReader.read(ledgerOf(0), entries::add);
+    assertThat(entries)
+        .filteredOn(Entry.Post.class::isInstance)
+        .singleElement()
+        .matches(it -> it instanceof Entry.Post post && post.setback().inDoubt());
+  }
+
+  private Crowd crowd(int index) throws IOException {
+    var ledger = new LedgerWriter(ledgerOf(index), 1 << 20);
+    var witness = new Witness(world, index, false, clock::micros, ledger);
+    var access = new Access.InProcess(node, chat, folder);
+    var stage = new Stage(world, index, access, clock, ledger, witness, new Crew());
+    return new Crowd(stage, new SlowReceivers(stage, new Popularity(world)));
+  }
+
+  private Path ledgerOf(int index) {
+    return folder.resolve("ledger" + index);
+  }
+}
