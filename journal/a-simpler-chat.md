@@ -81,8 +81,14 @@ One run of each then gave this, with 2 cores a node, and together with that day'
 - **We first trusted the promised 3 s.** With seven nodes on four cores, repair after a heal took up to 10 s, and a `signed_in` at 5 s lacked a room that had been joined in the cut. Probably the only home that knew of it
   was slow, and was left out. For 15 s after a heal, users now doubt their first list and no home in reach is left out.
 - **A crashed session stayed silent for 4.5 s.** Its supervisor hears of the death only after its last post has found a room, which was beyond a cut. The session now tells its client itself.
+- **"Clients got more posts than were made" was the benchmark's own error.** Two overloaded runs said so. In both, a killed node had not saved all its clients' positions in time: 79,746 and 322,457 posts were `unaudited`.
+  The next node then dropped such a client's open posts too, so a post that had been published and not yet answered was in no ledger. The posts now go along in any case (`ArrivalTest`), and the audit is unchanged.
+- **A late leave made a client forget its position, although the next join had begun earlier.** Its next session then got posts again. Our first mend held the leave back only while a join was being written of a room that the replica
+  still showed. It missed a join that came while the leave was in doubt, and one that ended while the confirming read was under way. `LateLeaveTest` has all three.
+- **A planned move started its process as recovery.** Making the summons live was not enough, since that only hurried the claim of the name. The start is now live too, and with it all that the process loads and subscribes to.
 
 ## Not mended
+- A join that was answered `unconfirmed` can still take effect after the client has been told `left`, if its write's outcome was unknown or its user has been restarted. The room then begins at that join, so a later session may repeat posts.
 - **A rolling restart showed signals on a starved machine.** Two outside checks shared 7 cores, and in one, moves took over 1.5 s and clients got 316 needless signals. Nothing was lost. There was no control run.
   A drained user starts as recovery on its heir, while its sessions' grace is running, which may be the cause.
 - Less inlining may cost CPU once a node is warm. The only comparison above is with a node that had not finished compiling.

@@ -66,10 +66,12 @@ final class User implements Behavior<UserMessage> {
   private Set<String> written = Set.of();
 
   /**
-   * The joins being written of rooms that it is in. A leave in doubt may show before such a join,
-   * and is not passed on by itself: its clients would forget how far they have read since.
+   * Counts the joins of rooms that its sessions may be reading. A leave in doubt may show before
+   * such a join, and is not passed on by itself: the clients would forget how far they have read.
    */
-  private int repeatedJoins;
+  private int repeatedJoinsBegun;
+
+  private int repeatedJoinsEnded;
 
   private boolean inDoubt;
 
@@ -164,11 +166,13 @@ final class User implements Behavior<UserMessage> {
     }
   }
 
+  /** A read may lack any join that had not ended when the read began. */
   private void confirm(Context<UserMessage> self) {
+    int endedBefore = repeatedJoinsEnded;
     self.onComplete(
         joins.readAgreed().thenApply(agreed -> Joins.firstByRoom(agreed.value())),
         agreed -> {
-          if (agreed.equals(heard) && repeatedJoins == 0) {
+          if (agreed.equals(heard) && repeatedJoinsBegun == endedBefore) {
             inDoubt = false;
             believe(self, agreed);
             self.become(this); // Admits the sessions that have waited.
@@ -204,13 +208,13 @@ final class User implements Behavior<UserMessage> {
     } else {
       forgetWrite(room); // What the replica shows next may be a write that this cancels.
     }
-    boolean isRepeatedJoin = isMember && head != null;
-    repeatedJoins += isRepeatedJoin ? 1 : 0;
+    boolean isRepeatedJoin = head != null && (isMember || feeds.limits().containsKey(room));
+    repeatedJoinsBegun += isRepeatedJoin ? 1 : 0;
     Write write = head == null ? joins.remove(room) : joins.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
-          repeatedJoins -= isRepeatedJoin ? 1 : 0;
+          repeatedJoinsEnded += isRepeatedJoin ? 1 : 0;
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             forgetWrite(room);
           } else if (isMember && head != null) {
