@@ -90,5 +90,5 @@ One run of each then gave this, with 2 cores a node, and together with that day'
 ## Not mended
 - A join that was answered `unconfirmed` can still take effect after the client has been told `left`, if its write's outcome was unknown or its user has been restarted. The room then begins at that join, so a later session may repeat posts.
 - **A rolling restart showed signals on a starved machine.** Two outside checks shared 7 cores, and in one, moves took over 1.5 s and clients got 316 needless signals. Nothing was lost. There was no control run.
-  A drained user starts as recovery on its heir, while its sessions' grace is running, which may be the cause.
+  We suspected that drained users started as recovery. With that mended, and five nodes and their clients alone on 4 cores, there were still 282, so the cause is not known.
 - Less inlining may cost CPU once a node is warm. The only comparison above is with a node that had not finished compiling.
