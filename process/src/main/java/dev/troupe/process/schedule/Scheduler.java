@@ -52,7 +52,7 @@ public final class Scheduler implements TaskScheduler {
   public Scheduler(String name, int workers) {
     seats = new AtomicReferenceArray<>(workers);
     deferred = new DeferredTasks(workers);
-    slowTasks = new SlowTasks(this, workers);
+    slowTasks = new SlowTasks(this);
     threads =
         Thread.ofVirtual()
             .name(name)
@@ -91,11 +91,11 @@ public final class Scheduler implements TaskScheduler {
       }
       case SIGNAL -> {
         deferred.addSignal(task);
-        wakeForDeferred();
+        onDeferred();
       }
       case RECOVERY -> {
         deferred.addRecovery(task);
-        wakeForDeferred();
+        onDeferred();
       }
     }
   }
@@ -178,6 +178,17 @@ public final class Scheduler implements TaskScheduler {
       wakeOne();
     } else if (!deferred.isEmpty()) {
       seats.get(0).wake(); // Those that are awake may all be busy with deferred tasks.
+    }
+  }
+
+  /**
+   * Waking a worker costs more than most tasks do. So a caller that takes deferred tasks itself
+   * wakes nobody, and the watchdog sends it help within a tick.
+   */
+  private void onDeferred() {
+    Worker caller = Worker.current();
+    if (caller == null || caller.scheduler != this || !caller.takesDeferred()) {
+      wakeForDeferred();
     }
   }
 

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * carrier, and only the watchdog could give it one.
  */
 final class SlowTasks {
+  /** Carriers are added one after another, however many cores there are. */
+  private static final int MOST_STARTING = 2;
+
   /** The tasks of one kind. Only the thread that has taken it out of the line takes from it. */
   private static final class Lane {
     final Class<?> kind;
@@ -53,14 +56,12 @@ final class SlowTasks {
   }
 
   private final Scheduler scheduler;
-  private final int mostStarting;
   private final Map<Class<?>, Lane> lanes = new ConcurrentHashMap<>();
   private final Queue<Lane> line = new ConcurrentLinkedQueue<>();
   private final AtomicInteger starting = new AtomicInteger();
 
-  SlowTasks(Scheduler scheduler, int mostStarting) {
+  SlowTasks(Scheduler scheduler) {
     this.scheduler = scheduler;
-    this.mostStarting = mostStarting;
   }
 
   void add(Task task) {
@@ -82,7 +83,7 @@ final class SlowTasks {
   void startMore() {
     int untried = lanes.size();
     for (Lane lane;
-        untried > 0 && starting.get() < mostStarting && (lane = line.poll()) != null; ) {
+        untried > 0 && starting.get() < MOST_STARTING && (lane = line.poll()) != null; ) {
       Task next = lane.take();
       if (next != null) {
         starting.incrementAndGet();

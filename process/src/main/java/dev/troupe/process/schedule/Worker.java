@@ -142,6 +142,10 @@ public final class Worker extends TaskThread {
     thread.start();
   }
 
+  boolean takesDeferred() {
+    return step != DETACHED && scheduler.deferred.hasTaskFor(seat);
+  }
+
   long step() {
     return step;
   }
