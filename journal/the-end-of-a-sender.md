@@ -39,3 +39,6 @@ Two failed (at 0b8c519b).
 
 ## What is left
 A holder that is in a long stop hook takes no message, but is still reported as the holder. The watchers on its node then get `NO_CONNECTION` in time, instead of the true reason.
+
+The same happens with no fault at all when nodes lack cores, since the question then takes over 1 s. With seven JVMs just started on four cores, an independent check saw `NO_CONNECTION` for 18 of 1,155 such ends. The messages
+arrived after it. The simulator cannot show this, as its steps take no time.
