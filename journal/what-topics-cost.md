@@ -2,7 +2,7 @@
 
 **Problem.** With the chat on topics, a process was to take less heap than at `653a2c0`, and a message at most 10% more CPU. The first runs showed a quarter more heap and half as much CPU again.
 
-All figures here are from two-node copies of the workloads, on four cores of a busy machine. Each is one run, taken in turn with the old version. CPU is good to about a tenth.
+The figures up to the last section are from two-node copies of the workloads, on four cores of a busy machine. Each is one run, taken in turn with the old version. CPU is good to about a tenth.
 
 ## Heap
 A histogram counts strings and map nodes, but does not say whose they are. So we took heap dumps, and gave each object of the JDK to the first field of ours that reaches it.
@@ -57,3 +57,21 @@ A cold node is slower too. At 250,000 it needed about 8 s to catch up, with a p9
 - A topic made its id anew from its name, three times for each post. It now keeps it, for 0.8 MB.
 - The profiler's `ctimer` event saw a fifth of the CPU or less, since most turns fall between the kernel's ticks. `cpu` worked.
 - Not built: a cursor's flags as bits (2.5 MB, but the protocol would be harder to read), a mirror's rows in one array (2.3 MB), and looking up a room's name when its relay attaches (that would start the entity, and keep a route for rooms that nobody posts to).
+
+## On a quiet machine
+At full size the cost is larger than the small copies showed: `steady` took 0.76 to 0.89 cores a node at `9f8d8766`, against 0.54 to 0.60 at `653a2c0`. [Performance](../docs/performance.md#calm) has the other workloads.
+We suspected what had been added for recovery, and turned those things off at `b3cf5ac2`. Each figure is one run of `steady` on 12 cores of a 32-core EPYC, with a second run beside it.
+
+| variant | cores a node | p99 in ms |
+| --- | --- | --- |
+| unchanged | 0.86, 0.82 | 1.7, 1.5 |
+| the usual inlining (`FreqInlineSize=325`, `InlineSmallCode=2500`) | 0.85, 0.81 | 1.7, 1.6 |
+| the usual traps (`PerMethodTrapLimit=100`, `PerBytecodeTrapLimit=4`) | 0.79, 0.79 | 1.4, 1.5 |
+| both | 0.79 | 1.5 |
+| no short time slices for the network's thread | 0.85 | 1.9 |
+| all of those, and the compiler at its usual priority | 0.80, 0.78 | 1.7, 2.0 |
+| control: `61c43b2`, with topics but before these and the classes of work | 0.78, 0.78 | 2.0, 1.7 |
+
+**The guess was mostly wrong.** The trap options cost about 6%. Inlining, time slices and the classes of work cost nothing that these runs can show, and the rest was already there at `61c43b2`.
+We kept the trap options: dropping them would not reach the target, and they were added so that nodes of 2 cores signal in time, which matters more. We did not run those nodes without them.
+How the rest divides between topics and the stricter audit is not known.
