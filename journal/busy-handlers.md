@@ -47,6 +47,21 @@ the same holder within 1 s. With the confining switched off, its first call time
 - A node that was merely short of CPU looked like a crowd: its workers stood still for 10 ms, and its threads waited for carriers. All threads were then kept off half of the cores, for the
   sake of a crowd that did not exist, in the middle of a recovery. We saw it when the threads' CPU time on two cores added up to one. Now the cores are split only once over two carriers a core are busy.
 
+## A large machine was slower than a small one
+On 32 cores the test began to fail, with a first call of over a second. We blamed the new rule for splitting the cores. But a control with the old rule failed as well, and so did the older code in a cold JVM.
+
+Each core was allowed one slow task that waits for a carrier, while carriers are added one after another, in about 10 ms each. So every step of a call waited behind 32 of them. Now two may wait, on any machine.
+These are the slowest calls in the first 2 s of a crowd, in cold JVMs on 28 to 32 cores that were not quite idle:
+
+| slow tasks that may wait for a carrier | slowest call of each run, ms |
+| --- | --- |
+| one for each core | 1,283; 3,801; 1,197 |
+| **two** | 462; 390; 786 |
+| one | 497; 1,013; 350 |
+| two, and eight carriers woken at a time | 946; 652; 1,214 |
+
+That leaves little slack on a large machine. On 4 cores it was 221 and 275 ms.
+
 ## What remains
 - Code that runs for the first time beside a full crowd can probably still stall for a second or more.
 - A crowd is started at about 60 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may

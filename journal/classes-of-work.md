@@ -67,5 +67,7 @@ two and a half times as long as it runs. A route that is learned from the node's
 About 60 classes, nearly all lambdas, are still linked in the 100 ms after a stream's end.
 
 ## Wrong guesses
+- Each signal that was queued woke a worker, which ran it and slept again. With many idle cores, the last of 500,000 signals came 4.8 s after a silent death, and a test that allows 4 s failed.
+  A worker that takes such tasks itself now wakes nobody, and the watchdog sends it help. The same test then took 3.6 s, on a quieter machine.
 - When the worst second stayed at 500 ms we blamed the queue of large fan-outs. A trace of every queue showed it empty.
 - The share of time first left out the moments between two tasks. With tasks of 30 ns those were most of the time, and live work starved. A test with endless signals found it.
