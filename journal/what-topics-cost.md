@@ -74,4 +74,5 @@ We suspected what had been added for recovery, and turned those things off at `b
 
 **The guess was mostly wrong.** The trap options cost about 6%. Inlining, time slices and the classes of work cost nothing that these runs can show, and the rest was already there at `61c43b2`.
 We kept the trap options: dropping them would not reach the target, and they were added so that nodes of 2 cores signal in time, which matters more. We did not run those nodes without them.
+They may have a second price: in a rolling restart on 4 starved nodes, one run gave 51 unwanted signals without the compiler's options and lower priority, and one gave 282 with them.
 How the rest divides between topics and the stricter audit is not known.
