@@ -16,6 +16,7 @@
 
   <!-- A module uses only those above it. -->
   <modules>
+    <module>knownbugs</module>
     <module>process</module>
     <module>cluster</module>
     <module>state</module>

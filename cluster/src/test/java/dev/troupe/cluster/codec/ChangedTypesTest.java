@@ -1,0 +1,54 @@
+package dev.troupe.cluster.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.codec.EvolutionTest.Version;
+import dev.troupe.knownbugs.KnownBug;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** C8: any other change of a field's type makes a message unreadable, and never wrong. */
+class ChangedTypesTest {
+  @TempDir private Path folder;
+
+  /** The control. */
+  @Test
+  void aNumberIsNotTakenForAText() throws Exception {
+    assertUnreadableOrSame("int", "String", "5");
+  }
+
+  @Test
+  @KnownBug("C8")
+  void zeroDoesNotBecomeNull() throws Exception {
+    assertUnreadableOrSame("int", "Integer", "0");
+  }
+
+  @Test
+  @KnownBug("C8")
+  void nullDoesNotBecomeZero() throws Exception {
+    assertUnreadableOrSame("Integer", "int", "null");
+  }
+
+  @Test
+  @KnownBug("C8")
+  void aNumberDoesNotBecomeALetter() throws Exception {
+    assertUnreadableOrSame("int", "char", "65");
+  }
+
+  private void assertUnreadableOrSame(String before, String after, String value) throws Exception {
+    String members = "record Limit(%s value) implements Chat {} List<Chat> SAMPLES = List.of(%s);";
+    Version older =
+        EvolutionTest.compile(
+            folder.resolve("old"), members.formatted(before, "new Limit(" + value + ")"));
+    Version newer = EvolutionTest.compile(folder.resolve("new"), members.formatted(after, ""));
+
+    String read;
+    try {
+      read = newer.read(older.write(0));
+    } catch (DecodeException _) {
+      return;
+    }
+    assertThat(read).isEqualTo(older.samples().getFirst().toString());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.names.KeepAlive;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A drain ends when all is handed over, also after trouble that is too brief to cost a name. */
+class DrainThroughAHiccupTest {
+  private static final int COUNT = 100;
+  private static final Duration HICCUP = ofMillis(1_200);
+
+  private final List<KeepAlive<String>> rooms = new ArrayList<>();
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(
+          1, 5, node -> rooms.add(node.names().keepAlive("room", _ -> (_, _) -> {})));
+
+  @Test
+  void inCalm() {
+    assertAllAreHandedOver(() -> {});
+  }
+
+  /** N7. */
+  @Test
+  @KnownBug("N7")
+  void whenOrderedDuringAPause() {
+    assertAllAreHandedOver(() -> cluster.node(0).simulated().pause(HICCUP));
+  }
+
+  /** N7. */
+  @Test
+  @KnownBug("N7")
+  void whenBegunDuringABriefCut() {
+    assertAllAreHandedOver(
+        () -> {
+          var cut = cluster.simulation().network().isolate(cluster.machine(0));
+          cluster.simulation().runFor(HICCUP);
+          cluster.simulation().after(ofMillis(200), cut::heal);
+        });
+  }
+
+  private void assertAllAreHandedOver(Runnable hiccup) {
+    KeepAlive<String> here = rooms.getFirst();
+    cluster.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, COUNT)
+                .mapToObj(id -> here.get("" + id).start(Placement.NEAR_CALLER))
+                .toArray(CompletableFuture<?>[]::new)));
+    cluster.simulation().runFor(ofSeconds(1));
+
+    hiccup.run();
+    cluster.await(cluster.node(0).drain());
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(here.localCount()).as("still on the drained node").isZero();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.supervision.ChildSpec;
+import dev.troupe.process.supervision.Strategy;
+import dev.troupe.process.supervision.SupervisorSpec;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** D2: a node that fails ends its JVM, also while a call to its disk does not return. */
+@EnabledOnOs(OS.LINUX)
+class FailingOnAHungDiskTest {
+  @TempDir Path folder;
+
+  @Test
+  @KnownBug("D2")
+  void theFailureIsReported() throws Exception {
+    // Opening a pipe that nobody writes to stands in for a disk that hangs.
+    Path hung = Files.createDirectories(folder.resolve("state")).resolve("CURRENT");
+    assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
+    var failure = new CompletableFuture<NodeFailedException>();
+    Node node = Node.builder().dataFolder(folder).onFailure(failure::complete).start();
+    try {
+      Thread.sleep(Duration.ofSeconds(2));
+
+      node.supervise(
+          SupervisorSpec.of("top", Strategy.ONE_FOR_ONE, ChildSpec.worker("worker", Doomed::new)));
+
+      // Closing gives the protocols' helpers 30 s.
+      assertThat(failure).succeedsWithin(Duration.ofSeconds(55));
+    } finally {
+      try (var _ = new RandomAccessFile(hung.toFile(), "rw")) {
+        Files.delete(hung);
+      }
+      node.close();
+    }
+  }
+
+  private static final class Doomed implements Behavior<String> {
+    @Override
+    public void onStart(Context<String> self) {
+      self.pid().send("die");
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String message) {
+      throw new IllegalStateException(message);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.node.ClusterFolder.Plan;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** D8: {@code leave()} fails, having done nothing, if fewer than 3 nodes would stay. */
+class LeavingTooManyTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void startFour() {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    List<Plan> plans =
+        IntStream.range(0, 4)
+            .mapToObj(i -> new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("d")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    for (Plan plan : plans) {
+      nodes.add(
+          Node.fromFile(cluster.configuration(plan.name()))
+              .set("shards", "8")
+              .set("repair-after-s", "5")
+              .onFailure(_ -> {})
+              .start());
+    }
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  @KnownBug("D8")
+  void ofTwoThatLeaveAtOnceOneIsRefused() {
+    List<CompletableFuture<Void>> leaves = List.of(nodes.get(2).leave(), nodes.get(3).leave());
+
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(leaves).allMatch(CompletableFuture::isDone, "has an end"));
+    assertThat(leaves).filteredOn(CompletableFuture::isCompletedExceptionally).isNotEmpty();
+  }
+
+  @Test
+  @KnownBug("D8")
+  void aNodeThatIsAwayDoesNotCountAsOneThatStays() {
+    nodes.get(3).close();
+    await().until(() -> nodes.get(2).cluster().reachable().size() == 2);
+
+    CompletableFuture<Void> leave = nodes.get(2).leave();
+
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(leave).isCompletedExceptionally());
+  }
+}

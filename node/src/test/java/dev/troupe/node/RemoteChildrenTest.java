@@ -1,0 +1,113 @@
+package dev.troupe.node;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.Factory;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.process.supervision.ChildSpec;
+import dev.troupe.process.supervision.Restart;
+import dev.troupe.process.supervision.Strategy;
+import dev.troupe.process.supervision.SupervisorSpec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** R9: a deploy does not end a transient child for good (S30), wherever that child lives. */
+class RemoteChildrenTest {
+  private static final Factory<String, String> ROOM =
+      new Factory<>("room", String.class, String.class);
+  private static final Factory<String, String> SESSION =
+      new Factory<>("session", String.class, String.class);
+
+  @TempDir Path temporary;
+  private final List<Node> nodes = new ArrayList<>();
+  private final CountDownLatch twoStarts = new CountDownLatch(2);
+
+  @BeforeEach
+  void startNodes() {
+    var plans = Plans.threeOnLoopback();
+    var folder = ClusterFolder.init(temporary.resolve("cluster"), plans);
+    plans.forEach(plan -> nodes.add(Node.fromFile(folder.configuration(plan.name())).start()));
+    for (Node node : nodes) {
+      node.awaitReady(ofMinutes(1));
+      node.cluster().define(ROOM, _ -> (_, _) -> {});
+      node.cluster().define(SESSION, role -> session(node, role));
+    }
+  }
+
+  @AfterEach
+  void close() {
+    nodes.forEach(Node::close);
+  }
+
+  /** The control. */
+  @Test
+  void aLocalChildComesBackAfterTheNodeOfItsRoomHasStopped() throws Exception {
+    assertThatItComesBack("n0", "linked", 2);
+  }
+
+  @Test
+  @KnownBug("R9")
+  void aRemoteChildComesBackAfterTheNodeOfItsRoomHasStopped() throws Exception {
+    assertThatItComesBack("n1", "linked", 2);
+  }
+
+  @Test
+  @KnownBug("R9")
+  void aRemoteChildComesBackAfterItsOwnNodeHasStopped() throws Exception {
+    assertThatItComesBack("n1", "alone", 1);
+  }
+
+  private void assertThatItComesBack(String firstHome, String firstRole, int stopped)
+      throws Exception {
+    Node home = nodes.getFirst();
+    ChildSpec.Starter starter =
+        self -> {
+          boolean isFirst = twoStarts.getCount() == 2;
+          return home.cluster()
+              .start(
+                  self,
+                  isFirst ? firstHome : "n0",
+                  SESSION,
+                  isFirst ? firstRole : "alone",
+                  SpawnOptions.LINKED,
+                  ofSeconds(5));
+        };
+    var child = ChildSpec.of("session", starter).withRestart(Restart.TRANSIENT);
+    var root = home.supervise(SupervisorSpec.of("root", Strategy.ONE_FOR_ONE, child));
+    Thread.sleep(500);
+
+    nodes.get(stopped).close();
+
+    boolean isBack = twoStarts.await(10, SECONDS);
+    assertThat(isBack).as("it is back: %s", root.children().join()).isTrue();
+  }
+
+  private Behavior<String> session(Node node, String role) {
+    return new Behavior<>() {
+      @Override
+      public void onStart(Context<String> self) {
+        twoStarts.countDown();
+        if (role.equals("linked")) {
+          Pid<String> room = node.cluster().start("n2", ROOM, "", ofSeconds(5));
+          self.link(room);
+        }
+      }
+
+      @Override
+      public void onMessage(Context<String> self, String message) {}
+    };
+  }
+}

@@ -1,0 +1,130 @@
+package dev.troupe.process.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Pid;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** R11: a crowd of handlers that compute and allocate holds up no process that is idle. */
+@EnabledOnOs(OS.LINUX)
+class BesideACrowdTest {
+  private static final int CROWD = Math.min(1000, 250 * Runtime.getRuntime().availableProcessors());
+  private static final int WATCHERS = 100;
+
+  record Ping(Pid<String> replyTo) {}
+
+  private final Engine engine = Engine.start(EngineSettings.named("crowded"));
+  private final Pid<String> victim = engine.spawn((_, _) -> {});
+  private final CountDownLatch untold = new CountDownLatch(WATCHERS);
+  private final AtomicInteger spinning = new AtomicInteger();
+  private volatile boolean over;
+  private volatile Object garbage = "";
+
+  /** It never computes, unless it is sent a message. */
+  private class Session implements Behavior<String> {
+    private final boolean watches;
+
+    Session(boolean watches) {
+      this.watches = watches;
+    }
+
+    @Override
+    public void onStart(Context<String> self) throws InterruptedException {
+      if (watches) {
+        self.monitor(victim);
+        Thread.sleep(50); // As for a database.
+      }
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String poison) {
+      spinning.incrementAndGet();
+      while (!over) {
+        garbage = new byte[64];
+        Thread.onSpinWait();
+      }
+      spinning.decrementAndGet();
+    }
+
+    @Override
+    public void onDown(Context<String> self, Down down) {
+      untold.countDown();
+    }
+  }
+
+  @AfterEach
+  void close() {
+    over = true;
+    await().atMost(Duration.ofMinutes(1)).until(() -> spinning.get() == 0);
+    engine.close();
+  }
+
+  @Test
+  @KnownBug(value = "R11", race = true)
+  void monitorsFireForIdleProcessesOfTheCrowdsOwnClass() throws Exception {
+    assertThatMonitorsFire(() -> new Session(true));
+  }
+
+  /** The control. */
+  @Test
+  void monitorsFireForIdleProcessesOfAnotherClass() throws Exception {
+    assertThatMonitorsFire(() -> new Session(true) {});
+  }
+
+  @Test
+  @KnownBug(value = "R11", race = true)
+  void callsAreAnsweredBesideACrowdThatGathersOneByOne() throws Exception {
+    Pid<Ping> bystander = engine.spawn((_, ping) -> ping.replyTo().send("pong"));
+    List<Pid<String>> crowd = spawn(CROWD, () -> new Session(false));
+    long slowest = 0;
+    long end = System.nanoTime() + SECONDS.toNanos(45);
+    for (int next = 0; System.nanoTime() - end < 0 && slowest < SECONDS.toNanos(5); next++) {
+      if (next < CROWD) {
+        crowd.get(next).send("poison");
+      }
+      Thread.sleep(20);
+      long start = System.nanoTime();
+      bystander.call(Ping::new, Duration.ofMinutes(1));
+      slowest = Math.max(slowest, System.nanoTime() - start);
+    }
+
+    // The documents say half a second. This is the most that P2 could bear.
+    assertThat(Duration.ofNanos(slowest))
+        .as("the slowest call, with %d handlers spinning", spinning.get())
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
+  private void assertThatMonitorsFire(Supplier<Session> watcher) throws Exception {
+    spawn(WATCHERS, watcher);
+    List<Pid<String>> crowd = spawn(CROWD, () -> new Session(false));
+
+    crowd.forEach(pid -> pid.send("poison"));
+    Thread.sleep(3_000);
+    engine.kill(victim);
+
+    var _ = untold.await(10, SECONDS);
+    assertThat(untold.getCount()).as("monitors that have not fired after 10 s").isZero();
+  }
+
+  private List<Pid<String>> spawn(int count, Supplier<Session> session) {
+    List<Pid<String>> pids =
+        Stream.generate(() -> engine.spawn(session.get())).limit(count).toList();
+    assertThat(engine.awaitQuiet(Duration.ofSeconds(30))).isTrue();
+    return pids;
+  }
+}

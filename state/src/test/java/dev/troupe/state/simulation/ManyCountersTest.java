@@ -1,0 +1,46 @@
+package dev.troupe.state.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.State;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** docs/state.md: "A counter has one row for each start of a node that has added to it." */
+class ManyCountersTest {
+  private final Simulation simulation = new Simulation(1);
+
+  /** S14. A node remembers 100,000 shares, and opens a new one for any other counter. */
+  @Test
+  @KnownBug("S14")
+  void incrementsAddNoRowsHoweverManyCountersANodeUses() {
+    assertThat(rowsAfterTwoRounds(101_000)).isEqualTo(101_000);
+  }
+
+  @Test
+  void control_theyAddNoneIfItUsesFew() {
+    assertThat(rowsAfterTwoRounds(5_000)).isEqualTo(5_000);
+  }
+
+  private long rowsAfterTwoRounds(int counters) {
+    var cluster = new StateCluster(simulation, 1);
+    simulation.start(cluster, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    State state = StateCluster.state(simulation.machine(0).node());
+    for (int first = 0; first < 2 * counters; first += 1_000) {
+      CompletableFuture<?> all =
+          CompletableFuture.allOf(
+              IntStream.range(first, first + 1_000)
+                  .mapToObj(user -> state.counter("unread/" + user % counters).increment())
+                  .toArray(CompletableFuture<?>[]::new));
+      simulation.runUntil(Duration.ofSeconds(10), all::isDone);
+      all.join();
+    }
+    simulation.runFor(Duration.ofSeconds(30));
+    return state.metrics().rows();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.troupe.state.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network.Damage;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.SharedSet;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of an acknowledged write that none of its homes has yet. */
+class StrandedWritesTest {
+  private static final String KEY = "orders";
+
+  /** S2. No disk is lost, and the old nodes run and reach the cluster. */
+  @Test
+  @KnownBug("S2")
+  void replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile() throws Exception {
+    assertThat(afterAZoneIsReplaced(true)).containsOnly("paid");
+  }
+
+  @Test
+  void control_theyDoIfTheyHaveNot() throws Exception {
+    assertThat(afterAZoneIsReplaced(false)).containsOnly("paid");
+  }
+
+  /**
+   * S16. docs/operations.md: "A write that was acknowledged before the first snapshot is then in
+   * the backup."
+   */
+  @Test
+  @KnownBug("S16")
+  void aBackupThatIsTakenWithinOneViewHasWhatWasAcknowledgedBeforeIt() {
+    var story = new Story(1, 7);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    long view = story.seating.view().number();
+    Damage cut = story.isolate(homes);
+    story.pass(3_500);
+    story.await(orders(others.getFirst()).add("paid"));
+
+    homes.forEach(Machine::backUpDisk);
+    cut.heal();
+    story.pass(5_000);
+    others.forEach(Machine::backUpDisk);
+    assertThat(story.seating.view().number()).isEqualTo(view);
+    story.simulation.machines().forEach(Machine::kill);
+    story.simulation.machines().forEach(Machine::restoreOldDisk);
+    story.simulation.machines().forEach(Machine::start);
+    story.awaitRest();
+
+    assertThat(story.await(orders(homes.getFirst()).read())).containsOnly("paid");
+  }
+
+  /** S17. The remover reaches every node, and all answer at once, but it asks only the homes. */
+  @Test
+  @KnownBug("S17")
+  void aRemoveUndoesAnAcknowledgedAddThatNodesInItsReachHave() {
+    var story = new Story(1, 8);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    Machine adder = others.getFirst();
+    Damage cut = story.simulation.network().cut(List.of(List.of(adder), homes));
+    story.pass(10_000);
+    story.await(orders(adder).add("cancelled"));
+    Machine remover =
+        others.stream()
+            .filter(it -> !SimulatedStorage.of(it).hasRowsUnder(KEY))
+            .findFirst()
+            .orElseThrow();
+
+    story.await(orders(remover).remove("cancelled"));
+    cut.heal();
+    story.awaitRest();
+
+    assertThat(story.await(orders(remover).read())).isEmpty();
+  }
+
+  private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) throws Exception {
+    var simulation = new Simulation(1);
+    var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
+    simulation.start(scenario, ReplacedZoneScenario.MACHINES);
+    simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+    List<Machine> zone =
+        List.of(simulation.machine(0), simulation.machine(3), simulation.machine(6));
+    Damage cut = simulation.network().isolate(zone.toArray(Machine[]::new));
+    for (Machine original : zone) {
+      Machine successor = simulation.replace(original);
+      successor.start();
+      simulation.runUntil(ofSeconds(30), () -> successor.node().view().isPresent());
+    }
+    await(simulation, orders(zone.getFirst()).add("paid"));
+
+    if (oldNodesRestart) {
+      for (Machine original : zone) {
+        restartAlthoughReplaced(original);
+      }
+    }
+    cut.heal();
+    simulation.runFor(ofSeconds(120));
+
+    return await(simulation, orders(simulation.machine(1)).read());
+  }
+
+  /** The simulator never starts a machine that has been replaced, but a process supervisor does. */
+  private static void restartAlthoughReplaced(Machine machine) throws Exception {
+    machine.kill();
+    set(machine, "starts", 100); // Or it would get its successor's id.
+    set(machine, "replaced", false);
+    set(machine, "retired", false);
+    machine.start();
+    set(machine, "replaced", true);
+    set(machine, "retired", true);
+  }
+
+  private static void set(Machine machine, String name, Object value) throws Exception {
+    Field field = Machine.class.getDeclaredField(name);
+    field.setAccessible(true);
+    field.set(machine, value);
+  }
+
+  private static SharedSet<String> orders(Machine machine) {
+    return StateCluster.state(machine.node()).set(KEY, String.class);
+  }
+
+  private static <T> T await(Simulation simulation, CompletableFuture<T> future) {
+    simulation.runUntil(ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}

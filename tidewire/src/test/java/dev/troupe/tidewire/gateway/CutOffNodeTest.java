@@ -1,0 +1,32 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.knownbugs.KnownBug;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** W8. A {@code sign_in} is answered with "signed_in, or a close". */
+class CutOffNodeTest {
+  @Test
+  @KnownBug("W8")
+  void aNodeThatReachesNoOtherSendsANewClientElsewhere(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+    try (var servers = new Servers(folder, 3)) {
+      servers.signIn(1, "ada", "hall").close();
+      servers.node(1).pause(); // To node 0, that is the same as being cut off.
+      servers.node(2).pause();
+      Thread.sleep(Duration.ofSeconds(6));
+
+      Talker ada = Talker.connect(servers.uri(0)).offer(servers.tokens.sign("ada", PATIENCE));
+
+      await("any frame, or a close")
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> !ada.isOpen() || !ada.heard().isEmpty());
+    }
+  }
+}

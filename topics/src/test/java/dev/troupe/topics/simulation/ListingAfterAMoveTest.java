@@ -1,0 +1,72 @@
+package dev.troupe.topics.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.names.resource.Resources;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Subscribers;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * T15. "The list is whole, or says that it may not be." The subscriber's node takes long to find
+ * the new owner, as it does when tens of thousands of relays stand in line during a drain.
+ */
+class ListingAfterAMoveTest {
+  private final BareTopics cluster = new BareTopics(1, 4, _ -> TopicCluster.AMPLE, this::namesOf);
+  private Duration timeInLine = Duration.ZERO;
+
+  @Test
+  @KnownBug("T15")
+  void aSubscriberWhoseNodeHasYetToAttachAgainIsNotLeftOutOfACompleteList() {
+    listAfter(ofSeconds(6));
+  }
+
+  @Test
+  void control_soonAfterTheMove() {
+    listAfter(ofSeconds(3));
+  }
+
+  private void listAfter(Duration wait) {
+    cluster.place("lobby", 0);
+    cluster.subscribeAndAwait(1, "lobby", From.now());
+    cluster.runFor(ofSeconds(15));
+    timeInLine = ofSeconds(8);
+
+    assertThat(cluster.nodes.await(cluster.startMove("lobby", 2))).isTrue();
+    cluster.runFor(wait);
+
+    Subscribers list = cluster.nodes.await(cluster.topic(3, "lobby").subscribers(10));
+    assertThat(list).matches(it -> it.total() == 1 || !it.complete(), "whole, or not complete");
+  }
+
+  private Resources namesOf(WholeNode node) {
+    Resources real = node.resources();
+    if (node.simulated().machine().index() != 1) {
+      return real;
+    }
+    return (Resources)
+        Proxy.newProxyInstance(
+            Resources.class.getClassLoader(),
+            new Class<?>[] {Resources.class},
+            (_, method, arguments) -> {
+              Object result = method.invoke(real, arguments);
+              if (!(result instanceof CompletableFuture<?> found)) {
+                return result;
+              }
+              var later = new CompletableFuture<Optional<?>>();
+              cluster
+                  .simulation()
+                  .after(
+                      timeInLine,
+                      () -> found.thenAccept(owner -> later.complete((Optional<?>) owner)));
+              return later;
+            });
+  }
+}

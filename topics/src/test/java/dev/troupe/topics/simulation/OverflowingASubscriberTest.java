@@ -1,0 +1,112 @@
+package dev.troupe.topics.simulation;
+
+import static dev.troupe.topics.simulation.BareTopics.padded;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.SpawnOptions;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** T6. "A topic never overflows a subscriber." */
+class OverflowingASubscriberTest {
+  private static final MailboxLimit SMALL = new MailboxLimit(100, 1 << 20);
+
+  private final BareTopics cluster = new BareTopics(3, TopicCluster.AMPLE);
+  private final List<String> events = new ArrayList<>();
+  private Duration perEvent = Duration.ZERO;
+  private final Pid<Event<String>> subscriber =
+      cluster
+          .processes(1)
+          .spawn(
+              (self, event) -> {
+                events.add(BareTopics.brief(event));
+                self.processes().sleep(perEvent);
+              },
+              SpawnOptions.DEFAULT.withMailbox(SMALL));
+  private final CompletableFuture<Reason> death = cluster.processes(1).whenDown(subscriber);
+
+  @Test
+  @KnownBug("T6")
+  void aMessageThatFitsAnEmptyMailboxDoesNotOverflowIt() {
+    publishAt(0, 600_000);
+  }
+
+  @Test
+  void control_theSameMessageFromAnOwnerOnTheSubscribersNode() {
+    publishAt(1, 600_000);
+  }
+
+  @Test
+  @KnownBug("T6")
+  void messagesOfAThirdOfTheMailboxDoNotOverflowASlowSubscriber() {
+    perEvent = ofMillis(500);
+    publishAt(0, 100, 250_000, 350_000);
+  }
+
+  @Test
+  @KnownBug("T6")
+  void theSuspensionsOfManyTopicsDoNotOverflowASlowSubscriber() {
+    for (int i = 0; i < 150; i++) {
+      cluster.place("topic" + i, 0);
+      cluster.topic(1, "topic" + i).subscribe(subscriber, From.now(), event -> event);
+    }
+    cluster.runFor(ofSeconds(2));
+    assertThat(events).hasSize(150).containsOnly("Live");
+    perEvent = ofMillis(10);
+
+    cluster.nodes.machine(0).crash();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(death).isNotDone();
+    assertThat(events).filteredOn("Suspended"::equals).hasSize(150);
+  }
+
+  /** They have the default mailbox, and their node a budget of 256 MiB for all. */
+  @Test
+  @KnownBug("T6")
+  void oneMessageForEachOfManyBusySubscribersKillsNone() {
+    var deaths = new ArrayList<Reason>();
+    for (int i = 0; i < 160; i++) {
+      cluster.place("topic" + i, 0);
+      Pid<Event<String>> busy =
+          cluster.processes(1).spawn((self, _) -> self.processes().sleep(ofSeconds(30)));
+      cluster.topic(1, "topic" + i).subscribe(busy, From.now(), event -> event);
+      var _ = cluster.processes(1).whenDown(busy).thenAccept(deaths::add);
+    }
+    cluster.runFor(ofSeconds(1));
+
+    String text = padded("large", 1_000_000);
+    for (int i = 0; i < 160; i++) {
+      cluster.post(0, "topic" + i, text);
+      cluster.runFor(ofMillis(50));
+    }
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(deaths).isEmpty();
+  }
+
+  private void publishAt(int owner, int... sizes) {
+    cluster.place("lobby", owner);
+    cluster.topic(1, "lobby").subscribe(subscriber, From.now(), event -> event);
+    cluster.runFor(ofSeconds(1));
+
+    for (int size : sizes) {
+      cluster.post(owner, "lobby", padded("large", size));
+    }
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(death).isNotDone();
+    assertThat(events).filteredOn("large"::equals).hasSize(sizes.length);
+  }
+}
