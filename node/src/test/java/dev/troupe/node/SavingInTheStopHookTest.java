@@ -2,7 +2,6 @@ package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -33,7 +32,6 @@ class SavingInTheStopHookTest {
 
   /** N1. */
   @Test
-  @KnownBug("N1")
   void whenItsNodeIsClosed(@TempDir Path folder) {
     try (Node node = start(folder)) {
       startCarts(node);

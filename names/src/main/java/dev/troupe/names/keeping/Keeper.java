@@ -16,7 +16,6 @@ import dev.troupe.names.wire.Question.Load;
 import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
@@ -32,6 +31,7 @@ public final class Keeper {
   private static final int CHECKS_PER_IDLE_TIMEOUT = 2;
 
   private static final int RESTARTS_AT_ONCE = 256;
+  private static final int GIVEN_UP_AT_ONCE = 1024;
   private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
 
   public final OpenWrites writes;
@@ -44,12 +44,16 @@ public final class Keeper {
   final Reviewer reviewer;
   final Market market;
   final Backlog restarts;
+  final Backlog givingUp;
   private final Mover mover;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
   private List<Load> offered = List.of();
   private long nextOffer;
   private boolean draining;
   private boolean closing;
+
+  /** The wards that are being closed, and have yet to give up their names. */
+  int closingWards;
 
   /** For {@code workers}, see {@link Backlog#recovery}. */
   public Keeper(Site site, Holder holder, Directory directory, Ledger ledger, Executor workers) {
@@ -63,6 +67,7 @@ public final class Keeper {
     reviewer = new Reviewer(site::now, calm::prevails);
     market = new Market(site, holder);
     restarts = Backlog.recovery(site, RESTARTS_AT_ONCE, workers);
+    givingUp = Backlog.recovery(site, GIVEN_UP_AT_ONCE, workers);
     mover = new Mover(this);
   }
 
@@ -109,9 +114,11 @@ public final class Keeper {
     return directory.get(name) instanceof Ward ward && ward.hasResource() && directory.holds(ward);
   }
 
-  /** Whether any kept process runs here. */
-  public boolean runsAny() {
-    return kinds.values().stream().anyMatch(kind -> kind.running() > 0);
+  /** Whether no kept process runs here any more, and all their writes have had an outcome. */
+  public boolean hasStoppedAll() {
+    return closingWards == 0
+        && writes.haveAllEnded()
+        && kinds.values().stream().allMatch(kind -> kind.running() == 0);
   }
 
   public void onQuestion(Asker asker, Question.ToKeeper question) {
@@ -132,7 +139,7 @@ public final class Keeper {
   public void onDeath(String name, Worker worker, Reason reason) {
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
       if (worker.wasDisplaced()) {
-        ward.onLost();
+        ward.onDisplaced();
       } else {
         ward.onDeath(reason, worker.diedOfLoss(reason));
       }
@@ -166,7 +173,7 @@ public final class Keeper {
   }
 
   public void onPeerDown(NodeId peer) {
-    market.onOffer(peer, List.of());
+    market.onPeerDown(peer);
     mover.onPeerDown();
   }
 
@@ -176,6 +183,7 @@ public final class Keeper {
     reviewer.tick();
     mover.tick();
     restarts.tick();
+    givingUp.tick();
     if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
       offer();
     }
@@ -203,14 +211,6 @@ public final class Keeper {
 
   Stream<Ward> wards(Kind kind) {
     return wards().filter(ward -> ward.kind == kind);
-  }
-
-  void giveUpAll(Kind kind, Reason reason) {
-    kind.budget = new RestartBudget(kind.options.limitForAll());
-    wards(kind)
-        .filter(ward -> ward.isKept() && ward.mayLeave())
-        .toList()
-        .forEach(ward -> ward.giveUp(reason));
   }
 
   private void summon(String name, Ward.Summons summons) {
@@ -276,7 +276,7 @@ public final class Keeper {
 
   private static void dismiss(Ward ward, Asker asker, boolean waiting) {
     if (waiting && ward.mayLeave()) {
-      Answer stopped = ward.isKept() ? Plain.YES : Plain.NO;
+      Answer stopped = ward.isKept() && !ward.isGivenUp() ? Plain.YES : Plain.NO;
       ward.dismiss(done -> asker.reply(done ? stopped : Plain.UNSURE));
     } else {
       asker.reply(Plain.UNSURE);

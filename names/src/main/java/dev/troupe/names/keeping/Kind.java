@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.resource.Resource;
+import dev.troupe.names.wire.Answer;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartBudget;
 import java.util.Collections;
@@ -28,6 +29,11 @@ public final class Kind {
   final Map<String, Reason> givenUp = new ConcurrentHashMap<>();
   final AtomicInteger running = new AtomicInteger();
   RestartBudget budget;
+
+  /**
+   * Null unless it has passed its limit for all, and some of its processes are yet to be given up.
+   */
+  @Nullable Sweep sweep;
 
   private final Consumer<Escalation> owner;
   private final AtomicLong escalations = new AtomicLong();
@@ -69,7 +75,7 @@ public final class Kind {
   }
 
   void onGivenUp(String id, Reason reason) {
-    givenUp.put(id, reason);
+    givenUp.put(id, Answer.GivenUp.shorten(reason));
     escalations.incrementAndGet();
     owner.accept(new Escalation(name, id, reason));
   }

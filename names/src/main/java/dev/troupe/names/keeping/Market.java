@@ -6,6 +6,7 @@ import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question.Load;
 import dev.troupe.process.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,16 @@ final class Market {
     }
   }
 
+  /** The kinds that a member offered when its stream ended, and until when it is waited for. */
+  private record Absence(List<String> kinds, long until) {}
+
+  /** As long as a process may take to finish, and half of what a node has after SIGTERM. */
+  private static final long TO_COME_BACK = Duration.ofSeconds(30).toNanos();
+
   private final Site site;
   private final Holder holder;
   private final Map<String, List<Stall>> byKind = new HashMap<>();
+  private final Map<String, Absence> absences = new HashMap<>();
 
   Market(Site site, Holder holder) {
     this.site = site;
@@ -40,6 +48,7 @@ final class Market {
 
   /** Replaces what a node offers. */
   void onOffer(NodeId node, List<Load> loads) {
+    absences.remove(node.name());
     byKind.values().forEach(stalls -> stalls.removeIf(stall -> stall.node.equals(node)));
     for (Load load : loads) {
       var stall = new Stall(node, load.count());
@@ -48,7 +57,22 @@ final class Market {
     }
   }
 
+  void onPeerDown(NodeId node) {
+    List<String> kinds =
+        byKind.keySet().stream()
+            .filter(
+                kind ->
+                    byKind.getOrDefault(kind, List.of()).stream()
+                        .anyMatch(stall -> stall.node.equals(node)))
+            .toList();
+    if (!kinds.isEmpty()) {
+      onOffer(node, List.of());
+      absences.put(node.name(), new Absence(kinds, site.now() + TO_COME_BACK));
+    }
+  }
+
   void tick() {
+    absences.values().removeIf(absence -> site.now() >= absence.until());
     for (List<Stall> stalls : byKind.values()) {
       for (Stall stall : stalls) {
         boolean wasOpen = stall.open;
@@ -102,6 +126,18 @@ final class Market {
         .sum();
   }
 
+  /** Whether some node would take a process of this kind now. */
+  boolean isHosted(String kind) {
+    return byKind.getOrDefault(kind, List.of()).stream().anyMatch(stall -> stall.open);
+  }
+
+  /** Whether a member offers to host this kind, even one that is silent or has lately been lost. */
+  boolean isOffered(String kind) {
+    return byKind.getOrDefault(kind, List.of()).stream().anyMatch(it -> isMember(it.node.name()))
+        || absences.entrySet().stream()
+            .anyMatch(it -> it.getValue().kinds().contains(kind) && isMember(it.getKey()));
+  }
+
   boolean hosts(NodeId node, String kind) {
     return byKind.getOrDefault(kind, List.of()).stream()
         .anyMatch(stall -> stall.open && stall.node.equals(node));
@@ -122,6 +158,10 @@ final class Market {
 
   private List<Stall> stalls(String name) {
     return byKind.getOrDefault(Keys.kind(name), List.of());
+  }
+
+  private boolean isMember(String node) {
+    return site.hasView() && site.view().members().containsKey(node);
   }
 
   private boolean isOpen(NodeId node) {

@@ -9,16 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands kept processes to other nodes, a few at a time: all in a drain, a share after a join.
+ *
+ * <p>A drain stops processes no faster than their heirs start them, since what waits for a process
+ * that runs nowhere expires in the end.
  *
  * <p>A share is never urgent, and its heir's code is cold. So it goes only as fast as the heir gets
  * the processes running, and not at all while the cluster recovers from a loss.
  */
 final class Mover {
   private static final int MOVES_AT_ONCE = 256;
+
+  /** So many processes of a drain may be stopping, or be yet to start on their heirs. */
+  private static final int DRAINING_AT_ONCE = 2048;
 
   /** So many processes of its share are on their way to a new node, from all others together. */
   private static final int ARRIVING_AT_ONCE = 128;
@@ -73,6 +80,10 @@ final class Mover {
   private final List<Runnable> awaitingDrain = new ArrayList<>();
   private Set<String> members = Set.of();
   private int moving;
+
+  /** Those that a drain has handed over, and that have not been seen on another node yet. */
+  private int arriving;
+
   private long restUntil;
   private boolean stepDue;
 
@@ -110,7 +121,7 @@ final class Mover {
   }
 
   void tick() {
-    if (planned.isEmpty() && moving == 0) {
+    if (planned.isEmpty() && moving == 0 && arriving == 0) {
       if (!awaitingDrain.isEmpty()) {
         planDrain();
       } else {
@@ -147,16 +158,28 @@ final class Mover {
         .forEach(ward -> planned.add(new Move(ward, heir)));
   }
 
-  /** A process that no other node will host stays, and ends with this node. */
+  /**
+   * A process that no other node offers to host stays, and ends with this node. One whose hosts are
+   * only out of touch waits for them.
+   */
   private void planDrain() {
-    keeper
-        .wards()
-        .filter(ward -> keeper.market.heir(ward.name()) != null)
-        .forEach(ward -> planned.add(new Move(ward, null)));
-    if (planned.isEmpty() && keeper.kinds().stream().allMatch(Kind::isDrained)) {
+    List<Kind> hosted = kindsThatAre(keeper.market::isHosted);
+    List<Kind> offered = kindsThatAre(keeper.market::isOffered);
+    if (!hosted.isEmpty()) {
+      keeper
+          .wards()
+          .filter(ward -> hosted.contains(ward.kind))
+          .forEach(ward -> planned.add(new Move(ward, null)));
+    }
+    if (keeper.wards().noneMatch(ward -> offered.contains(ward.kind))
+        && keeper.kinds().stream().allMatch(Kind::isDrained)) {
       awaitingDrain.forEach(Runnable::run);
       awaitingDrain.clear();
     }
+  }
+
+  private List<Kind> kindsThatAre(Predicate<String> which) {
+    return keeper.kinds().stream().filter(kind -> which.test(kind.name)).toList();
   }
 
   private void step() {
@@ -171,39 +194,65 @@ final class Mover {
       if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         var slot = new Slot();
         if (move.heir() != null && ward.isRunning()) {
-          ward.moveIfAble(
-              heir,
-              slot::free,
-              _ -> freeOnArrival(slot, ward.name(), keeper.site.now() + TO_ARRIVE));
+          ward.moveIfAble(heir, slot::free, _ -> awaitArrival(ward, heir, slot::free));
         } else {
-          ward.moveTo(heir, slot::free, _ -> slot.free());
+          ward.moveTo(heir, slot::free, _ -> onLeft(ward, heir, slot));
         }
       }
     }
   }
 
   private int mostAtOnce(Move move) {
-    return move.heir() == null ? MOVES_AT_ONCE : Math.max(1, ARRIVING_AT_ONCE / members.size());
+    return move.heir() == null
+        ? Math.min(MOVES_AT_ONCE, DRAINING_AT_ONCE - arriving)
+        : Math.max(1, ARRIVING_AT_ONCE / members.size());
   }
 
-  private void freeOnArrival(Slot slot, String name, long deadline) {
-    Consumer<Sighting> then =
+  private void onLeft(Ward ward, NodeId heir, Slot slot) {
+    arriving++;
+    slot.free();
+    awaitArrival(
+        ward,
+        heir,
+        () -> {
+          arriving--;
+          stepSoon();
+        });
+  }
+
+  private void awaitArrival(Ward ward, NodeId heir, Runnable then) {
+    awaitArrival(ward, heir, keeper.site.now() + TO_ARRIVE, then);
+  }
+
+  private void awaitArrival(Ward ward, NodeId heir, long deadline, Runnable then) {
+    Consumer<Sighting> onSighting =
         sighting -> {
-          if (sighting instanceof Sighting.Found
-              || sighting instanceof Sighting.Dormant
-              || keeper.site.now() > deadline) {
-            slot.free();
+          if (isOnItsWay(sighting)
+              && keeper.market.hosts(heir, ward.kind.name)
+              && keeper.site.now() <= deadline) {
+            awaitArrival(ward, heir, deadline, then);
           } else {
-            freeOnArrival(slot, name, deadline);
+            then.run();
           }
         };
-    if (!slot.freed) {
-      keeper.site.after(BETWEEN_LOOKS, () -> keeper.directory.lookUp(name, false, then));
-    }
+    keeper.site.after(BETWEEN_LOOKS, () -> keeper.directory.lookUp(ward.name(), false, onSighting));
+  }
+
+  /** A name that is vacant and no orphan is not expected anywhere: its process has ended. */
+  private static boolean isOnItsWay(Sighting sighting) {
+    return switch (sighting) {
+      case Sighting.Vacant vacant -> vacant.orphan();
+      case Sighting.Busy _, Sighting.Unsure _ -> true;
+      case Sighting.Found _, Sighting.Leaving _, Sighting.Dormant _, Sighting.GivenUp _ -> false;
+    };
   }
 
   private void onMoved() {
     moving--;
+    stepSoon();
+  }
+
+  private void stepSoon() {
     if (!stepDue) {
       stepDue = true;
       keeper.site.soon(this::step);

@@ -6,8 +6,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Counts the writes to shared state that each kept process of this node has made, and that have no
- * outcome yet. Such a write is refused once the name has been given up, so a process that moves or
- * stops keeps its name until they have ended. Every write has a deadline, which bounds that wait.
+ * outcome yet. Such a write is refused once the name has been given up, so a process that moves,
+ * stops or is closed with its node keeps its name until they have ended. Every write has a
+ * deadline, which bounds that wait.
  */
 public final class OpenWrites {
   private final Site site;
@@ -31,6 +32,10 @@ public final class OpenWrites {
         site.soon(then);
       }
     }
+  }
+
+  boolean haveAllEnded() {
+    return counts.isEmpty();
   }
 
   /** Runs {@code then} once a name has no open writes, which is usually at once. */

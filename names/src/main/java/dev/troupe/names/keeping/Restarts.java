@@ -22,6 +22,7 @@ final class Restarts {
   private int givenUp;
 
   private long lastRest;
+  private long givenUpAt = Long.MIN_VALUE;
 
   Restarts(KeepAliveOptions options) {
     this.options = options;
@@ -53,6 +54,10 @@ final class Restarts {
     return loss ? shared.spendOnLoss(now, recent) : shared.spend(now);
   }
 
+  boolean wasGivenUpSince(long time) {
+    return givenUpAt >= time;
+  }
+
   boolean isRepeating() {
     return recent > 1;
   }
@@ -62,7 +67,8 @@ final class Restarts {
   }
 
   /** Returns how long it must rest, in nanoseconds. After that it has its whole limit again. */
-  long giveUp(RandomGenerator random) {
+  long giveUp(long now, RandomGenerator random) {
+    givenUpAt = now;
     budget = new RestartBudget(options.limit());
     inARow = 0;
     lastRest = Clock.nanos(options.rest().delay(++givenUp, random));

@@ -41,9 +41,21 @@ final class Ward extends KeptName {
     return phase == Simple.GONE;
   }
 
+  boolean isGivenUp() {
+    return phase instanceof Failed;
+  }
+
+  boolean wasGivenUpSince(long time) {
+    return restarts != null && restarts.wasGivenUpSince(time);
+  }
+
+  /**
+   * A singleton stays kept while it rests, so that it starts again whatever becomes of this node.
+   */
   @Override
   boolean isKept() {
     return isRunning()
+        || (isGivenUp() && kind.isSingleton)
         || phase instanceof Restart
         || (phase instanceof Departure departure && departure.isMove());
   }
@@ -152,12 +164,30 @@ final class Ward extends KeptName {
   }
 
   /**
-   * {@code then} hears whether that worked. One that was given up is only forgotten.
+   * The process has died because its node is closing, or its hold was invalid, and should run
+   * elsewhere. While the name is still held, the writes that it has made can end first.
+   */
+  void onDisplaced() {
+    if (!keeper.directory.holds(this)) {
+      onLost();
+      return;
+    }
+    dropWorker();
+    takeCachers();
+    if (phase instanceof Departure departure) {
+      departure.abort();
+    }
+    close(Duration.ZERO);
+  }
+
+  /**
+   * {@code then} hears whether that worked. One that was given up is only forgotten, unless it is a
+   * singleton.
    *
    * @param whenWaiting see {@link Shutdown#start}
    */
   void moveTo(NodeId heir, Runnable whenWaiting, Consumer<Boolean> then) {
-    NodeId target = phase instanceof Failed ? null : heir;
+    NodeId target = isGivenUp() && !kind.isSingleton ? null : heir;
     var departure = new Departure(this, target, Ending.RETIREMENT, Kept.MOVED, then);
     depart(departure, kind.options.stopTimeout(), whenWaiting);
   }
@@ -192,7 +222,9 @@ final class Ward extends KeptName {
 
   /** Stops because the node is closing. It is started again on another. */
   void close(Duration timeout) {
-    depart(new Departure(this, null, Ending.CLOSING, Reason.SHUTDOWN, _ -> {}), timeout, () -> {});
+    keeper.closingWards++;
+    Consumer<Boolean> then = _ -> keeper.closingWards--;
+    depart(new Departure(this, null, Ending.CLOSING, Reason.SHUTDOWN, then), timeout, () -> {});
   }
 
   /** See {@link Passivation}. In any other phase, a request to stop is on its way already. */
@@ -238,13 +270,14 @@ final class Ward extends KeptName {
       worker.evict(Reason.SHUTDOWN);
       dropWorker();
     }
-    long rest = restarts().giveUp(keeper.site.random());
-    var failed = new Failed(reason, now + rest);
+    long rest = restarts().giveUp(now, keeper.site.random());
+    var failed = new Failed(Answer.GivenUp.shorten(reason), now + rest);
     phase = failed;
-    removeStarts(() -> {});
     kind.onGivenUp(Keys.id(name()), reason);
     if (kind.isSingleton) {
       keeper.site.after(Duration.ofNanos(rest), () -> reviveAfter(failed));
+    } else {
+      removeStarts(() -> {});
     }
     serve();
   }
@@ -257,8 +290,9 @@ final class Ward extends KeptName {
     }
   }
 
+  /** On a node that is closing it waits to be closed, which lets its writes end. */
   void runIfStill(Restart restart) {
-    if (phase == restart) {
+    if (phase == restart && !keeper.isClosing()) {
       run();
     }
   }
@@ -329,10 +363,11 @@ final class Ward extends KeptName {
   private void restart(Reason reason, boolean loss) {
     long now = keeper.site.now();
     restarts().onEnd(now);
-    if (!restarts().spend(now)) {
+    if (kind.sweep != null || !restarts().spend(now)) {
       giveUp(reason);
     } else if (!restarts().spendShared(kind.budget, now, loss)) {
-      keeper.giveUpAll(kind, reason);
+      giveUp(reason);
+      new Sweep(keeper, kind, reason).start();
     } else {
       var restart = new Restart(this, restarts().isRepeating());
       phase = restart;

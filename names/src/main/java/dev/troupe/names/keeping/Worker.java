@@ -24,7 +24,10 @@ public interface Worker extends Occupant {
   /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */
   boolean wasDisplaced();
 
-  /** Whether its death was {@linkplain RestartBudget#isLoss the fault of another node}. */
+  /**
+   * Whether its death was {@linkplain RestartBudget#isLoss the fault of another node}, or came of
+   * the orderly end of a process that it was linked to.
+   */
   boolean diedOfLoss(Reason reason);
 
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */

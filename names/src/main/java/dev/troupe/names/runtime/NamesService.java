@@ -307,13 +307,13 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /**
    * Has the kept processes finish their work and run their stop hooks, after {@link #beginClosing}.
-   * It completes when none runs here any more.
+   * It completes when none runs here any more, and their writes have had an outcome.
    */
   public CompletableFuture<Boolean> stopKept(Duration timeout) {
     return desk.request(
         request -> {
           protocol.keeper.stopAll(timeout);
-          when(() -> !protocol.keeper.runsAny(), () -> request.succeed(true));
+          when(protocol.keeper::hasStoppedAll, () -> request.succeed(true));
         });
   }
 

@@ -97,5 +97,27 @@ public sealed interface Answer {
   record Elsewhere(NodeId node) implements Answer {}
 
   /** The process exceeded its restart limit, and is down. */
-  record GivenUp(Reason reason) implements Answer {}
+  record GivenUp(Reason reason) implements Answer {
+    private static final int MOST_CHARACTERS = 500;
+
+    /** The same sort of reason, with a text so short that hundreds of answers can share a frame. */
+    public static Reason shorten(Reason reason) {
+      return switch (reason) {
+        case Reason.Standard _ -> reason;
+        case Reason.Shutdown(String detail) -> new Reason.Shutdown(shorten(detail));
+        case Reason.Failed(String detail) -> new Reason.Failed(shorten(detail));
+        case Reason.Crashed(String exception, String message) ->
+            new Reason.Crashed(shorten(exception), shorten(message));
+      };
+    }
+
+    private static String shorten(String text) {
+      String whole = String.valueOf(text);
+      if (whole.length() <= MOST_CHARACTERS) {
+        return text;
+      }
+      boolean splitsAPair = Character.isHighSurrogate(whole.charAt(MOST_CHARACTERS - 1));
+      return whole.substring(0, splitsAPair ? MOST_CHARACTERS - 1 : MOST_CHARACTERS) + "...";
+    }
+  }
 }

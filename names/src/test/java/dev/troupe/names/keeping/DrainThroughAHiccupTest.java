@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -32,14 +31,12 @@ class DrainThroughAHiccupTest {
 
   /** N7. */
   @Test
-  @KnownBug("N7")
   void whenOrderedDuringAPause() {
     assertAllAreHandedOver(() -> cluster.node(0).simulated().pause(HICCUP));
   }
 
   /** N7. */
   @Test
-  @KnownBug("N7")
   void whenBegunDuringABriefCut() {
     assertAllAreHandedOver(
         () -> {
@@ -47,6 +44,43 @@ class DrainThroughAHiccupTest {
           cluster.simulation().runFor(HICCUP);
           cluster.simulation().after(ofMillis(200), cut::heal);
         });
+  }
+
+  /** The cut ends the stream, and with it the offer of the only other host. It costs no name. */
+  @Test
+  void whenTheOnlyHeirIsCutOffForSomeSeconds() {
+    KeepAlive<String> here = declareRareKindOn(0);
+    declareRareKindOn(1);
+    cluster.await(here.get("a").start(Placement.NEAR_CALLER));
+    var cut =
+        cluster
+            .simulation()
+            .network()
+            .cut(List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1))));
+    cluster.simulation().runFor(ofSeconds(6));
+    cluster.simulation().after(ofSeconds(4), cut::heal);
+
+    cluster.await(cluster.node(0).drain());
+
+    assertThat(here.localCount()).as("still on the drained node").isZero();
+  }
+
+  @Test
+  void butNotForEverIfTheOnlyHeirIsDead() {
+    KeepAlive<String> here = declareRareKindOn(0);
+    declareRareKindOn(1);
+    cluster.await(here.get("a").start(Placement.NEAR_CALLER));
+    cluster.machine(1).crash();
+    cluster.simulation().runFor(ofSeconds(2));
+
+    CompletableFuture<?> drained = cluster.node(0).drain();
+    cluster.simulation().runFor(ofSeconds(40));
+
+    assertThat(drained).isCompleted();
+  }
+
+  private KeepAlive<String> declareRareKindOn(int node) {
+    return cluster.node(node).names().keepAlive("rare", _ -> (_, _) -> {});
   }
 
   private void assertAllAreHandedOver(Runnable hiccup) {

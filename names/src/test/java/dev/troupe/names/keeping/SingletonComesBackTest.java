@@ -5,7 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -14,6 +13,7 @@ import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.Supervisor;
@@ -28,6 +28,8 @@ class SingletonComesBackTest {
   sealed interface Order {}
 
   record Crash() implements Order {}
+
+  record StopWithAPartner() implements Order {}
 
   record LinkTo(Pid<?> partner) implements Order {}
 
@@ -57,7 +59,6 @@ class SingletonComesBackTest {
 
   /** N6. */
   @Test
-  @KnownBug("N6")
   void afterItsRestAlsoIfItsNodeIsDrainedMeanwhile() {
     int home = crashUntilGivenUp();
     cluster.await(cluster.node(home).drain());
@@ -72,7 +73,6 @@ class SingletonComesBackTest {
 
   /** N5. */
   @Test
-  @KnownBug("N5")
   void afterALinkedProcessOnItsOwnNodeIsPassivated() {
     linkToACartOn(home());
     assertThatItComesBack();
@@ -80,10 +80,18 @@ class SingletonComesBackTest {
 
   /** N5. The escalation must lead to a restart, or at least reach the owner. */
   @Test
-  @KnownBug("N5")
   void afterItsOwnSupervisorHasGivenUp() {
     cron().send(new SuperviseACrasher());
     assertThatItComesBack();
+  }
+
+  /** Its stop hook ends a linked process, whose signal comes back. It has still ended by itself. */
+  @Test
+  void butNotAfterItsOwnStopHookHasEndedALinkedProcess() {
+    home();
+    cron().send(new StopWithAPartner());
+    cluster.simulation().runFor(ofMinutes(1));
+    assertThat(whereIsIt()).isEmpty();
   }
 
   private int crashUntilGivenUp() {
@@ -120,10 +128,27 @@ class SingletonComesBackTest {
   }
 
   private static final class Cron implements Behavior<Order> {
+    private Runnable stopHook = () -> {};
+
+    @Override
+    public void onStop(Context<Order> self, Reason reason) {
+      stopHook.run();
+    }
+
     @Override
     public void onMessage(Context<Order> self, Order order) {
       switch (order) {
         case Crash _ -> throw new IllegalStateException("as ordered");
+        case StopWithAPartner _ -> {
+          Pid<Order> partner = self.processes().spawn((it, _) -> it.stop(Reason.SHUTDOWN));
+          self.link(partner);
+          stopHook =
+              () -> {
+                partner.send(order);
+                self.processes().sleep(ofSeconds(1));
+              };
+          self.stop();
+        }
         case LinkTo(Pid<?> partner) -> self.link(partner);
         case SuperviseACrasher _ ->
             Supervisor.startLinked(

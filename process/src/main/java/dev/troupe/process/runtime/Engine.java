@@ -128,6 +128,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();
   }
 
+  /** Whether a local process was ended through a link, before it had begun an orderly stop. */
+  public static boolean isVictimOfALink(Pid<?> pid) {
+    return pid instanceof Mortal<?> local && local.isVictimOfALink();
+  }
+
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */
   public static void aboutToBlock() {
     TaskThread worker = TaskThread.current();

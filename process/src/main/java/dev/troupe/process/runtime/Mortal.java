@@ -52,6 +52,15 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** Whether its death began on another node. It is set before {@code fate}, which publishes it. */
   private boolean victimOfAnotherNode;
 
+  /** Like {@link #victimOfAnotherNode}, it is set before the fate. */
+  private boolean victimOfALink;
+
+  /**
+   * Its stop hook runs, for an orderly reason. That hook may well end the processes it is linked
+   * to.
+   */
+  volatile boolean stoppingInOrder;
+
   Mortal(Engine engine, MailboxLimit limit) {
     super(engine, limit);
   }
@@ -96,6 +105,10 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   final boolean isVictimOfAnotherNode() {
     return fate != null && victimOfAnotherNode;
+  }
+
+  final boolean isVictimOfALink() {
+    return fate != null && victimOfALink;
   }
 
   final void requireAlive() {
@@ -231,7 +244,13 @@ abstract class Mortal<M> extends Mailbox<M> {
   @Override
   public final synchronized void linkBroken(AnyPid<?> other, Reason reason) {
     boolean beganElsewhere = !other.node().equals(node()) || Engine.isVictimOfAnotherNode(other);
-    if (removeLink(other) && trapsOrObeys(reason, beganElsewhere)) {
+    if (!removeLink(other)) {
+      return;
+    }
+    if (fate == null && !trapping && !stoppingInOrder && reason != Reason.NORMAL) {
+      victimOfALink = true;
+    }
+    if (trapsOrObeys(reason, beganElsewhere)) {
       post(Letter.notice(new Exit(other, reason)));
     }
   }

@@ -332,6 +332,7 @@ final class Process<M> extends Mortal<M> {
   /** Runs the stop hook, and returns the final reason. */
   private Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
     mine.handling = null;
+    stoppingInOrder = reason.isOrderly();
     Reason end = reason;
     try {
       if (started) {

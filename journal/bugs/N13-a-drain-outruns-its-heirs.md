@@ -1,0 +1,13 @@
+# N13. A drain stops processes faster than their heirs start them
+
+**How it showed.** With slow heirs, 20,000 of 20,000 processes ran nowhere at one time.
+
+**Cause.** A drain began the next move as soon as a name was released.
+
+**Fix.** As before, 256 may be stopping. Now at most 2,048 may be stopping or not yet seen on another node, and the drain completes only when the last has been seen. The wait for one ends after 5 s, or when its heir hosts no more. A name that has only a resource is waited for only while the heir is seen claiming it.
+
+**Test.** `DrainPaceTest`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** At least one look-up for each process that is moved, and at most 2,048 moves in 40 ms, so 250,000 take at least 5 s. Not measured on real nodes.

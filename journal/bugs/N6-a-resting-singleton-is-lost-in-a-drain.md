@@ -1,0 +1,13 @@
+# N6. A singleton that rests while its node is drained never starts again
+
+**How it showed.** A singleton was given up, and its node was drained during the rest. A minute later it ran nowhere.
+
+**Cause.** A drain only forgot a process that was given up, and giving up had removed its start from the ledger.
+
+**Fix.** A singleton counts as kept while it rests. Its start stays in the ledger, a drain hands it to an heir, and a closing node releases it to the wardens. On the new node it starts at once, since only its old node knew of the rest.
+
+**Test.** `SingletonComesBackTest#afterItsRestAlsoIfItsNodeIsDrainedMeanwhile`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None known.
