@@ -29,6 +29,20 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
     return stamp.length() > 0;
   }
 
+  /**
+   * Whether an earlier row at the same place may be removed in favour of this one. That is so only
+   * if every {@link Fence} that covers this row covers that one too: all writers on a node share
+   * its dots, and an entity's fence must not take another writer's add away.
+   */
+  public boolean standsFor(Row earlier) {
+    return earlier.writer == writer
+        && earlier.counter < counter
+        && (!isStamped()
+            || (earlier.isStamped()
+                && Stamp.of(earlier).entity() == Stamp.of(this).entity()
+                && Stamp.of(earlier).token() <= Stamp.of(this).token()));
+  }
+
   /** Where the row sorts among those of its key. */
   public Bytes position() {
     return Places.withNumber(place, writer);

@@ -10,12 +10,18 @@ import dev.troupe.process.runtime.Watch;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The processes of a real node. */
-record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
+/**
+ * The processes of a real node.
+ *
+ * @param afterClose runs the application's code once the engine has closed. A node that was removed
+ *     hands over after that, so this code must still keep off the protocol's thread
+ */
+record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implements ProcessPort {
   /** One of these is kept for every process that is present, so it is as small as can be. */
   private static final class Death extends Watch implements Runnable {
     private final AnyPid<?> target;
@@ -78,6 +84,14 @@ record EnginePort(Engine engine, PidMapping pids) implements ProcessPort {
 
   @Override
   public void execute(Runnable task) {
-    engine.execute(task);
+    // A closed engine runs a task in the caller, and it may close at any moment.
+    engine.execute(
+        () -> {
+          if (engine.isClosed()) {
+            afterClose.execute(task);
+          } else {
+            task.run();
+          }
+        });
   }
 }

@@ -62,7 +62,7 @@ public final class StateService implements AutoCloseable {
   /** Installs the protocol over any storage, for the processes of an engine. */
   public StateService(
       Hosts hosts, Storage storage, int copies, Codec codec, Engine engine, PidMapping pids) {
-    this(hosts, storage, copies, codec, new EnginePort(engine, pids));
+    this(hosts, storage, copies, codec, new EnginePort(engine, pids, Runnable::run));
   }
 
   /**
@@ -70,7 +70,8 @@ public final class StateService implements AutoCloseable {
    */
   public static StateService open(
       Hosts hosts, Path folder, int copies, Codec codec, Engine engine, PidMapping pids) {
-    return new StateService(hosts, new RocksStorage(folder), copies, codec, engine, pids);
+    var processes = new EnginePort(engine, pids, Thread::startVirtualThread);
+    return new StateService(hosts, new RocksStorage(folder), copies, codec, processes);
   }
 
   /** What the application uses. */

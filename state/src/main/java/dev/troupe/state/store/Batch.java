@@ -41,6 +41,11 @@ final class Batch {
     changes.put(entry, null);
   }
 
+  /** Whether a commit would write nothing. */
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
   /** Changes to the result are committed with the rest. */
   Contents contents(String key) {
     return contents.computeIfAbsent(key, _ -> Contents.decode(table.get(Layout.key(key))));

@@ -15,8 +15,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Works out which rows the {@linkplain Fence fences} in a store remove, whichever arrives first.
@@ -33,8 +35,10 @@ final class Fences {
 
   private record Arrival(int shard, Row row) {}
 
-  /** A fence, and the position from which its scope has yet to be checked. */
-  private record Sweep(Fence fence, Bytes from) {}
+  /** A fence, its row, and the position from which its scope has yet to be checked. */
+  private record Sweep(Fence fence, Row row, Bytes from) {}
+
+  private record ShardAndWriter(int shard, long writer) {}
 
   private final Rows rows;
   private final Mint mint;
@@ -55,7 +59,7 @@ final class Fences {
   /** A row is new to the store. */
   void onAdded(int shard, Row row) {
     if (Fence.is(row)) {
-      stored.computeIfAbsent(shard, _ -> new Dots()).add(row.writer(), row.counter());
+      add(stored, shard, row);
       arrivals.add(new Arrival(shard, row));
     } else if (row.isStamped()) {
       arrivals.add(new Arrival(shard, row));
@@ -65,14 +69,54 @@ final class Fences {
   /**
    * Takes up the fences of a store that has just opened, and may have crashed before it was done.
    */
-  void recover() {
+  void recover(Unchecked unchecked, Shards shards) {
+    findStored();
+    Unchecked.Note note = unchecked.read();
+    live(note.arrivals(), shards).forEach(arrivals::add);
+    live(note.sweeps(), shards)
+        .forEach(fence -> unfinished.add(new Sweep(Fence.of(fence.row), fence.row, Bytes.EMPTY)));
+  }
+
+  /** There may be millions, so only their dots are kept. Those are quick to add only in order. */
+  private void findStored() {
+    var counters = new LinkedHashMap<ShardAndWriter, IntStream.Builder>();
     rows.scanKeys(
         Fence.KEYS,
         (entry, value) -> {
           Row row = Layout.decodeRow(entry, value);
-          onAdded(Fence.of(row).shard(), row);
+          var source = new ShardAndWriter(Fence.of(row).shard(), row.writer());
+          counters.computeIfAbsent(source, _ -> IntStream.builder()).add(row.counter());
           return true;
         });
+    counters.forEach(
+        (source, found) -> {
+          Dots dots = stored.computeIfAbsent(source.shard, _ -> new Dots());
+          found.build().sorted().forEach(counter -> dots.add(source.writer, counter));
+        });
+  }
+
+  private static List<Arrival> live(Map<Integer, Dots> byShard, Shards shards) {
+    var live = new ArrayList<Arrival>();
+    byShard.forEach(
+        (number, dots) -> {
+          Shard shard = shards.get(number);
+          for (var dot = shard.ledger().liveAmong(dots).cursor(); dot.advance(); ) {
+            live.add(new Arrival(number, shard.row(dot.writer(), dot.counter())));
+          }
+        });
+    return live;
+  }
+
+  /** Notes what has yet to be checked, in the commit that is about to be made. */
+  void noteIn(Unchecked unchecked) {
+    var note = new Unchecked.Note();
+    arrivals.forEach(arrival -> add(note.arrivals(), arrival.shard, arrival.row));
+    unfinished.forEach(sweep -> add(note.sweeps(), sweep.fence.shard(), sweep.row));
+    unchecked.write(note);
+  }
+
+  private static void add(Map<Integer, Dots> byShard, int shard, Row row) {
+    byShard.computeIfAbsent(shard, _ -> new Dots()).add(row.writer(), row.counter());
   }
 
   /** The dots of up to {@code limit} of a shard's fences. */
@@ -101,7 +145,7 @@ final class Fences {
       Row row = arrival.row;
       if (Fence.is(row)) {
         Fence fence = Fence.of(row);
-        sweep(new Sweep(fence, Bytes.EMPTY), removals);
+        sweep(new Sweep(fence, row, Bytes.EMPTY), removals);
         noteSuperseded(row, fence);
       } else {
         check(arrival.shard, row.asWritten(), removals);
@@ -132,7 +176,7 @@ final class Fences {
       removals.add(removal(fence, covered));
     }
     if (slice.hasMore()) {
-      unfinished.add(new Sweep(fence, slice.next()));
+      unfinished.add(new Sweep(fence, sweep.row, slice.next()));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.Arrays;
  * r key NUL place writer   counter value   a settled row; a recent one has the same form
  * d shard writer counter   the row's entry the dot of a settled row
  * k key                    types, counts   a key that has settled rows
+ * u                        shards, dots    the rows that are {@link Unchecked}
  * </pre>
  *
  * A dot that was seen and has no row is removed, so a removed row needs no entry. If the top bit of
@@ -28,6 +29,7 @@ final class Layout {
   static final byte[] ALL_DOTS = {'d'};
   static final byte[] ALL_PAGES = {'p'};
   static final byte[] ALL_SEEN = {'s'};
+  static final byte[] UNCHECKED = {'u'};
 
   /** Where an earlier version kept a log for each shard. */
   static final byte[] ALL_OLD_PAGES = {'l'};

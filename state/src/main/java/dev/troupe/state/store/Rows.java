@@ -94,7 +94,10 @@ public final class Rows {
     return new Slice(found.rows, found.next, mayClash ? held.typeInsteadOf(key, scope) : "");
   }
 
-  /** Like {@link #within}, but with the rows as they are stored, and no check of the key's type. */
+  /**
+   * Like {@link #within}, but with the rows as they are stored, and no check of the key's type.
+   * Before a commit it may lack a new row, or have one that has just been removed.
+   */
   Slice stored(int shard, String key, Bytes scope, Bytes from, int limit, boolean withValues) {
     Shard held = shards.find(shard);
     var found = new Gatherer(limit, withValues);

@@ -7,6 +7,7 @@ import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.RowTree;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +119,7 @@ final class Shard {
    *     this node removed it on its own, no remove would observe it, and one lost disk would bring
    *     it back
    */
-  boolean add(Row row, Dots displaced) {
+  boolean add(Row row, List<Row> displaced) {
     if (!ledger.see(row.writer(), row.counter())) {
       return false;
     }
@@ -131,7 +132,7 @@ final class Shard {
         putDisplaced(row);
         return true;
       }
-      displaced.add(other.writer(), other.counter());
+      displaced.add(other);
       delete(other.writer(), other.counter());
       putDisplaced(other);
     }

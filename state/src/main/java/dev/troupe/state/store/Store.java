@@ -27,11 +27,15 @@ public final class Store {
   /** So many recent rows are deleted in the time that one settled row takes. */
   private static final int RECENT_PER_SETTLED = 4;
 
+  /** So many entities of one node may add an element again and again, and keep a row each. */
+  private static final int MOST_DISPLACED = 1024;
+
   private final Cells cells;
   private final Batch batch;
   private final Shards shards;
   private final Rows rows;
   private final Fences fences;
+  private final Unchecked unchecked;
   private final Watched watched = new Watched();
 
   /**
@@ -47,7 +51,8 @@ public final class Store {
     shards = new Shards(table, batch, cells, watched, new SplittableRandom(random).nextLong());
     rows = new Rows(table, shards);
     fences = new Fences(rows, new Mint(random, false));
-    fences.recover();
+    unchecked = new Unchecked(batch);
+    fences.recover(unchecked, shards);
   }
 
   /** What is committed. */
@@ -85,7 +90,10 @@ public final class Store {
     return merge(delta, new Dots());
   }
 
-  /** The same, and notes in {@code displaced} the earlier rows that its rows have displaced. */
+  /**
+   * The same, and notes in {@code displaced} the earlier rows that its rows have displaced and
+   * {@linkplain Row#standsFor stand for}.
+   */
   public int merge(Delta delta, Dots displaced) {
     Shard shard = shard(delta.shard());
     if (delta.removed().length() > 0) {
@@ -93,9 +101,20 @@ public final class Store {
     }
     int news = 0;
     for (Row row : delta.rows()) {
-      if (shard.add(row, displaced)) {
+      var earlier = new ArrayList<Row>(0);
+      if (shard.add(row, earlier)) {
         news += row.bytes();
         fences.onAdded(delta.shard(), row);
+      }
+      if (!earlier.isEmpty()) {
+        // Those that were displaced before, and had to stay then.
+        earlier.addAll(
+            rows.stored(
+                    delta.shard(), row.key(), row.position(), Bytes.EMPTY, MOST_DISPLACED, false)
+                .rows());
+        earlier.stream()
+            .filter(row::standsFor)
+            .forEach(it -> displaced.add(it.writer(), it.counter()));
       }
     }
     return news;
@@ -145,6 +164,7 @@ public final class Store {
 
   private void sync() {
     shards.prepareCommit();
+    fences.noteIn(unchecked);
     batch.commit();
   }
 
@@ -213,6 +233,7 @@ public final class Store {
    */
   public void forget(int shard, int limit) {
     shards.forget(shard, limit);
+    fences.noteIn(unchecked);
     batch.commit();
   }
 

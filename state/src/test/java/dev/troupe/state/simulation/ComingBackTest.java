@@ -40,7 +40,6 @@ class ComingBackTest {
    * Here 4,000 fences and 2 ms for a look-up stand for 2.5 million and RocksDB's few microseconds.
    */
   @Test
-  @KnownBug("S5")
   void aStoreOpensHoweverManyFencesHavePiledUpWhileANodeWasAway() {
     assertThat(isReadyAfterRemovals(true)).isTrue();
   }

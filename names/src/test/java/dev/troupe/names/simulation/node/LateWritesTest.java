@@ -70,7 +70,6 @@ class LateWritesTest {
 
   /** S3. The entity's add takes the place of the other writer's row, and its fence drops that. */
   @Test
-  @KnownBug("S3")
   void anotherWritersAcknowledgedAddWinsEvenIfTheEntityAddedTheSameElement() {
     assertThat(afterAnotherWriterAdds(true)).containsOnly("first", "invited");
   }
