@@ -1,6 +1,9 @@
 package dev.troupe.state.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SortedMap;
@@ -30,6 +33,8 @@ public final class RocksStorage implements Storage, Table {
 
   private final Path directory;
   private @Nullable RocksDB database;
+  private @Nullable Watermark synced;
+  private @Nullable Milestones milestones;
   private boolean closed;
 
   /** Touches nothing until it is opened. */
@@ -46,20 +51,26 @@ public final class RocksStorage implements Storage, Table {
     try {
       Files.createDirectories(directory);
       RocksLibrary.load();
-      database = openDatabase();
+      synced = new Watermark(directory);
+      database = openDatabase(synced.get());
+      milestones = new Milestones(database);
       return this;
     } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {
       throw failed("open", failure);
     }
   }
 
-  private RocksDB openDatabase() throws RocksDBException {
+  private RocksDB openDatabase(long syncedSequence) throws IOException, RocksDBException {
+    boolean isNew = syncedSequence == 0 && !hasData();
+    if (!isNew && Files.notExists(directory.resolve("CURRENT"))) {
+      throw damaged("its file CURRENT is missing");
+    }
     // The database takes its own references to all three.
     try (var cache = new LRUCache(128 * MIB);
         var filter = new BloomFilter(10);
         var options = new Options()) {
       options
-          .setCreateIfMissing(true)
+          .setCreateIfMissing(isNew)
           .setTableFormatConfig(
               new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
@@ -71,8 +82,38 @@ public final class RocksStorage implements Storage, Table {
           .setMemtableWholeKeyFiltering(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setKeepLogFileNum(3);
+      if (syncedSequence > 0) {
+        checkWhole(syncedSequence, options);
+      }
       return RocksDB.open(options, directory.toString());
     }
+  }
+
+  /** A first start that was cut short leaves some files, but no log and no table. */
+  private boolean hasData() throws IOException {
+    try (var files = Files.newDirectoryStream(directory, "*.{log,sst}")) {
+      return files.iterator().hasNext();
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
+    }
+  }
+
+  /** It only reads, since opening the database for writing deletes what it could not make out. */
+  private void checkWhole(long sequence, Options options) throws RocksDBException {
+    try (RocksDB found = RocksDB.openReadOnly(options, directory.toString())) {
+      if (found.getLatestSequenceNumber() < sequence) {
+        throw damaged(
+            "the last of its synced writes are lost. To go on without them, delete its file "
+                + Watermark.FILE);
+      }
+      if (new Milestones(found).hasHole()) {
+        throw damaged("some of its synced writes are lost, as its manifest lacks a table");
+      }
+    }
+  }
+
+  private StorageException damaged(String why) {
+    return new StorageException("cannot open %s: %s".formatted(directory, why), true, null);
   }
 
   /** A node with a larger heap has more processes, and so more state. */
@@ -149,8 +190,12 @@ public final class RocksStorage implements Storage, Table {
           batch.put(change.getKey(), value);
         }
       }
+      requireNonNull(milestones).addTo(batch);
       open.write(options, batch);
-    } catch (RocksDBException failure) {
+      requireNonNull(synced).set(open.getLatestSequenceNumber());
+    } catch (IOException | RocksDBException failure) {
+      // A later commit must not follow a milestone that may be missing.
+      release();
       throw failed("write", failure);
     }
   }
@@ -166,6 +211,10 @@ public final class RocksStorage implements Storage, Table {
     if (database != null) {
       database.close();
       database = null;
+    }
+    if (synced != null) {
+      synced.close();
+      synced = null;
     }
   }
 

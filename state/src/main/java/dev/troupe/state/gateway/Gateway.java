@@ -50,6 +50,11 @@ public final class Gateway {
   private static final int WRITE_WEIGHT_FOR_RETRIES = 16_384;
 
   private static final int MAX_READS = 250_000;
+
+  /** While more than this waits for a worker to decode it, a read of a large value fails. */
+  private static final long MAX_UNDECODED_BYTES = 256 << 20;
+
+  private static final int LARGE_READ_BYTES = 1 << 10;
   private static final int MAX_FOLLOWERS = 1_000_000;
   private static final Duration BETWEEN_RETRIES = Duration.ofNanos(25_000);
   private static final String STOPPED = "this node has stopped";
@@ -64,6 +69,7 @@ public final class Gateway {
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger pausing = new AtomicInteger();
   private final AtomicInteger reads = new AtomicInteger();
+  private final AtomicLong undecodedBytes = new AtomicLong();
 
   /** Guarded by its own lock. */
   private final Index<Follower, Follower> followers = new Index<>(each -> each);
@@ -176,17 +182,31 @@ public final class Gateway {
             scan.read(
                 protocol.reader(),
                 replica,
-                answer -> {
-                  List<Row> shown = protocol.shown(answer.slice().rows());
-                  result.accept(
-                      () -> toValue.apply(checked(scan, replica, answer).withRows(shown)));
-                }));
+                answer -> result.accept(decoding(scan, replica, answer, toValue))));
+  }
+
+  /** Rows keep arriving however busy the workers are, so those that wait for one need a bound. */
+  private <T> Supplier<T> decoding(
+      Scan scan, @Nullable String replica, Answer answer, Function<Slice, T> toValue) {
+    int bytes = answer.bytes();
+    if (bytes > LARGE_READ_BYTES && undecodedBytes.get() > MAX_UNDECODED_BYTES) {
+      return () -> {
+        throw new StateUnavailableException(
+            "Too many large values are waiting to be decoded. Read fewer at once");
+      };
+    }
+    List<Row> shown = protocol.shown(answer.slice().rows());
+    undecodedBytes.addAndGet(bytes);
+    return () -> {
+      undecodedBytes.addAndGet(-bytes);
+      return toValue.apply(checked(scan, replica, answer).withRows(shown));
+    };
   }
 
   private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {
     if (!answer.caughtUp()) {
       throw new StateUnavailableException(
-          "'%s' cannot be read now: %s is in reach and has caught up. Try again"
+          "'%s' cannot be read now: %s is in reach, has caught up and has room to answer. Try again"
               .formatted(scan.key(), replica == null ? "no home" : "no home called " + replica));
     }
     if (!answer.slice().otherType().isEmpty()) {

@@ -32,6 +32,11 @@ public record Answer(
     return new Answer(id, Standing.DECLINED, Slice.EMPTY, List.of(), Bytes.EMPTY, Bytes.EMPTY);
   }
 
+  /** The size of its rows and traces, without framing. */
+  public int bytes() {
+    return Row.bytes(slice.rows()) + Row.bytes(traces);
+  }
+
   /** Whether it will do as a read. */
   public boolean caughtUp() {
     return standing == Standing.CAUGHT_UP;

@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from the position to start at, or empty for the first
  * @param limit it stops at so many rows
+ * @param maxBytes it also stops with the slice that brings it to so many bytes
  */
-public record Scan(String key, Bytes scope, Bytes from, int limit) {
+public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes) {
   private static final int FIRST_SLICE = 64;
   private static final int LATER_SLICES = 2048;
+
+  /** With no bound on the bytes. */
+  public Scan(String key, Bytes scope, Bytes from, int limit) {
+    this(key, scope, from, limit, Long.MAX_VALUE);
+  }
 
   /** All rows within a place. */
   public static Scan all(String key, Bytes scope) {
@@ -59,6 +65,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
     private final Consumer<Answer> done;
     private final List<Row> rows = new ArrayList<>();
     private List<Row> traces = List.of();
+    private long bytes;
 
     Walk(
         Scan scan,
@@ -91,7 +98,9 @@ public record Scan(String key, Bytes scope, Bytes from, int limit) {
       Slice slice = answer.slice();
       rows.addAll(slice.rows());
       traces = answer.withTraces(traces);
-      if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && rows.size() < scan.limit) {
+      bytes += Row.bytes(slice.rows());
+      boolean hasRoom = rows.size() < scan.limit && bytes < scan.maxBytes;
+      if (answer.caughtUp() && answer.hasSeenAll() && slice.hasMore() && hasRoom) {
         fetch(slice.next(), LATER_SLICES);
       } else {
         var all = new Slice(rows, slice.next(), rows.isEmpty() ? slice.otherType() : "");

@@ -134,6 +134,12 @@ public final class CatchUp {
     withoutDisk.remove(peer);
   }
 
+  /** Whether a shard that is catching up has yet to absorb what a member holds of it. */
+  boolean awaits(NodeId peer, int shard) {
+    Progress progress = pending.get(shard);
+    return progress != null && !progress.absorbed.contains(peer);
+  }
+
   /** A member's answer to the census has been dealt with, so it may be asked again. */
   void onCensusDone(NodeId peer) {
     asked.remove(peer);

@@ -28,10 +28,15 @@ import java.util.stream.Collectors;
  * <p>A writer's facts in a shard are pulled from one node at a time, so a fact that several nodes
  * offer crosses once. Only a few pulls are under way, each for a bounded answer, which paces
  * repair.
+ *
+ * <p>Under load the other homes always have something new. So no order of preference may be strict:
+ * whatever a node in reach offers is pulled in the end, however busy the others keep this one.
  */
 public final class Puller {
   private static final int DELETIONS_PER_SUPPLY = 2048;
-  private static final int MAX_PULLS = 3;
+
+  /** Of the pulls that fill shards which have yet to catch up. */
+  private static final int MAX_FILLING_PULLS = 3;
 
   /** Readers see what a shard in service lacks. After a heal that is a little from many nodes. */
   private static final int MAX_PULLS_IN_SERVICE = 64;
@@ -41,6 +46,9 @@ public final class Puller {
 
   /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  /** So often a node that always has more to offer is asked for its oldest, whatever else waits. */
+  private static final Duration BETWEEN_FREE_TURNS = Duration.ofSeconds(4);
 
   private record Merged(List<Supply> supplies, int newBytes) {}
 
@@ -145,7 +153,7 @@ public final class Puller {
 
   private void want(NodeId from, List<Holding> holdings) {
     if (!holdings.isEmpty() && peers.isInReach(from)) {
-      Source source = sources.computeIfAbsent(from, Source::new);
+      Source source = sources.computeIfAbsent(from, _ -> new Source(from, nextFreeTurn()));
       holdings.forEach(holding -> source.wanted.put(holding.shard(), holding));
       startPulls();
     } else if (!sources.containsKey(from)) {
@@ -155,14 +163,27 @@ public final class Puller {
 
   /**
    * After a cut every node offers every shard, for the few writes that it made itself. A home or
-   * another seat has what its whole side wrote, so it must not wait its turn behind them all.
+   * another seat has what its whole side wrote, so it must not wait its turn behind them all. Last
+   * come the shards that are catching up, and have had all that they need from that node.
    */
   private void choosePulls() {
     isChoiceDue = false;
-    startPulls((peer, shard) -> peers.isHome(peer.name(), shard));
-    startPulls((peer, shard) -> peers.view().group(shard).seats().contains(peer.name()));
-    startPulls((_, _) -> true);
+    List<Source> idle = idleSources();
+    idle.forEach(this::takeFreeTurn);
+    choose(idle, (peer, shard) -> isOfUse(peer, shard) && peers.isHome(peer.name(), shard));
+    choose(idle, (peer, shard) -> isOfUse(peer, shard) && isSeat(peer, shard));
+    choose(idle, this::isOfUse);
+    choose(idle, (_, _) -> true);
+    idle.stream().filter(source -> !source.pulling.isEmpty()).forEach(this::pull);
     pulling = !sources.isEmpty();
+  }
+
+  private boolean isOfUse(NodeId peer, int shard) {
+    return catchUp.isCaughtUp(shard) || catchUp.awaits(peer, shard);
+  }
+
+  private boolean isSeat(NodeId peer, int shard) {
+    return peers.view().group(shard).seats().contains(peer.name());
   }
 
   /** After the steps that are waiting, which may bring a hundred more offers. */
@@ -173,36 +194,73 @@ public final class Puller {
     }
   }
 
-  private void startPulls(BiPredicate<NodeId, Integer> eligible) {
+  /**
+   * Those that have something to pull, and no pull under way. The ones with nothing are dropped.
+   */
+  private List<Source> idleSources() {
+    var idle = new ArrayList<Source>();
     for (Source source : List.copyOf(sources.values())) {
       if (source.pulling.isEmpty()) {
         source.wanted.keySet().removeIf(shard -> !peers.isHome(shard));
         if (source.wanted.isEmpty()) {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
-        } else if (active.size() < MAX_PULLS_IN_SERVICE) {
-          pull(source, eligible);
+        } else {
+          idle.add(source);
+        }
+      }
+    }
+    return idle;
+  }
+
+  /** It may fetch what another pull is bringing, but no more than one answer holds. */
+  private void takeFreeTurn(Source source) {
+    if (host.nanoTime() - source.freeTurnAt > 0 && active.size() < MAX_PULLS_IN_SERVICE) {
+      source.freeTurnAt = nextFreeTurn();
+      source.wanted.values().stream().limit(SHARDS_PER_PULL).forEach(held -> add(source, held));
+    }
+  }
+
+  private long nextFreeTurn() {
+    return host.nanoTime() + BETWEEN_FREE_TURNS.toNanos();
+  }
+
+  /** Adds some eligible shards to the next pull from each of these nodes. */
+  private void choose(List<Source> idle, BiPredicate<NodeId, Integer> eligible) {
+    for (Source source : idle) {
+      if (source.pulling.isEmpty() && active.size() >= MAX_PULLS_IN_SERVICE) {
+        continue;
+      }
+      boolean mayFill =
+          source.isFilling
+              || active.stream().filter(other -> other.isFilling).count() < MAX_FILLING_PULLS;
+      int most = source.pulling.size() + SHARDS_PER_PULL;
+      for (Holding holding : source.wanted.values()) {
+        if (source.pulling.size() < most
+            && (mayFill || catchUp.isCaughtUp(holding.shard()))
+            && eligible.test(source.peer, holding.shard())
+            && !isBeingPulled(holding)) {
+          add(source, holding);
         }
       }
     }
   }
 
-  private void pull(Source source, BiPredicate<NodeId, Integer> eligible) {
-    List<Holding> shards = new ArrayList<>();
-    for (Holding holding : source.wanted.values()) {
-      if (shards.size() < SHARDS_PER_PULL
-          && (active.size() < MAX_PULLS || catchUp.isCaughtUp(holding.shard()))
-          && eligible.test(source.peer, holding.shard())
-          && !isBeingPulled(holding)) {
-        shards.add(holding);
-        source.pulling.put(holding.shard(), holding);
-      }
+  private void add(Source source, Holding holding) {
+    if (source.pulling.isEmpty()) {
+      active.add(source);
     }
-    if (shards.isEmpty()) {
-      return;
-    }
+    source.pulling.put(holding.shard(), holding);
+    source.isFilling |= !catchUp.isCaughtUp(holding.shard());
+  }
+
+  private void pull(Source source) {
+    // The oldest come first, since the answer may have room for only a few.
+    List<Holding> shards =
+        source.wanted.values().stream()
+            .filter(holding -> source.pulling.containsKey(holding.shard()))
+            .toList();
     source.storeFailures = queue.failures();
-    active.add(source);
     // To the back, so that every node gets its turn.
     sources.remove(source.peer);
     sources.put(source.peer, source);
@@ -277,7 +335,10 @@ public final class Puller {
     source.pulling.clear();
     source.pulls++;
     source.answered = false;
+    source.isFilling = false;
     active.remove(source);
+    // Its census may have been of too old a view, and under load it never runs out of offers.
+    catchUp.onCensusDone(source.peer);
     startPulls();
   }
 

@@ -19,8 +19,15 @@ final class Source {
   boolean answered;
   int storeFailures;
 
-  Source(NodeId peer) {
+  /** Whether the pull has a shard that has yet to catch up. */
+  boolean isFilling;
+
+  /** From then on its next pull waits for no other. */
+  long freeTurnAt;
+
+  Source(NodeId peer, long freeTurnAt) {
     this.peer = peer;
+    this.freeTurnAt = freeTurnAt;
   }
 
   /**

@@ -69,6 +69,7 @@ public final class Feeds {
   private final Peers peers;
   private final StoreQueue queue;
   private final IntPredicate caughtUp;
+  private final Backlog backlog;
   private final Outbox<Update> updates;
   private final Alarm signOfLife;
   private final Map<NodeId, Index<Long, Feed>> byFollower = new LinkedHashMap<>();
@@ -87,6 +88,7 @@ public final class Feeds {
     this.peers = peers;
     this.queue = queue;
     this.caughtUp = caughtUp;
+    backlog = new Backlog(host, peers);
     updates = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Updates(items)));
     signOfLife = new Alarm(host, BETWEEN_SIGNS_OF_LIFE, this::showLife);
   }
@@ -168,8 +170,9 @@ public final class Feeds {
     if (feed.phase == Phase.ENDED) {
       return;
     }
+    Runnable later = () -> host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
     if (from.length() > 0 && host.backlog(feed.follower, Lane.LIVE) > CONGESTED_BYTES) {
-      host.schedule(WHILE_CONGESTED, () -> load(feed, from, limit));
+      later.run();
       return;
     }
     queue
@@ -178,9 +181,15 @@ public final class Feeds {
             Query.weight(limit),
             store -> {
               store.watch(feed.key, true);
-              return store.rows().within(feed.shard, feed.key, feed.scope, from, limit, true);
+              return queue
+                  .allowance()
+                  .read(
+                      List.of(feed.key, feed.scope, from),
+                      () ->
+                          store.rows().within(feed.shard, feed.key, feed.scope, from, limit, true),
+                      slice -> Row.bytes(slice.rows()));
             },
-            slice -> loaded(feed, slice),
+            found -> found.ifPresentOrElse(slice -> loaded(feed, slice), later),
             () -> end(feed, ""));
   }
 
@@ -196,15 +205,28 @@ public final class Feeds {
     }
   }
 
+  /**
+   * A change that is too large for a message ends the feed. The follower then loads the rows anew,
+   * slice by slice, and still sees the change all at once.
+   */
   private void send(Feed feed, Phase phase, List<Row> added, List<Row> removed) {
-    if (host.backlog(feed.follower, Lane.LIVE) > Replica.MAX_BACKLOG) {
+    long bytes = bytes(added) + bytes(removed);
+    if (bytes > Backlog.MAX_FOR_ONE || !backlog.hasRoom(feed.follower, (int) bytes)) {
       end(feed, "");
     } else {
       updates.add(
           feed.follower,
           new Update(feed.id, phase, added, removed, ""),
-          Delta.weight(1, Row.bytes(added) + Row.bytes(removed)));
+          Delta.weight(1, (int) bytes));
     }
+  }
+
+  private static long bytes(List<Row> rows) {
+    long bytes = 0;
+    for (Row row : rows) {
+      bytes += row.bytes();
+    }
+    return bytes;
   }
 
   private void end(Feed feed, String otherType) {

@@ -35,9 +35,6 @@ import java.util.function.UnaryOperator;
  * the shards that it has caught up on.
  */
 public final class Replica {
-  /** Past this many unacknowledged bytes to a node, its reads are declined and its feeds ended. */
-  static final long MAX_BACKLOG = 8 << 20;
-
   /** A page of keys takes a look at every key in memory, so a turn has room for only two. */
   private static final int WEIGHT_OF_A_LISTING = 1024;
 
@@ -45,6 +42,7 @@ public final class Replica {
   private final Peers peers;
   private final StoreQueue queue;
   private final IntPredicate caughtUp;
+  private final Backlog backlog;
   private final Outbox<Answer> answers;
 
   /** {@code caughtUp} tells the shards for which reads may be answered. */
@@ -53,6 +51,7 @@ public final class Replica {
     this.peers = peers;
     this.queue = queue;
     this.caughtUp = caughtUp;
+    backlog = new Backlog(host, peers);
     answers = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Answers(items)));
   }
 
@@ -115,17 +114,17 @@ public final class Replica {
         .clients()
         .run(
             Query.weight(query.limit()),
-            store -> answer(store, shard, query, isRead),
-            answer -> {
-              if (host.backlog(from, Lane.LIVE) > MAX_BACKLOG) {
-                decline.run();
-              } else {
-                answers.add(
-                    from,
-                    answer,
-                    Delta.weight(1, Row.bytes(answer.slice().rows()) + Row.bytes(answer.traces())));
-              }
-            },
+            store ->
+                queue
+                    .allowance()
+                    .read(
+                        query.withId(0), () -> answer(store, shard, query, isRead), Answer::bytes),
+            found ->
+                found
+                    .filter(answer -> backlog.hasRoom(from, answer.bytes()))
+                    .ifPresentOrElse(
+                        answer -> answers.add(from, answer, Delta.weight(1, answer.bytes())),
+                        decline),
             decline);
   }
 

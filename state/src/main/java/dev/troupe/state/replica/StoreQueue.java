@@ -57,10 +57,12 @@ public final class StoreQueue {
   private final Listener listener;
   private final Line clients = new Line(this, CLIENTS_PER_TURN);
   private final Line repair = new Line(this, REPAIR_PER_TURN);
+  private final Allowance allowance = new Allowance();
   private final BatchTimer nextSync;
   private final Alarm hangCheck;
   private boolean isTurnDue;
   private List<Job<?>> running = List.of();
+  private boolean opening;
   private int secondsRunning;
   private @Nullable Store idle;
   private int failures;
@@ -78,8 +80,10 @@ public final class StoreQueue {
     hangCheck = new Alarm(host, Duration.ofSeconds(1), this::checkForHang);
   }
 
-  /** Opens the store. Jobs wait for that. */
+  /** Opens the store. Jobs wait for that, unless it takes so long that it counts as hung. */
   public void open() {
+    opening = true;
+    watchForHang();
     boolean setAside = damaged && hasOtherCopies;
     damaged = false;
     long random = host.random().nextLong();
@@ -115,6 +119,11 @@ public final class StoreQueue {
     return repair;
   }
 
+  /** What the running turn may still read. Use it only in the work of a job. */
+  Allowance allowance() {
+    return allowance;
+  }
+
   void add(Line line, Job<?> job, Urgency urgency) {
     if (failing || !line.offer(job)) {
       host.execute(job.failed());
@@ -137,6 +146,7 @@ public final class StoreQueue {
     if (failing) {
       LOG.info("The store of shared state is open again");
     }
+    opening = false;
     failing = false;
     listener.onOpened();
     startTurn(store);
@@ -155,8 +165,7 @@ public final class StoreQueue {
     clients.takeTurn(jobs);
     isTurnDue = !clients.isEmpty() || !repair.isEmpty();
     running = jobs;
-    secondsRunning = 0;
-    hangCheck.set();
+    watchForHang();
     host.offload(() -> runTurn(store, jobs), turn -> endTurn(store, turn), this::fail);
   }
 
@@ -173,19 +182,25 @@ public final class StoreQueue {
     turn.results.forEach(Runnable::run);
   }
 
+  private void watchForHang() {
+    secondsRunning = 0;
+    hangCheck.set();
+  }
+
   /** Nodes that catch up wait for the answer of every member, so silence must become a failure. */
   private void checkForHang() {
-    if (running.isEmpty()) {
+    if (failing || (running.isEmpty() && !opening)) {
       return;
     }
     if (++secondsRunning < SECONDS_TO_HANG) {
       hangCheck.set();
     } else {
-      lose("it has not answered for " + SECONDS_TO_HANG + " s");
+      lose("it has not %s for %d s".formatted(opening ? "opened" : "answered", SECONDS_TO_HANG));
     }
   }
 
-  private static Turn runTurn(Store store, List<Job<?>> jobs) {
+  private Turn runTurn(Store store, List<Job<?>> jobs) {
+    allowance.renew();
     var results = new ArrayList<Runnable>(jobs.size());
     run(store, jobs, true, results);
     List<KeyChange> changes = store.commit();

@@ -119,8 +119,10 @@ public final class Admission {
       case Replace(var key, var place, var _, var _) -> order.enter(key, place, false);
       case Remove(var key, var scope, var isLeaf, var _) ->
           order.enter(key, isLeaf ? scope : null, false);
-      // These observe nothing, so it is enough that they start in order.
-      case Track _, Untrack _, Resend _ -> null;
+      // These observe nothing, so among themselves it is enough that they start in order.
+      case Track track -> order.enter(track.key(), track.root(), true);
+      case Untrack untrack -> order.enter(untrack.key(), untrack.root(), true);
+      case Resend _ -> null;
     };
   }
 

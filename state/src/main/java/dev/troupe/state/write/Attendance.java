@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attendance {
   private static final Duration BEFORE_SENDING_AGAIN = Duration.ofMillis(250);
+
+  /** More are removed in several deltas, so that no replica stalls on them. */
+  private static final int DOTS_PER_REMOVAL = 4096;
+
   private static final int SERIAL_BITS = 48;
   private static final long VACANT = -1;
 
@@ -50,6 +54,7 @@ public final class Attendance {
   private final Peers peers;
   private final Writer writer;
   private final Mint mint;
+  private final SecretHash topics;
   private final Consumer<Pid<?>> watch;
 
   /** The first entry of each process that is watched. */
@@ -64,7 +69,9 @@ public final class Attendance {
     this.peers = peers;
     this.writer = writer;
     this.watch = watch;
-    mint = new Mint(host.random().nextLong(), true);
+    long random = host.random().nextLong();
+    mint = new Mint(random, true);
+    topics = new SecretHash(random);
   }
 
   /** Removes the entries of a process. */
@@ -78,8 +85,8 @@ public final class Attendance {
 
   Delta track(int shard, Mutation.Track track) {
     Pid<?> process = track.process();
-    long topic = topic(track.key(), track.root());
-    Bytes replaced = dots(process, topic).encode();
+    long topic = topics.of(track.key(), track.root());
+    Bytes replaced = dots(process, shard, topic).encode();
     long serial = mint.next(shard);
     Entry first = entries.get(process);
     Entry entry =
@@ -105,7 +112,7 @@ public final class Attendance {
 
   /** It names the shard's unfinished removals too, since one may be an earlier try at this. */
   Delta untrack(int shard, Mutation.Untrack untrack) {
-    Dots dots = dots(untrack.process(), topic(untrack.key(), untrack.root()));
+    Dots dots = dots(untrack.process(), shard, topics.of(untrack.key(), untrack.root()));
     drop(untrack.process(), shard, dots);
     Stream.of(toRemove.get(shard), removing.get(shard))
         .filter(Objects::nonNull)
@@ -119,10 +126,10 @@ public final class Attendance {
     }
   }
 
-  private Dots dots(Pid<?> process, long topic) {
+  private Dots dots(Pid<?> process, int shard, long topic) {
     var dots = new Dots();
     for (Entry entry = entries.get(process); entry != null; entry = entry.next) {
-      if (entry.topic == topic && entry.shardAndSerial != VACANT) {
+      if (entry.topic == topic && entry.shardAndSerial >>> SERIAL_BITS == shard) {
         dots.addAll(dot(entry.shardAndSerial));
       }
     }
@@ -160,10 +167,15 @@ public final class Attendance {
   }
 
   private void sendRemovals(int shard) {
-    Dots dots = toRemove.remove(shard);
-    if (dots == null) {
+    Dots due = toRemove.remove(shard);
+    if (due == null) {
       removing.remove(shard);
       return;
+    }
+    Dots dots = due.first(DOTS_PER_REMOVAL);
+    due.removeAll(dots);
+    if (!due.isEmpty()) {
+      toRemove.put(shard, due);
     }
     removing.put(shard, dots);
     writer.writeUnhurried(
@@ -177,15 +189,5 @@ public final class Attendance {
             host.schedule(BEFORE_SENDING_AGAIN, () -> sendRemovals(shard));
           }
         });
-  }
-
-  /** FNV-1a in 64 bits. It only has to tell one process's few topics apart. */
-  private static long topic(String key, Bytes root) {
-    long hash = 0xcbf29ce484222325L;
-    for (int i = 0; i < root.length() + key.length(); i++) {
-      int next = i < root.length() ? root.get(i) : key.charAt(i - root.length());
-      hash = (hash ^ next) * 0x100000001b3L;
-    }
-    return hash;
   }
 }

@@ -48,6 +48,9 @@ public final class Mutator {
   /** A larger removal is made in several deltas, so that no replica stalls on it. */
   private static final int ROWS_PER_REMOVAL = 4096;
 
+  /** The same for long rows. The place of a counter is in the delta twice, with its baseline. */
+  private static final int BYTES_PER_REMOVAL = 512 << 10;
+
   private final Peers peers;
   private final Reader reader;
   private final Writer writer;
@@ -180,7 +183,7 @@ public final class Mutator {
   private void remove(int shard, Remove remove, Attempt attempt) {
     observe(
         remove,
-        new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL),
+        new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL, BYTES_PER_REMOVAL),
         Bytes.EMPTY,
         ownWrites.in(shard),
         attempt,

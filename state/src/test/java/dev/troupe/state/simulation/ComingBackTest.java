@@ -25,7 +25,6 @@ class ComingBackTest {
 
   /** S4. It pulls the homes' ever new offers, and never gets to the hints or to a second census. */
   @Test
-  @KnownBug("S4")
   void aNodeWithASlowDiskCatchesUpWhileTheOthersGoOnWriting() {
     assertThat(shardsBehindAfterAMinute(true)).isZero();
   }
@@ -51,7 +50,6 @@ class ComingBackTest {
 
   /** S12. Nothing watches a store's first opening, and the others wait for its answer. */
   @Test
-  @KnownBug("S12")
   void aDiskThatHangsWhileItIsOpenedKeepsNoOtherNodeFromCatchingUp() {
     var cluster = new TimedCluster(simulation, StateCluster.SHARDS);
     cluster.start(7);

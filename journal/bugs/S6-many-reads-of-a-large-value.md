@@ -1,0 +1,13 @@
+# S6. Many reads of one large value kill the node that answers them
+
+**How it showed.** 5,000 reads at once of a register of 1 MB ended in `OutOfMemoryError`, with 1 GB of heap.
+
+**Cause.** A job's weight counts rows, so one turn of the store made 2,048 answers of any size and held them all. The first slices of feeds and the old values that a `set` fetches took the same path.
+
+**Fix.** Each place where rows pile up has a bound in bytes. A turn keeps 16 MB of large results (`Allowance`); further queries are declined and asked again, and feeds load a moment later. Small results go on meanwhile, unless the turn has read 32 MB. Large answers are sent only while less than 128 MB is on its way to all nodes together (`Backlog`), where there was only a bound for each node. And the reading node fails a large read while 256 MB wait for its workers.
+
+**Test.** `LargeValuesTest#aNodeOutlivesFiveThousandReadsOfOneLargeRegister`. The bounds of 128 and 256 MB have no test of their own.
+
+**What failed on the way.** To put the rest of a turn off, and not decline it, was dropped on paper: a home would work for a minute on reads whose callers had given up.
+
+**Cost.** Availability: in such a crowd some reads of large values fail with `StateUnavailableException` after 5 s. Speed was not measured.
