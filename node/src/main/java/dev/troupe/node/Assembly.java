@@ -46,6 +46,7 @@ final class Assembly {
   final Subject subject;
   private final @Nullable Transport transport;
   private final StallWatch stalls;
+  private final RollbackWatch rollbacks;
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
@@ -95,8 +96,17 @@ final class Assembly {
     var removal =
         new Removal(
             state.handover(), () -> replacement.onReplaced(engine.id(), remote.codec()), lifetime);
+    rollbacks = new RollbackWatch(state);
     admission =
-        new Admission(settings, hosts, folder, this::settledView, whenServing(), removal, lifetime);
+        new Admission(
+            settings,
+            hosts,
+            folder,
+            this::settledView,
+            whenServing(),
+            removal,
+            rollbacks,
+            lifetime);
     departure = new Departure(names, admission.membership, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
@@ -144,6 +154,7 @@ final class Assembly {
         topics,
         stalls::count,
         () -> phase(lifetime),
+        rollbacks::rollback,
         Optional.ofNullable(transport).map(network -> network::statistics),
         tls.isPresent() ? Optional.of(expiry(tls.get().certificate())) : Optional.empty());
   }

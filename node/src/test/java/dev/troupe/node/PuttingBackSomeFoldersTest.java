@@ -1,76 +1,119 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.admin.Json;
+import dev.troupe.node.inspect.Status;
 import java.io.IOException;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** D5: the guide must not call it harmless to put back some folders if that loses writes. */
+/**
+ * D5: putting back folders as the guide allows loses no write, and {@code status} warns of putting
+ * back more.
+ */
 class PuttingBackSomeFoldersTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
-  private static final int NODES = 5;
+  private static final List<String> ALL = List.of("n0", "n1", "n2", "n3", "n4");
+  private static final List<String> KEYS =
+      IntStream.range(0, 200).mapToObj(i -> "order/" + i).toList();
 
-  private final List<Node> nodes = new ArrayList<>();
+  private final Map<String, Node> nodes = new TreeMap<>();
 
   @TempDir Path folder;
 
+  @BeforeEach
+  void backUpAndThenWrite() throws IOException {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    ClusterFolder.init(folder, IntStream.range(0, 5).mapToObj(i -> plan(i, port)).toList());
+    restart(ALL, List.of());
+    stopAll();
+    for (String name : ALL) {
+      copy(folder.resolve(name).resolve("data"), folder.resolve(name).resolve("backup"));
+    }
+    assertThat(restart(ALL, List.of()).warnings()).isEmpty();
+    KEYS.forEach(key -> witness().state().flag(key).enable().retrying(PATIENCE).join());
+  }
+
   @AfterEach
   void stopAll() {
-    nodes.forEach(Node::close);
-    nodes.clear();
+    nodes.values().forEach(Node::close);
   }
 
   @Test
-  @KnownBug("D5")
-  void threeOfFive() throws IOException {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
-    ClusterFolder.init(folder, IntStream.range(0, NODES).mapToObj(i -> plan(i, port)).toList());
-    startAll(0);
-    stopAll();
-    for (int i = 0; i < NODES; i++) {
-      copy(folder.resolve("n" + i).resolve("data"), folder.resolve("n" + i).resolve("backup"));
-    }
-    startAll(0);
-    List<String> keys = IntStream.range(0, 200).mapToObj(i -> "order/" + i).toList();
-    keys.forEach(key -> nodes.getFirst().state().flag(key).enable().retrying(PATIENCE).join());
-    stopAll();
+  void twoAtATimeLoseNothing() throws IOException {
+    assertThat(Files.readString(Path.of("../docs/operations.md")).replaceAll("\\s+", " "))
+        .contains("put back at most two at a time")
+        .doesNotContain("Putting back some does no harm");
 
-    startAll(3);
-    long lost =
-        keys.stream().filter(key -> !nodes.getLast().state().flag(key).read().join()).count();
+    restart(ALL, List.of("n0", "n1"));
+    Status status = restart(List.of("n2", "n3"), List.of("n2", "n3"));
 
-    boolean callsItHarmless =
-        Files.readString(Path.of("../docs/operations.md"))
-            .replaceAll("\\s+", " ")
-            .contains("Putting back some does no harm and undoes nothing");
-    assertThat(lost > 0 && callsItHarmless)
-        .as("%d of %d acknowledged writes are gone, and the guide promises none", lost, keys.size())
-        .isFalse();
+    assertThat(lostWrites()).isEmpty();
+    assertThat(status.warnings()).isEmpty();
   }
 
-  private void startAll(int restored) {
-    for (int i = 0; i < NODES; i++) {
-      nodes.add(
-          Node.fromFile(ClusterFolder.open(folder).configuration("n" + i))
-              .dataFolder(folder.resolve("n" + i).resolve(i < restored ? "backup" : "data"))
+  @Test
+  void threeAtOnceLoseOnlyWhatTheyAloneHadAndStatusSaysSo() {
+    List<String> restored = List.of("n0", "n1", "n2");
+
+    Status status = restart(ALL, restored);
+
+    assertThat(lostWrites()).allMatch(key -> restored.containsAll(witness().state().homes(key)));
+    assertThat(status.warnings()).singleElement().asString().contains("n0, n1, n2", "MAY BE LOST");
+  }
+
+  /** Returns the first status without a problem. */
+  private Status restart(List<String> names, List<String> fromBackup) {
+    names.stream().filter(nodes::containsKey).map(nodes::get).forEach(Node::close);
+    for (String name : names) {
+      nodes.put(
+          name,
+          Node.fromFile(ClusterFolder.open(folder).configuration(name))
+              .dataFolder(
+                  folder.resolve(name).resolve(fromBackup.contains(name) ? "backup" : "data"))
               .set("shards", "64")
               .onFailure(_ -> {})
               .start());
     }
-    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.values().forEach(node -> node.awaitReady(PATIENCE));
+    return await().atMost(PATIENCE).until(this::status, status -> status.problems().isEmpty());
+  }
+
+  private List<String> lostWrites() {
+    return KEYS.stream().filter(key -> !witness().state().flag(key).read().join()).toList();
+  }
+
+  private Node witness() {
+    return Objects.requireNonNull(nodes.get("n4"));
+  }
+
+  private Status status() throws IOException {
+    String url = Files.readString(folder.resolve("n4/data").resolve(Endpoint.URL_FILE)).strip();
+    var request = URI.create(url + "api/status").toURL().openConnection(Proxy.NO_PROXY);
+    String token = Files.readString(folder.resolve("admin.token")).strip();
+    request.setRequestProperty("Authorization", "Bearer " + token);
+    try (var body = request.getInputStream()) {
+      return Json.MAPPER.readValue(body, Status.class);
+    }
   }
 
   private static Plan plan(int i, int port) {

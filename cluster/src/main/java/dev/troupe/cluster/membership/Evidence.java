@@ -10,6 +10,17 @@ import java.util.Optional;
  * @param confirmed whether an operator has said that no other node of its name is running
  */
 public record Evidence(Location location, Optional<Long> stopped, boolean confirmed) {
+  /**
+   * Whether the data folder is as {@code last} left it, given that it has been used by that start.
+   * A copy is so only if it was made after an orderly stop.
+   */
+  boolean isAsLeftBy(NodeId last, Agreement agreement) {
+    Location there = agreement.locations().get(last);
+    return stopped.equals(Optional.of(last.incarnation()))
+        || there == null
+        || location.hasFolderOf(there);
+  }
+
   /** Whether {@code earlier}, a member or a voter of the agreement, cannot be running any more. */
   boolean rulesOut(NodeId earlier, Agreement agreement) {
     Location there = agreement.locations().get(earlier);

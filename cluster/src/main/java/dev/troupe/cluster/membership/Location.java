@@ -11,6 +11,11 @@ package dev.troupe.cluster.membership;
  * @param hardware the machine together with that folder; it outlives a reboot
  */
 public record Location(long boot, long port, long folder, long hardware) {
+  /** Whether the data folder here is the very one that was there, and no copy of it. */
+  boolean hasFolderOf(Location there) {
+    return boot == there.boot ? folder == there.folder : hardware == there.hardware;
+  }
+
   /** Whether a node that runs here proves, by running, that the node which ran there has ended. */
   public boolean excludes(Location there) {
     return boot == there.boot

@@ -70,6 +70,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Platform platform;
   private long confirmedAt;
   private Optional<NodeId> predecessor = Optional.empty();
+  private volatile boolean hasOldFolder;
   private boolean loaded;
   private long ticks;
 
@@ -171,6 +172,14 @@ public final class Membership implements Protocol<MembershipMessage> {
    */
   public void confirm() {
     host.execute(() -> host.schedule(Heartbeats.ABSENT_AFTER, () -> confirmedAt = host.nanoTime()));
+  }
+
+  /**
+   * Whether this node's data folder is empty, or older than its last start may have left it, as far
+   * as the cluster remembers that start. It is settled when the first view is handed on.
+   */
+  public boolean hasOldFolder() {
+    return hasOldFolder;
   }
 
   /** How things stood at most a quarter of a second ago. */
@@ -309,7 +318,19 @@ public final class Membership implements Protocol<MembershipMessage> {
     notices.update(stage());
   }
 
+  /** Until this start is a member, the member of its name is the last start. */
+  private void judgeFolder(Agreement known) {
+    if (standing.published() == 0 && !known.view().holds(host.self().id())) {
+      Member last = known.view().members().get(host.self().name());
+      hasOldFolder =
+          last != null
+              && !(predecessor.equals(Optional.of(last.id()))
+                  && evidence().isAsLeftBy(last.id(), known));
+    }
+  }
+
   private void followAgreements() {
+    judgeFolder(agreements.known());
     standing.review(agreements);
     if (isActive() && standing.takesPart()) {
       voting.follow(agreements.released());

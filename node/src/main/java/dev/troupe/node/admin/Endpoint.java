@@ -15,7 +15,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -35,7 +34,6 @@ public final class Endpoint implements AutoCloseable {
   public static final String URL_FILE = "admin-url";
 
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
-  private static final int MAX_BODY_BYTES = 4 << 10;
   private static final int PATIENCE_SECONDS = 30;
 
   private final Routes routes;
@@ -76,14 +74,12 @@ public final class Endpoint implements AutoCloseable {
     address = (InetSocketAddress) bound.channel().localAddress();
   }
 
-  /** Answers the request that comes on a new connection. No request has a body that is read. */
+  /**
+   * Answers the first request on a new connection, and drops its body and all that follows. Netty's
+   * aggregator must stay out: it answers some requests by itself, however many replies are unread.
+   */
   private void serve(Channel channel) {
-    channel
-        .pipeline()
-        .addLast(
-            new HttpServerCodec(),
-            new HttpObjectAggregator(MAX_BODY_BYTES, true),
-            new Exchange(routes, strangers));
+    channel.pipeline().addLast(new HttpServerCodec(), new Exchange(routes, strangers));
   }
 
   /** Says where it is, in the log and in the data folder. */

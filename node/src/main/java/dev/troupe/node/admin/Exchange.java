@@ -8,10 +8,11 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection to the admin endpoint, which carries one request and its reply. */
-final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
+final class Exchange extends SimpleChannelInboundHandler<HttpRequest> {
   private static final Logger LOG = LoggerFactory.getLogger(Endpoint.class);
 
   /** How long a client may take to send its request, and again to read the reply. */
@@ -51,7 +52,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
     Channel channel = context.channel();
     if (hasRequest) {
       return;
@@ -81,7 +82,9 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-    if (failure instanceof IOException || !context.channel().isActive()) {
+    if (failure instanceof IOException
+        || failure instanceof DecoderException
+        || !context.channel().isActive()) {
       LOG.debug("An admin connection has broken", failure);
     } else {
       LOG.error("An admin connection has failed", failure);

@@ -44,7 +44,8 @@ public record Status(
   /**
    * Counts of shards.
    *
-   * @param shortOfCopies with fewer than 3 homes that answer and have a working disk
+   * @param shortOfCopies with fewer than 3 homes that answer, have a working disk and have caught
+   *     up
    * @param withoutCopy with no such home, so they cannot be read from here
    * @param withoutMajority whose names cannot be held from here
    */

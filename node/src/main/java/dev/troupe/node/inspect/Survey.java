@@ -14,9 +14,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Judges a cluster by its view, and by what those of its nodes say that answer. */
 public final class Survey {
@@ -59,8 +62,8 @@ public final class Survey {
     var shards =
         new Status.Shards(
             view.groups().size(),
-            count(group -> copies(group) < Group.HOMES),
-            count(group -> copies(group) == 0),
+            countShards(shard -> copies(shard) < Group.HOMES),
+            countShards(shard -> copies(shard) == 0),
             count(this::lacksMajority));
     String leader = membership.leader().map(NodeId::name).orElse(null);
     return new Status(
@@ -87,15 +90,15 @@ public final class Survey {
       return new Risk(names, warnings);
     }
     Predicate<Group> theirs = group -> !Collections.disjoint(group.homes(), names);
-    int last = count(theirs.and(group -> copies(group) == 0));
+    int last = countShards(shard -> theirs.test(view.group(shard)) && copies(shard) == 0);
     warnings.add(
         "They store %d of the %d shards. %s"
             .formatted(
                 count(theirs),
                 view.groups().size(),
                 last == 0
-                    ? "Each of those has another home in reach."
-                    : last + " of those have no other home in reach: THEIR DATA MAY BE LOST."));
+                    ? "Each of those has another home in reach, which has caught up."
+                    : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
     if (2 * answers.size() <= view.members().size()) {
       warnings.add(
           "Only %d of %d members answer. It may be this side that is cut off."
@@ -181,6 +184,7 @@ public final class Survey {
 
   private List<String> warnings() {
     var warnings = new ArrayList<String>();
+    rollbackWarning().ifPresent(warnings::add);
     if (!membership.removed().isEmpty()) {
       warnings.add(
           ("These nodes were removed while silent, and have not handed over: %s. Any three of them"
@@ -205,15 +209,42 @@ public final class Survey {
         .formatted(node, down.count(), down.kind(), down.example(), down.reason(), down.kind());
   }
 
-  private long copies(Group group) {
-    return group.homes().stream()
+  private long copies(int shard) {
+    return view.group(shard).homes().stream()
         .map(answers::get)
-        .filter(vitals -> vitals != null && vitals.diskHealthy())
+        .filter(vitals -> vitals != null && vitals.hasCurrentCopy(shard))
         .count();
+  }
+
+  private Optional<String> rollbackWarning() {
+    List<Group> groups = view.groups().stream().filter(this::wasRolledBack).toList();
+    if (groups.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> names =
+        groups.stream().flatMap(group -> group.homes().stream()).distinct().sorted().toList();
+    return Optional.of(
+        ("%s started on old or empty data folders at the same time, and %d shards have no other"
+                + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are"
+                + " any. This warning ends when these nodes restart")
+            .formatted(names, groups.size()));
+  }
+
+  /** Whether all its homes were without their newest data at once. */
+  private boolean wasRolledBack(Group group) {
+    List<Rollback> rollbacks =
+        group.homes().stream()
+            .flatMap(home -> Optional.ofNullable(answers.get(home)).map(Vitals::rollback).stream())
+            .toList();
+    return rollbacks.size() == group.homes().size() && Rollback.overlap(rollbacks);
   }
 
   private boolean lacksMajority(Group group) {
     return group.seats().stream().filter(answers::containsKey).count() < group.majority();
+  }
+
+  private int countShards(IntPredicate condition) {
+    return (int) IntStream.range(0, view.groups().size()).filter(condition).count();
   }
 
   private int count(Predicate<Group> condition) {

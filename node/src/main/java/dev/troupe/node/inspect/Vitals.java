@@ -7,6 +7,8 @@ import dev.troupe.state.StateMetrics;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param view the number of the newest that it has heard of
  * @param waitingFor why it is no member, or has no leader
  * @param catchingUp shards that it is a home of, and cannot answer for yet
+ * @param behind the numbers of those shards
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
+ * @param rollback null unless it has started on an old or empty data folder
  * @param givenUp its kept processes that are down after too many restarts, by kind
  */
 public record Vitals(
@@ -27,14 +31,17 @@ public record Vitals(
     List<String> reaches,
     @Nullable String waitingFor,
     int catchingUp,
+    Set<Integer> behind,
     List<String> awaited,
     int handingOver,
     boolean diskHealthy,
+    @Nullable Rollback rollback,
     List<NamesService.GivenUp> givenUp,
     @Nullable Instant certificateExpiry) {
-  /** A node of an older version says nothing of what it has given up. */
+  /** A node of an older version says nothing of what it has given up, or is behind on. */
   public Vitals {
     givenUp = Objects.requireNonNullElse(givenUp, List.of());
+    behind = Objects.requireNonNullElse(behind, Set.of());
   }
 
   /** Of this node. It waits for nothing. */
@@ -50,10 +57,17 @@ public record Vitals(
         subject.cluster().reachable().stream().map(Member::name).toList(),
         membership.waitingFor().orElse(null),
         state.shardsCatchingUp(),
+        new TreeSet<>(subject.state().shardsBehind()),
         subject.state().awaited(),
         state.shardsToHandOver(),
         state.diskHealthy(),
+        subject.rollback().get().orElse(null),
         subject.names().givenUp(),
         subject.certificateExpiry().orElse(null));
+  }
+
+  /** Of a home of this shard. One that is starting or catching up may have an empty disk. */
+  boolean hasCurrentCopy(int shard) {
+    return diskHealthy && phase != Subject.Phase.STARTING && !behind.contains(shard);
   }
 }

@@ -57,6 +57,7 @@ import dev.troupe.state.write.Attendance;
 import dev.troupe.state.write.Mutator;
 import dev.troupe.state.write.Writer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -104,6 +105,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private int reviewsAsMember;
   private volatile long settledView;
   private volatile boolean handedOver;
+  private volatile List<Integer> shardsBehind = List.of();
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true, List.of());
 
   /** See {@link dev.troupe.state.StateMetrics} and {@link CatchUp#awaited}. */
@@ -332,6 +334,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     mirrors.onView();
   }
 
+  /** The shards that are homed here but answer no reads yet, as of a moment ago. Thread-safe. */
+  public List<Integer> shardsBehind() {
+    return shardsBehind;
+  }
+
   private void review() {
     View view = peers.view();
     if (view.number() > settledView && isSettled()) {
@@ -341,20 +348,23 @@ public final class StateProtocol implements Protocol<StateMessage> {
     if (!ready.isDone() && peers.hasJoined()) {
       checkReadiness(view);
     }
-    int behind = 0;
+    var behind = new ArrayList<Integer>();
     int shortOfCopies = 0;
     for (int shard = 0; shard < view.groups().size(); shard++) {
       if (peers.isHome(shard)) {
         boolean isBehind = !catchUp.isCaughtUp(shard);
-        behind += isBehind ? 1 : 0;
+        if (isBehind) {
+          behind.add(shard);
+        }
         shortOfCopies += isBehind || peers.homesInReach(shard).size() < Group.HOMES ? 1 : 0;
       }
     }
+    shardsBehind = List.copyOf(behind);
     condition =
         new Condition(
             mutator.writtenBytes(),
             offerer.rows(),
-            behind,
+            behind.size(),
             shortOfCopies,
             offerer.shardsToHandOver(),
             mirrors.size(),

@@ -121,6 +121,11 @@ public final class StateService implements AutoCloseable {
     return gateway.protocol().whenReady();
   }
 
+  /** See {@link StateProtocol#shardsBehind}. */
+  public List<Integer> shardsBehind() {
+    return gateway.protocol().shardsBehind();
+  }
+
   /** The nodes without which some of this node's shards cannot be read, as of a moment ago. */
   public List<String> awaited() {
     return gateway.protocol().condition().awaited();

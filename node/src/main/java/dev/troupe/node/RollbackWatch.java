@@ -1,0 +1,31 @@
+package dev.troupe.node;
+
+import dev.troupe.cluster.view.View;
+import dev.troupe.node.inspect.Rollback;
+import dev.troupe.state.service.StateService;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Notes for how many views a node that has started on an old data folder was behind. */
+final class RollbackWatch {
+  private final StateService state;
+  private volatile @Nullable Rollback rollback;
+  private boolean hasCaughtUp;
+
+  RollbackWatch(StateService state) {
+    this.state = state;
+  }
+
+  /** For the thread of membership, before the state's protocol can act on the view. */
+  void onView(View view) {
+    Rollback known = rollback;
+    hasCaughtUp |= known != null && state.whenReady().isDone() && state.shardsBehind().isEmpty();
+    if (!hasCaughtUp) {
+      rollback = new Rollback(known == null ? view.number() : known.firstView(), view.number());
+    }
+  }
+
+  Optional<Rollback> rollback() {
+    return Optional.ofNullable(rollback);
+  }
+}
