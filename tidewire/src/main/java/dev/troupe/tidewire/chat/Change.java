@@ -9,20 +9,27 @@ import dev.troupe.tidewire.chat.Notice.Answer;
 import dev.troupe.tidewire.chat.Notice.Done;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.UserMessage.Propose;
 import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A join or a leave, from its request until its answer. It runs inside its session.
  *
- * <p>Invariant: it is sent only while it is unanswered, and only to the user's present process,
- * whose writes keep their order. So it never undoes a later change that was answered as done.
+ * <p>Invariant: it never undoes a later change that was answered as done. The user saves it only if
+ * it is still unanswered (see {@link Proposals}), and the user's writes keep their order.
  */
 final class Change {
-  private static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
+  static final Duration ANSWER_WITHIN = Duration.ofSeconds(3);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Change.class);
 
   /** The session's timer for its change of this room. */
   record Expired(String room) implements SessionMessage {}
@@ -70,7 +77,7 @@ final class Change {
   void join(Chat chat, String name) {
     Context.Callback<Throwable> unavailable = _ -> answer(new Refused(tag, Refusal.UNAVAILABLE));
     self.onComplete(
-        chat.hooks().mayJoin(name, room),
+        mayJoin(chat.hooks(), name),
         allowed -> {
           if (allowed) {
             self.onComplete(chat.rooms().get(room).head(), this::save, unavailable);
@@ -90,8 +97,16 @@ final class Change {
     user = present;
     if (present != null && stage == Stage.SAVING) {
       self.<UserMessage, Answer>ask(
-          present, reply -> new Save(tag, room, head, reply), ANSWER_WITHIN, this::onSaved);
+          present,
+          reply -> new Propose(self.pid(), new Save(tag, room, head, reply)),
+          ANSWER_WITHIN,
+          this::onSaved);
     }
+  }
+
+  /** Whether it waits for the user to save a join at that position, or a leave if that is null. */
+  boolean awaitsSave(@Nullable Position joinAt) {
+    return stage == Stage.SAVING && Objects.equals(head, joinAt);
   }
 
   /** Answers, if it is on disk and has taken effect in this session. */
@@ -106,6 +121,22 @@ final class Change {
         stage == Stage.PREPARING
             ? new Refused(tag, Refusal.UNAVAILABLE)
             : new Notice.Unconfirmed(tag, Reason.TIMEOUT));
+  }
+
+  /**
+   * Clients choose the names that the hook is given. So however it fails, by throwing or with a
+   * null, that is a failed future, and makes no noise in the log.
+   */
+  private CompletableFuture<Boolean> mayJoin(Hooks hooks, String name) {
+    return CompletableFuture.completedFuture(room)
+        .thenCompose(_ -> hooks.mayJoin(name, room))
+        .thenApply(allowed -> Objects.requireNonNull(allowed, "The hook has answered null"))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.debug("mayJoin has failed for '{}' and '{}'", name, room, failure);
+              }
+            });
   }
 
   private void save(@Nullable Position joinAt) {

@@ -71,6 +71,13 @@ public final class Chat {
   private static final SpawnOptions SESSION =
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
+  /**
+   * Clients decide how many sessions die together, so that must not stop the node. Each session has
+   * its own limit.
+   */
+  private static final RestartLimit NO_SHARED_LIMIT =
+      new RestartLimit(Integer.MAX_VALUE, Duration.ofMillis(1));
+
   private final Node node;
   private final Hooks hooks;
   private final LoadShedder shedder = new LoadShedder();
@@ -233,6 +240,7 @@ public final class Chat {
     return DynamicSupervisorSpec.<Client, SessionMessage>launching(
             "sessions", (parent, client) -> parent.launch(new Session(this, client), SESSION))
         .withPolicy(ChildPolicy.DEFAULT.withLimit(limit))
+        .withLimit(NO_SHARED_LIMIT)
         .withMaxChildren(MAX_SESSIONS)
         .withListener(
             new ChildListener<>() {

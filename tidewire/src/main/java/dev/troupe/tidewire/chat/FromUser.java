@@ -1,8 +1,10 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.process.Pid;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a user sends to its sessions. */
 sealed interface FromUser extends SessionMessage {
@@ -14,4 +16,10 @@ sealed interface FromUser extends SessionMessage {
 
   /** An update of a room, which the user passes on as it is. */
   record Forwarded(Update<Post> update) implements FromUser, UserMessage {}
+
+  /** Asks whether the session still waits for this {@link UserMessage.Save} to be made. */
+  record IsOpen(String room, @Nullable Position head, Pid<Boolean> reply) implements FromUser {}
+
+  /** Asks for an answer once the session has taken up all that came before. */
+  record Mark(Pid<Boolean> reply) implements FromUser {}
 }

@@ -10,7 +10,10 @@ public interface Hooks {
     return new Hooks() {};
   }
 
-  /** Whether a user may join a room. It must not block. If it fails, the join is unavailable. */
+  /**
+   * Whether a user may join a room. It must not block. If it fails, also by throwing or with a
+   * null, the join is unavailable.
+   */
   default CompletableFuture<Boolean> mayJoin(String user, String room) {
     return CompletableFuture.completedFuture(true);
   }

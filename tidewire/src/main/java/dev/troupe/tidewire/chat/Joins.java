@@ -26,11 +26,12 @@ final class Joins {
   /** All members on a node share one copy of a name, and all that were imported one position. */
   static Map<String, Position> firstByRoom(Map<String, Set<Position>> stored) {
     var first = new HashMap<String, Position>();
-    stored.forEach(
-        (room, all) ->
-            first.put(
-                room.intern(), all.contains(LONG_AGO) ? LONG_AGO : Collections.min(all, IN_TIME)));
+    stored.forEach((room, all) -> first.put(room.intern(), first(all)));
     return Map.copyOf(first);
+  }
+
+  static Position first(Set<Position> all) {
+    return all.contains(LONG_AGO) ? LONG_AGO : Collections.min(all, IN_TIME);
   }
 
   /**

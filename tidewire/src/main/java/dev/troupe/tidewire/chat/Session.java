@@ -101,6 +101,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
       case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
+      case FromUser.IsOpen(var room, var head, var reply) ->
+          reply.send(changes.get(room) instanceof Change change && change.awaitsSave(head));
+      case FromUser.Mark(var reply) -> reply.send(true);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();

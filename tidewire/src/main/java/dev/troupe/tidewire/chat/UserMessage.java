@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface UserMessage
     permits FromUser.Forwarded,
         UserMessage.Open,
+        UserMessage.Propose,
         UserMessage.Save,
         UserMessage.BelongsHere,
         UserMessage.Stored,
@@ -22,9 +23,16 @@ sealed interface UserMessage
    */
   record Open(Pid<SessionMessage> session, @Nullable Set<String> expected) implements UserMessage {}
 
+  /** Asks for a save, which is made if the session's change proves to be still open. */
+  record Propose(Pid<SessionMessage> session, Save save) implements UserMessage {}
+
   /** Stores a join at the room's position {@code head}, or a leave if that is null. */
   record Save(long tag, String room, @Nullable Position head, Pid<Answer> reply)
-      implements UserMessage {}
+      implements UserMessage {
+    boolean undoes(Save other) {
+      return room.equals(other.room) && (head == null) != (other.head == null);
+    }
+  }
 
   /** Asks whether the user has sessions, and all of them on the asker's node. */
   record BelongsHere(Pid<Boolean> reply) implements UserMessage {}

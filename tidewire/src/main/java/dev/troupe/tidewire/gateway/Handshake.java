@@ -2,13 +2,14 @@ package dev.troupe.tidewire.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the one HTTP request that a connection may make. */
 final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
@@ -26,6 +28,28 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           .maxFramePayloadLength(Limits.MAX_MESSAGE_BYTES)
           .closeOnProtocolViolation(false)
           .build();
+
+  /**
+   * Passes on a request only if it has no body. Netty would answer any other by itself and keep the
+   * connection, so a stranger could have it queue responses without end.
+   */
+  static final class OneRequest extends HttpObjectAggregator {
+    OneRequest() {
+      super(0);
+    }
+
+    /** No body is welcome, so none is invited, and an expectation gets no response of its own. */
+    @Override
+    protected @Nullable Object newContinueResponse(
+        HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
+      return null;
+    }
+
+    @Override
+    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+      answer(context, HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "A request has no body here.");
+    }
+  }
 
   private final BooleanSupplier ready;
   private final Consumer<ChannelPipeline> onUpgrade;
@@ -81,6 +105,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.pipeline().remove(this);
   }
 
+  /** A new socket has room for one response, so the close does not wait for the peer. */
   private static void answer(
       ChannelHandlerContext context, HttpResponseStatus status, String text) {
     var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status);
@@ -90,6 +115,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
         .set(HttpHeaderNames.CONTENT_TYPE, "text/plain")
         .set(HttpHeaderNames.CONNECTION, "close")
         .setInt(HttpHeaderNames.CONTENT_LENGTH, length);
-    context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    context.writeAndFlush(response);
+    context.close();
   }
 }

@@ -122,20 +122,22 @@ class LateLeaveTest {
 
   /** The node, with joins and agreed reads that wait for the test. */
   private Node withSlowState() {
-    State state =
-        changing(State.class, node.state(), "map", map -> withSlowReads(withSlowJoins(map.call())));
+    State state = changing(State.class, node.state(), "map", map -> withSlowRooms(map.call()));
     return changing(Node.class, node, "state", _ -> state);
   }
 
-  private Object withSlowJoins(Object rooms) {
-    return changing(
-        SharedMap.class, rooms, "at", at -> changing(SharedSet.class, at.call(), "add", Join::new));
-  }
-
-  private Object withSlowReads(Object rooms) {
+  private Object withSlowRooms(Object rooms) {
     return changing(
         SharedMap.class,
         rooms,
+        "at",
+        at -> withSlowReads(changing(SharedSet.class, at.call(), "add", Join::new)));
+  }
+
+  private Object withSlowReads(Object room) {
+    return changing(
+        SharedSet.class,
+        room,
         "readAgreed",
         read ->
             ((CompletableFuture<?>) read.call())

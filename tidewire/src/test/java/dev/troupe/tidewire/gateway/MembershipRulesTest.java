@@ -67,7 +67,6 @@ class MembershipRulesTest {
 
   /** W10. */
   @Test
-  @KnownBug("W10")
   void joinsThatDoNotWaitForEachOtherStopAtTheLimitToo() {
     List<Write> imports =
         IntStream.range(1, Chat.MAX_ROOMS_OF_USER)

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -31,9 +30,14 @@ class UnreadResponsesTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("W7")
   void aStrangerCannotFillTheHeapWithRefusalsOfRequestsThatHaveABody() throws Exception {
     flood("GET / HTTP/1.1\r\nContent-Length:1\r\n\r\nx");
+  }
+
+  @Test
+  void norWithAnswersToRequestsThatExpectAnInvitation() throws Exception {
+    flood(
+        "GET / HTTP/1.1\r\nExpect:100-continue\r\nTransfer-Encoding:chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n");
   }
 
   /** The control. */

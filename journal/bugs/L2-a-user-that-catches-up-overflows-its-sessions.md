@@ -1,0 +1,16 @@
+# L2. A user that catches up overflows the sessions of clients that are not slow
+
+**How it showed.** In `steady`, sessions died of `MAILBOX_OVERFLOW` with no fault. One mailbox went from 2,049 to 4,097 messages in 14 ms.
+
+**Cause.** A topic lets 50,000 messages wait for a user, and the user passed them all on at once to sessions that take 4,096.
+
+**Fix.** The user paces each session (`Audience`). After every 256 messages, or fewer long ones, it sends a mark that the session answers. With six unanswered, it holds that session's messages back, in order, and sends 256 more for each answer.
+What has been held for 2 s is sent regardless, so a client that blocks still loses its session. The user's other sessions are not held up.
+
+**Test.** `BacklogOfAUserTest`. `steady` was not run again at full size.
+
+**What failed on the way.** Two ways were dropped on paper. `offer` waits for a round trip if the session is on another node, and encodes each post once for each session.
+Leaving posts out, for the reader to fetch, would keep a blocked client's session for ever, live and behind.
+
+**Cost.** One request for each session and 256 messages, and a slow client is found out about 2 s later; not measured. What is held back does not count towards the node's budget for mailboxes: it is at most 100,000 references for a session.
+A session that gets no worker for 2 s while over 4,096 posts come for it still overflows.

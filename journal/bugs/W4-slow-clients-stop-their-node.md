@@ -1,0 +1,13 @@
+# W4. Ten thousand slow clients stop their node
+
+**How it showed.** The sessions of 12,000 blocked clients of one room overflowed together, and the node failed: its root supervisor `sessions` had given up.
+
+**Cause.** That supervisor had the default limit of 10,000 restarts in 10 s for all its children together.
+
+**Fix.** It has no shared limit, because clients decide how many sessions die at once. Each session keeps its own, so one that goes on crashing is still given up.
+
+**Test.** `SlowCrowdTest`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A bug that crashes every session no longer stops the node. It shows as closed connections and in the log.

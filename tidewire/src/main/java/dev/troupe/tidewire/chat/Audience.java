@@ -1,0 +1,153 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.tidewire.chat.FromUser.Forwarded;
+import dev.troupe.topics.Event;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
+
+/**
+ * A user's sessions, and the pace at which they are sent its messages. It runs inside the user.
+ *
+ * <p>A user's mailbox takes far more than a session's, so a user that catches up would overflow
+ * sessions that are not slow. After each <i>step</i> of messages it sends a mark, which the session
+ * answers. While too many are unanswered, that session's messages are held back, in order. Only a
+ * session that leaves them waiting for long is sent them regardless, and may then overflow.
+ */
+final class Audience {
+  /** In units of one message, or of {@link #CHARACTERS_OF_A_UNIT} if it is a long post. */
+  private static final int STEP = 256;
+
+  private static final int CHARACTERS_OF_A_UNIT = 2048;
+
+  /** So many steps stay below the high mark of a session's mailbox. */
+  private static final int MOST_MARKS = 6;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** As many as the user's own mailbox takes. */
+  private static final int MOST_HELD = 100_000;
+
+  private record Held(FromUser message, long since) {}
+
+  /** The way to a session that has marks to answer. */
+  private static final class Line {
+    int marks;
+    final Queue<Held> held = new ArrayDeque<>(0);
+  }
+
+  private List<Pid<SessionMessage>> all = List.of();
+
+  /** Those for which nothing is held back. */
+  private List<Pid<SessionMessage>> prompt = all;
+
+  /** It is nearly always empty, and then takes no memory. */
+  private Map<Pid<SessionMessage>, Line> lines = Map.of();
+
+  private int sinceMark;
+
+  List<Pid<SessionMessage>> all() {
+    return all;
+  }
+
+  /** Returns false if it is here already. */
+  boolean add(Pid<SessionMessage> session) {
+    if (all.contains(session)) {
+      return false;
+    }
+    all = List.copyOf(Stream.concat(all.stream(), Stream.of(session)).toList());
+    findPrompt();
+    return true;
+  }
+
+  void remove(Pid<?> session) {
+    all = List.copyOf(all.stream().filter(other -> !other.equals(session)).toList());
+    dropLine(session);
+    findPrompt();
+  }
+
+  void sendAll(Context<UserMessage> self, FromUser message) {
+    List<Pid<SessionMessage>> receivers = prompt;
+    self.sendAll(receivers, message);
+    if (receivers != all) {
+      all.stream().filter(it -> !receivers.contains(it)).forEach(it -> send(self, it, message));
+    }
+    sinceMark += units(message);
+    if (sinceMark >= STEP) {
+      sinceMark = 0;
+      lines = lines.isEmpty() && !receivers.isEmpty() ? new HashMap<>() : lines;
+      receivers.forEach(it -> mark(self, it, lines.computeIfAbsent(it, _ -> new Line())));
+      findPrompt();
+    }
+  }
+
+  void send(Context<UserMessage> self, Pid<SessionMessage> session, FromUser message) {
+    if (lines.get(session) instanceof Line line && line.marks >= MOST_MARKS) {
+      line.held.add(new Held(message, self.processes().nanoTime()));
+      if (line.held.size() > MOST_HELD) {
+        session.send(line.held.remove().message());
+      }
+    } else {
+      session.send(message);
+    }
+  }
+
+  private void mark(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
+    line.marks++;
+    self.<SessionMessage, Boolean>ask(
+        session,
+        FromUser.Mark::new,
+        PATIENCE,
+        outcome -> {
+          if (lines.get(session) == line) {
+            onMarkEnded(self, session, line, outcome instanceof Outcome.Replied);
+          }
+        });
+  }
+
+  /** Sends one more step, and all that has waited too long. */
+  private void onMarkEnded(
+      Context<UserMessage> self, Pid<SessionMessage> session, Line line, boolean wasAnswered) {
+    line.marks--;
+    long overdue = self.processes().nanoTime() - PATIENCE.toNanos();
+    int sent = 0;
+    while (line.held.peek() instanceof Held next
+        && (sent < STEP || !wasAnswered || next.since() - overdue < 0)) {
+      session.send(line.held.remove().message());
+      sent += units(next.message());
+    }
+    if (sent >= STEP) {
+      mark(self, session, line);
+    } else if (line.marks == 0) {
+      dropLine(session);
+    }
+    findPrompt();
+  }
+
+  private void dropLine(Pid<?> session) {
+    if (!lines.isEmpty() && lines.remove(session) != null && lines.isEmpty()) {
+      lines = Map.of();
+    }
+  }
+
+  private void findPrompt() {
+    List<Pid<SessionMessage>> found =
+        all.stream()
+            .filter(it -> !(lines.get(it) instanceof Line line && line.marks >= MOST_MARKS))
+            .toList();
+    prompt = found.size() == all.size() ? all : found;
+  }
+
+  private static int units(FromUser message) {
+    return message instanceof Forwarded(Event.Published<Post> post)
+        ? 1 + post.message().text().length() / CHARACTERS_OF_A_UNIT
+        : 1;
+  }
+}
