@@ -4,7 +4,7 @@
 
 **Cause.** Any orderly reason was taken for the process's own wish, also one that came through a link.
 
-**Fix.** The runtime notes that a link ended the process (`Engine.isVictimOfALink`), and the ward then restarts it as it does when the partner is on another node. Two orderly ends stay final: an explicit `exit(pid, SHUTDOWN)`, which asks this very process to end, and a link that breaks while its own orderly stop hook runs.
+**Fix.** The runtime notes that a link ended the process (`AnyPid.isVictimOfALink`), and the ward then restarts it as it does when the partner is on another node. Two orderly ends stay final: an explicit `exit(pid, SHUTDOWN)`, which asks this very process to end, and a link that breaks while its own orderly stop hook runs.
 
 **Test.** `SingletonComesBackTest#afterALinkedProcessOnItsOwnNodeIsPassivated` and `#afterItsOwnSupervisorHasGivenUp`. `#butNotAfterItsOwnStopHookHasEndedALinkedProcess` guards the exception.
 

@@ -1,9 +1,11 @@
 package dev.troupe.names;
 
 import dev.troupe.cluster.Cluster;
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Processes;
+import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,6 +14,8 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves kept processes to this node, where their traffic is. One that runs apart from those it
@@ -25,6 +29,7 @@ import java.util.function.Function;
  * }
  */
 public final class Colocator<M> {
+  private static final Logger LOG = LoggerFactory.getLogger(Colocator.class);
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(20);
   private static final Duration BETWEEN_IDLE_ROUNDS = Duration.ofSeconds(1);
@@ -70,18 +75,27 @@ public final class Colocator<M> {
     processes.<Round>spawn(this::onRound).send(new Round());
   }
 
-  /** Has a process moved here in time. Beyond a million that wait, invitations are dropped. */
+  /**
+   * Has a process moved here in time, if it runs then. Beyond a million that wait, invitations are
+   * dropped.
+   *
+   * @throws IllegalArgumentException if no kept process can have this id
+   */
   public synchronized void invite(String id) {
+    var _ = kind.get(id); // So that it fails here, and not in a round.
     if (due.size() < MOST_INVITED) {
       due.putIfAbsent(id, processes.nanoTime() + rest);
     }
   }
 
-  /** Moves a process here at once, if it agrees. The result is that of {@link Kept#moveTo}. */
+  /**
+   * Moves a process here at once, if it runs and agrees. The result is that of {@link Kept#moveTo}.
+   */
   public CompletableFuture<Boolean> moveHere(String id) {
     Kept<M> process = kind.get(id);
     return process
-        .ask(question, PATIENCE)
+        .whereIs()
+        .thenCompose(pid -> pid.map(this::ask).orElse(CompletableFuture.completedFuture(false)))
         .thenCompose(
             agrees ->
                 agrees
@@ -89,8 +103,20 @@ public final class Colocator<M> {
                     : CompletableFuture.completedFuture(false));
   }
 
+  /** By pid, since a question by name would start a process that has been stopped. */
+  private CompletableFuture<Boolean> ask(Pid<M> process) {
+    return process
+        .ask(question, PATIENCE)
+        .exceptionallyCompose(
+            failure ->
+                failure instanceof CallFailedException call
+                        && (call.reason() == Reason.NO_PROCESS || call.reason().isOrderly())
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
   private void onRound(Context<Round> self, Round round) {
-    if (!reachesAll() || isBusy.getAsBoolean()) {
+    if (!reachesAll() || mayBeBusy()) {
       onTrouble();
     }
     var moves = takeDue().stream().map(this::moveHere).toArray(CompletableFuture<?>[]::new);
@@ -101,6 +127,19 @@ public final class Colocator<M> {
           onTrouble();
           self.sendAfter(BETWEEN_IDLE_ROUNDS, round);
         });
+  }
+
+  /** Nobody would restart the process of the rounds if the application's test ended it. */
+  private boolean mayBeBusy() {
+    try {
+      return isBusy.getAsBoolean();
+    } catch (RuntimeException failure) {
+      LOG.warn(
+          "Could not tell whether this node is busy, so no {} is moved here now",
+          kind.kind(),
+          failure);
+      return true;
+    }
   }
 
   private boolean reachesAll() {

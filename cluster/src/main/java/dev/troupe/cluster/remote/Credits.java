@@ -44,13 +44,13 @@ final class Credits {
       return messages <= granted.messages() / 2 || bytes <= granted.bytes() / 2;
     }
 
-    boolean spend(int weight) {
+    boolean spend(int count, long weight) {
       used = true;
       if (messages <= 0 || bytes <= 0) {
         return false;
       }
-      messages--;
-      messagesSinceAsking++;
+      messages -= count;
+      messagesSinceAsking += count;
       bytes -= weight;
       bytesSinceAsking += weight;
       return true;
@@ -89,7 +89,7 @@ final class Credits {
       Wait answer;
       synchronized (this) {
         account = open(receiver);
-        if (closed || account.spend(weight)) {
+        if (closed || account.spend(1, weight)) {
           return true;
         }
         if (account.isFull() || account.overdue || waits == MAX_WAITS) {
@@ -107,6 +107,11 @@ final class Credits {
         }
       }
     }
+  }
+
+  /** Takes credit for one message from each of so many nodes, if there is some now. */
+  synchronized boolean spendShare(long receiver, int weight, int nodes) {
+    return closed || open(receiver).spend(nodes, (long) weight * nodes);
   }
 
   synchronized void onRoom(Control.Room room) {

@@ -72,6 +72,11 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public boolean isReachableSince(long nanoTime) {
+    return session() instanceof Session session && nanoTime - session.openedAt >= 0;
+  }
+
+  @Override
   public void signalLoss(long sender) {
     Session session = session();
     if (session != null) {
@@ -109,6 +114,13 @@ sealed class RemotePid<M> extends AnyPid<M> {
     Session session = session();
     return session == null
         || (!session.throttle.isCongested() && session.credits.spend(number, bytes));
+  }
+
+  @Override
+  public boolean admitShare(int bytes, int nodes) {
+    Session session = session();
+    return session == null
+        || (!session.throttle.isCongested() && session.credits.spendShare(number, bytes, nodes));
   }
 
   @Override

@@ -34,6 +34,7 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   final Peer peer;
   final NodeId node;
+  final long openedAt;
   final LinkTable links;
   final WatchedTable watched;
   final Credits credits;
@@ -54,6 +55,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.peers = peer.peers;
     this.stream = stream;
     this.node = stream.peer().id();
+    this.openedAt = peers.engine.nanoTime();
     this.links = new LinkTable(this::send);
     this.watched = new WatchedTable(this::send, this::later);
     this.watchers = new WatcherTable(node, this::send);

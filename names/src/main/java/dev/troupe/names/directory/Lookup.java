@@ -35,6 +35,9 @@ final class Lookup {
   /** One entry for each replica that named the node. */
   private final List<NodeId> named = new ArrayList<>(0);
 
+  /** The same, less those of replicas that have a newer view, and so may have lost their seats. */
+  private final List<NodeId> namedBySeats = new ArrayList<>(0);
+
   private final List<NodeId> denied = new ArrayList<>(0);
   private @Nullable NodeId lostHolder;
   private long lapsesAt = Long.MAX_VALUE;
@@ -125,20 +128,23 @@ final class Lookup {
     if (answer instanceof Answer.Free free && free.view() <= view.number()) {
       vacancies++;
       orphan |= free.orphan();
-    } else if (answer instanceof Answer.GrantedTo(NodeId node, int millisLeft)) {
+    } else if (answer instanceof Answer.GrantedTo(NodeId node, int millisLeft, long itsView)) {
       if (!site.isUp(node)) {
         lostHolder = node;
         lapsesAt = Math.min(lapsesAt, site.now() + MILLISECONDS.toNanos(millisLeft));
       }
-      onNamed(node);
+      onNamed(node, itsView <= view.number());
     }
     review();
   }
 
-  private void onNamed(NodeId node) {
+  private void onNamed(NodeId node, boolean hasItsSeat) {
     if (denied.contains(node)) {
-      vacancies++;
+      vacancies += hasItsSeat ? 1 : 0;
       return;
+    }
+    if (hasItsSeat) {
+      namedBySeats.add(node);
     }
     if (!named.contains(node)) {
       outstanding++;
@@ -156,7 +162,7 @@ final class Lookup {
       case Plain.DORMANT -> finish(new Sighting.Dormant(node));
       case Plain.NO -> {
         denied.add(node);
-        vacancies += Collections.frequency(named, node);
+        vacancies += Collections.frequency(namedBySeats, node);
       }
       default -> {}
     }

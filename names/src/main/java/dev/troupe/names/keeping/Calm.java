@@ -1,20 +1,47 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.cluster.view.Member;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
+import dev.troupe.names.wire.Answer;
+import dev.troupe.names.wire.Question;
+import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether every member has been in touch for so long that the ledger's replicas should agree. Until
  * then, the only copy left of a start or a stop may lie on any of them.
+ *
+ * <p>They need not be in touch with this node. If it has long missed the same members, it takes the
+ * word of another that reaches them all, or one cut link would keep its share of the processes
+ * down.
  */
 final class Calm {
   /** Connected replicas converge within 3 s. */
   private static final long TO_CALM_DOWN = Duration.ofSeconds(4).toNanos();
 
+  /**
+   * By then every other node has noticed it too, if the members that are missed are really away.
+   */
+  private static final long BEFORE_ASKING = Duration.ofSeconds(10).toNanos();
+
+  private static final long BETWEEN_QUESTIONS = Duration.ofSeconds(1).toNanos();
+  private static final long ANSWER_LASTS = Duration.ofSeconds(2).toNanos();
+
   private final Site site;
   private final Holder holder;
   private long from;
+  private List<NodeId> missed = List.of();
+  private long changedAt;
+  private long nextQuestion;
+
+  /** The node that has last said that it is calm. */
+  private @Nullable NodeId witness;
+
+  private long vouchedUntil;
 
   Calm(Site site, Holder holder) {
     this.site = site;
@@ -22,17 +49,61 @@ final class Calm {
   }
 
   boolean prevails() {
-    return site.now() >= from;
+    long now = site.now();
+    return now >= from || now < vouchedUntil;
+  }
+
+  /** Answers a {@link Question.IsCalm}, from what this node has seen itself. */
+  boolean isSeenHere(long view) {
+    return site.hasView() && site.view().number() == view && site.now() >= from;
   }
 
   void disturb() {
-    from = site.now() + TO_CALM_DOWN;
+    changedAt = site.now();
+    from = changedAt + TO_CALM_DOWN;
+    vouchedUntil = 0;
   }
 
   void tick() {
-    if (site.hasView()
-        && !site.view().members().values().stream().allMatch(it -> holder.isResponsive(it.id()))) {
+    if (!site.hasView()) {
+      return;
+    }
+    List<NodeId> silent = members().filter(node -> !holder.isResponsive(node)).toList();
+    if (!silent.equals(missed)) {
+      missed = silent;
       disturb();
     }
+    long now = site.now();
+    if (!missed.isEmpty()) {
+      from = now + TO_CALM_DOWN;
+      if (now >= Math.max(nextQuestion, changedAt + BEFORE_ASKING)) {
+        nextQuestion = now + BETWEEN_QUESTIONS;
+        ask(now);
+      }
+    }
+  }
+
+  private void ask(long now) {
+    List<NodeId> others =
+        members().filter(node -> !missed.contains(node) && !node.equals(site.self())).toList();
+    if (others.isEmpty()) {
+      return;
+    }
+    NodeId asked =
+        witness != null && others.contains(witness)
+            ? witness
+            : others.get(site.random().nextInt(others.size()));
+    site.ask(
+        asked,
+        new Question.IsCalm(site.view().number()),
+        answer -> {
+          boolean vouches = answer == Answer.Plain.YES && changedAt < now;
+          witness = vouches ? asked : null;
+          vouchedUntil = vouches ? now + ANSWER_LASTS : 0;
+        });
+  }
+
+  private Stream<NodeId> members() {
+    return site.view().members().values().stream().map(Member::id);
   }
 }

@@ -132,6 +132,7 @@ public final class Keeper {
       }
       case Question.Dismiss(String name) -> dismiss(name, asker);
       case Question.Move(String name, String heir) -> move(name, heir, asker);
+      case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }

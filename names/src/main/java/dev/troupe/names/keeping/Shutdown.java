@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
   private static final long SLOWEST_CHECKS = Duration.ofSeconds(3).toNanos();
-  private static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
+  static final long LONGEST_WAIT = Seeker.PATIENCE.minusSeconds(3).toNanos();
 
   private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
   private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One kept process on this node. It keeps the name while the process is restarted. */
 final class Ward extends KeptName {
+  boolean hasVigil;
+
   private short startsAsked;
   private boolean startsLive;
 
@@ -39,6 +41,13 @@ final class Ward extends KeptName {
   @Override
   boolean isGone() {
     return phase == Simple.GONE;
+  }
+
+  /** Whether a process is stopping, or has died and has yet to make way for its successor. */
+  boolean isEnding() {
+    return phase instanceof Departure
+        || phase instanceof Passivation
+        || (worker != null && !worker.isAlive());
   }
 
   boolean isGivenUp() {
@@ -111,6 +120,9 @@ final class Ward extends KeptName {
       departure.onWantedBy(summons.asker());
     }
     serve();
+    if (!hasVigil && isEnding() && hasWaitingSenders()) {
+      new Vigil(this).start();
+    }
   }
 
   @Override

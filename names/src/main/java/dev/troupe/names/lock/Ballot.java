@@ -21,6 +21,9 @@ final class Ballot {
   /** Long enough to notice granters that died along with the rival. */
   private static final long FOR_A_RIVAL = Terms.UNRESPONSIVE + Terms.BETWEEN_RENEWALS;
 
+  /** A seat that is later than this has lost its lease. */
+  private static final long FOR_SIGNATURES = Terms.AT_HOLDER;
+
   final List<Seat> refusals = new ArrayList<>(0);
 
   /** The {@linkplain Seat#bit bits} of seats, under the group of {@link #since}. */
@@ -77,8 +80,8 @@ final class Ballot {
   /** Call this while the claim has a majority. */
   boolean hasWaitedEnough(boolean lacksSignatures, long now) {
     majoritySince = Math.min(majoritySince, now);
-    boolean wantsMore = !refusals.isEmpty() || lacksSignatures;
-    return now - majoritySince >= (wantsMore ? FOR_A_RIVAL : FOR_THE_SILENT);
+    long forTheRest = refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
+    return now - majoritySince >= (lacksSignatures ? FOR_SIGNATURES : forTheRest);
   }
 
   private void follow(Bench bench) {

@@ -175,7 +175,7 @@ public final class Grants {
   Answer find(Spelling name, long now, long view) {
     Grant grant = table.get(name);
     return grant != null && grant.tenant().isLive(now)
-        ? new Answer.GrantedTo(grant.tenant().node, grant.tenant().millisLeft(now))
+        ? new Answer.GrantedTo(grant.tenant().node, grant.tenant().millisLeft(now), view)
         : new Answer.Free(grant != null && isOrphan(grant, now), view);
   }
 

@@ -83,11 +83,14 @@ public final class Holder {
     return now < allValidUntil || hold.isValid(now);
   }
 
-  /** Whether every seat has granted the hold, but for the silent. A lease may still be opening. */
+  /**
+   * Whether every seat has granted the hold, but for those that have been silent for a whole lease.
+   * A lease may still be opening.
+   */
   public boolean isGrantedByAllInReach(Hold hold) {
     for (String voter : hold.shard.group().seats()) {
       NodeId node = site.reachable(voter);
-      if (node != null && isResponsive(node) && !hold.backing.hasGrantOf(node)) {
+      if (node != null && leases.mayStillAnswer(node) && !hold.backing.hasGrantOf(node)) {
         return false;
       }
     }

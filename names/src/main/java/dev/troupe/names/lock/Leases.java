@@ -63,10 +63,19 @@ final class Leases {
   }
 
   boolean isResponsive(NodeId node) {
+    return hasAnsweredWithin(node, Terms.UNRESPONSIVE);
+  }
+
+  /** Whether it may only be late: its lease, or the time to open one, has not run out. */
+  boolean mayStillAnswer(NodeId node) {
+    return hasAnsweredWithin(node, Terms.AT_HOLDER);
+  }
+
+  private boolean hasAnsweredWithin(NodeId node, long nanos) {
     Lease lease = current.get(node);
     return site.isUp(node)
         && !silent.contains(node)
-        && (lease == null || lease.silence(site.now()) < Terms.UNRESPONSIVE);
+        && (lease == null || lease.silence(site.now()) < nanos);
   }
 
   void onRenewed(NodeId from, NamesMessage.Renewed renewal) {

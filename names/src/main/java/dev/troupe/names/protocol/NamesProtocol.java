@@ -29,6 +29,9 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
   public interface Cache {
     /** Stops sending by this name to {@code holder}; {@code then} is a step after the last send. */
     void recall(NodeId holder, String name, Runnable then);
+
+    /** See {@link Question.Reprieve}. */
+    default void reprieve(String name) {}
   }
 
   public final Site site;
@@ -108,6 +111,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           asker.reply(directory.confirm(from, name, caching));
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
+      case Question.Reprieve(String name) -> cache.reprieve(name);
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
   }

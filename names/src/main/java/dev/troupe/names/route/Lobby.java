@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where parcels wait, in order, while a name's holder is looked for, started or moved. Each waits
  * until its own deadline, however many searches that takes. No parcel is called under the lock.
+ *
+ * <p>Messages leave only as fast as the holder takes them ({@link Ration}). They outwait their
+ * deadlines while it does, and while the holder's node says that its predecessor is stopping.
  */
 final class Lobby implements Slot {
-  /** Half of a default mailbox, which is where they all go at once. */
-  private static final int MOST_PARCELS = 50_000;
+  private static final int MOST_MESSAGES = 50_000;
 
   static final int HIGH_MARK = 10_000;
 
@@ -36,12 +38,26 @@ final class Lobby implements Slot {
   /** Parcels that are due within this time of each other expire together. */
   private static final long BETWEEN_EXPIRIES = Duration.ofMillis(100).toNanos();
 
+  /** Long enough for the next reprieve to come, or for a successor to start. */
+  private static final long REPRIEVE = Duration.ofSeconds(5).toNanos();
+
+  /**
+   * The senders on other nodes wait while a holder that has been recalled is still being served.
+   */
+  private static final long AFTER_A_RECALL = Duration.ofSeconds(1).toNanos();
+
   /**
    * One search for the holder. Several questions may be open for it, and the first result counts.
    */
   private static final class Search {
+    final long beganAt;
+
     /** The node that is being asked directly. */
     @Nullable NodeId likely;
+
+    Search(long beganAt) {
+      this.beganAt = beganAt;
+    }
   }
 
   final long openedAt;
@@ -55,12 +71,19 @@ final class Lobby implements Slot {
 
   private final ArrayDeque<Parcel> later = new ArrayDeque<>(1);
   private final List<Wait> heldBack = new ArrayList<>(0);
+
+  /** How many of the parcels are messages. Only those count towards the bounds. */
+  private int messages;
+
   private boolean searching;
   private boolean hurried;
   private boolean hasHadMessage;
   private boolean closed;
   private @Nullable Alarm expiry;
   private long expiresAt;
+
+  /** No message expires before this. */
+  private long reprievedUntil;
 
   /** Null from a search's result until the next begins. */
   private @Nullable Search current;
@@ -71,11 +94,14 @@ final class Lobby implements Slot {
   /** If that holder has been recalled, what to do once the earlier parcels have gone to it. */
   private final List<Runnable> recalls = new ArrayList<>(0);
 
+  private long recalledAt;
+
   Lobby(Routes routes, String id) {
     this.routes = routes;
     this.router = routes.router;
     this.id = id;
     openedAt = router.engine.nanoTime();
+    reprievedUntil = openedAt;
   }
 
   /** Returns false if the lobby has closed, and the caller must look again. */
@@ -83,13 +109,14 @@ final class Lobby implements Slot {
     if (closed) {
       return false;
     }
-    if (parcel.isMessage() && (size() >= MOST_PARCELS || router.isFull())) {
+    if (parcel.isMessage() && (messages >= MOST_MESSAGES || router.isFull())) {
       throw new NameUnavailableException(
           "Too many messages are waiting for the holder of %s. This one was not sent; use offer()"
               .formatted(routes.describe(id)),
           Reason.MAILBOX_OVERFLOW);
     }
     hasHadMessage |= parcel.isMessage();
+    messages += parcel.isMessage() ? 1 : 0;
     later.add(parcel);
     expireAt(parcel.deadline());
     beginSearching();
@@ -111,7 +138,7 @@ final class Lobby implements Slot {
   }
 
   synchronized boolean isCongested() {
-    return size() >= HIGH_MARK || router.isCongested();
+    return messages >= HIGH_MARK || router.isCongested();
   }
 
   void holdBack() {
@@ -136,8 +163,25 @@ final class Lobby implements Slot {
       return false;
     }
     markEarlier();
+    recalledAt = recalls.isEmpty() ? router.engine.nanoTime() : recalledAt;
     recalls.add(then);
     return true;
+  }
+
+  /** Lets the messages wait a little longer, since a holder is known to be on its way. */
+  synchronized void reprieve() {
+    reprievedUntil = router.engine.nanoTime() + REPRIEVE;
+  }
+
+  /** No search or alarm will end any more, so all that waits fails now. */
+  void onNodeClosed() {
+    List<Parcel> failed;
+    synchronized (this) {
+      failed = take(_ -> true);
+      close();
+    }
+    routes.vacate(id, this);
+    failed.forEach(parcel -> parcel.fail(Reason.SHUTDOWN));
   }
 
   private int size() {
@@ -145,7 +189,11 @@ final class Lobby implements Slot {
   }
 
   private LongStream deadlines() {
-    return Stream.concat(earlier.stream(), later.stream()).mapToLong(Parcel::deadline);
+    return Stream.concat(earlier.stream(), later.stream()).mapToLong(this::deadlineOf);
+  }
+
+  private long deadlineOf(Parcel parcel) {
+    return parcel.isMessage() ? Math.max(parcel.deadline(), reprievedUntil) : parcel.deadline();
   }
 
   private void markEarlier() {
@@ -162,7 +210,7 @@ final class Lobby implements Slot {
 
   private void search(Duration patience) {
     markEarlier();
-    var search = new Search();
+    var search = new Search(router.engine.nanoTime());
     current = search;
     router.resolver.resolve(
         routes.name(id),
@@ -231,17 +279,62 @@ final class Lobby implements Slot {
       found = binding;
     }
     binding.holder.watch(binding);
+    if (!binding.holder.isReachableSince(search.beganAt)) {
+      // The answer may have come on an earlier stream, and then that node will never recall it.
+      binding.recall(() -> {});
+    }
     router.engine.execute(() -> flush.accept(binding));
   }
 
   private void flush(Binding binding) {
-    for (Parcel next; (next = takeFor(binding)) != null; ) {
+    flush(new Ration(router, binding, router.resolver.mailboxOf(routes.name(id))));
+  }
+
+  private void flush(Ration ration) {
+    Binding binding = ration.binding;
+    for (Parcel next; (next = nextFor(binding)) != null; ) {
+      if (next instanceof SendByName send && !ration.admits(send.bytes())) {
+        awaitRoom(ration);
+        return;
+      }
+      if (binding.enter()) {
+        try {
+          if (takeIfFirst(next)) {
+            next.hand(binding);
+          }
+        } finally {
+          binding.leave();
+        }
+      }
+    }
+  }
+
+  /** Monitors need no room, and go ahead. A holder that has none for too long gets no more time. */
+  private void awaitRoom(Ration ration) {
+    Binding binding = ration.binding;
+    if (binding.enter()) {
       try {
-        next.hand(binding);
+        takeAllButMessages().forEach(parcel -> parcel.hand(binding));
       } finally {
         binding.leave();
       }
     }
+    if (ration.stalledFor() + REPRIEVE
+        < router.resolver.patience(routes.name(id)).toNanos() + BETWEEN_EXPIRIES) {
+      reprieve();
+    }
+    if (!endsOverdueRecall(binding)) {
+      router.after(ration.pause(), () -> flush(ration));
+    }
+  }
+
+  /** What is left then waits for the successor. */
+  private synchronized boolean endsOverdueRecall(Binding binding) {
+    boolean overdue = !recalls.isEmpty() && router.engine.nanoTime() - recalledAt > AFTER_A_RECALL;
+    if (overdue) {
+      endFlush(binding);
+    }
+    return overdue;
   }
 
   /**
@@ -281,15 +374,43 @@ final class Lobby implements Slot {
     List<Parcel> taken = new ArrayList<>();
     earlier.removeIf(parcel -> which.test(parcel) && taken.add(parcel));
     later.removeIf(parcel -> which.test(parcel) && taken.add(parcel));
+    messages -= (int) taken.stream().filter(Parcel::isMessage).count();
     return taken;
   }
 
-  /** Returns the next parcel, with the binding entered for it, or else ends the flush. */
-  private synchronized @Nullable Parcel takeFor(Binding binding) {
-    ArrayDeque<Parcel> due = earlier.isEmpty() && recalls.isEmpty() ? later : earlier;
-    if (!due.isEmpty() && binding.enter()) {
-      return due.remove();
+  private synchronized List<Parcel> takeAllButMessages() {
+    return size() == messages ? List.of() : take(parcel -> !parcel.isMessage());
+  }
+
+  private synchronized List<Parcel> takeEarlier() {
+    List<Parcel> taken = List.copyOf(earlier);
+    earlier.clear();
+    messages -= (int) taken.stream().filter(Parcel::isMessage).count();
+    return taken;
+  }
+
+  /** Returns false if it has expired since it was looked at. */
+  private synchronized boolean takeIfFirst(Parcel parcel) {
+    ArrayDeque<Parcel> first = earlier.isEmpty() ? later : earlier;
+    if (!parcel.equals(first.peek())) {
+      return false;
     }
+    first.remove();
+    messages -= parcel.isMessage() ? 1 : 0;
+    return true;
+  }
+
+  /** Returns the next parcel for the holder, or else ends the flush. */
+  private synchronized @Nullable Parcel nextFor(Binding binding) {
+    ArrayDeque<Parcel> due = earlier.isEmpty() && recalls.isEmpty() ? later : earlier;
+    if (!due.isEmpty() && binding.isOpen()) {
+      return due.element();
+    }
+    endFlush(binding);
+    return null;
+  }
+
+  private void endFlush(Binding binding) {
     found = null;
     if (size() == 0 && recalls.isEmpty()) {
       close();
@@ -299,19 +420,13 @@ final class Lobby implements Slot {
       recalls.clear();
       searchAgainOrClose();
     }
-    return null;
   }
 
   /** "No holder" is an answer only for the earlier parcels, and "out of reach" is none at all. */
   private void onNotFound(Reason reason) {
-    List<Parcel> failed = new ArrayList<>();
-    synchronized (this) {
-      if (reason != Reason.NO_CONNECTION) {
-        failed.addAll(earlier);
-        earlier.clear();
-      }
+    if (reason != Reason.NO_CONNECTION) {
+      takeEarlier().forEach(parcel -> parcel.fail(reason));
     }
-    failed.forEach(parcel -> parcel.fail(reason));
     searchAgainOrClose();
   }
 
@@ -330,7 +445,7 @@ final class Lobby implements Slot {
     long now = router.engine.nanoTime();
     List<Parcel> overdue;
     synchronized (this) {
-      overdue = take(parcel -> parcel.deadline() <= now);
+      overdue = take(parcel -> deadlineOf(parcel) <= now);
       if (expiry != null) {
         expiry.cancel();
         expiry = null;

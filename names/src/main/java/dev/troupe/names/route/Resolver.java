@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -41,6 +42,14 @@ public interface Resolver {
 
   /** Has a holder that is finishing its work answer the present search soon, as leaving. */
   void hurry(String name);
+
+  /**
+   * The mailbox that the holder of this name is taken to have, until it says how much room it has.
+   */
+  MailboxLimit mailboxOf(String name);
+
+  /** How many nodes the cluster has, and at least one. */
+  int members();
 
   /** How long it may take to find the holder of this name. */
   Duration patience(String name);

@@ -45,6 +45,18 @@ public final class Router {
     routes(Keys.kind(name)).recall(node, Keys.id(name), then);
   }
 
+  /** See {@link Lobby#reprieve}. */
+  public void reprieve(String name) {
+    if (routes(Keys.kind(name)).slot(Keys.id(name)) instanceof Lobby lobby) {
+      lobby.reprieve();
+    }
+  }
+
+  /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
+  public void close() {
+    byKind.values().forEach(Routes::close);
+  }
+
   /**
    * Runs {@code then} once a process that has just died has no message waiting for a holder that is
    * running. See {@link LastSends}.

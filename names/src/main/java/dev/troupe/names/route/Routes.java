@@ -62,6 +62,14 @@ public final class Routes {
     }
   }
 
+  void close() {
+    for (Slot slot : slots.values()) {
+      if (slot instanceof Lobby lobby) {
+        lobby.onNodeClosed();
+      }
+    }
+  }
+
   void vacate(String id, Slot slot) {
     slots.remove(id, slot);
   }

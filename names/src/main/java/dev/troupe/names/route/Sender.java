@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * dropped, since nothing may follow that news.
  */
 final class Sender implements Sequencer {
-  /** Longer than a message can wait in a lobby, and so than any can wait behind it. */
+  /** Longer than a message waits in a lobby without a reprieve, and so than any waits behind it. */
   private static final long HOLD_BACK = Duration.ofSeconds(15).toNanos();
 
   final Author author;
@@ -237,6 +237,7 @@ final class Sender implements Sequencer {
         () -> {
           if (send.drop(reason)
               && reason != Reason.NO_PROCESS
+              && reason != Reason.SHUTDOWN // This node is closed, and can ask nobody.
               && author instanceof Author.AProcess(Pid<?> pid)) {
             losses.add(pid, send);
           } else {

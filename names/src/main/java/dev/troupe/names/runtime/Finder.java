@@ -9,6 +9,7 @@ import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.Question;
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -27,8 +28,12 @@ record Finder(
     Desk desk,
     Reaches reaches,
     BiFunction<NodeId, Long, Pid<?>> pids,
-    Function<String, Placement> placementOfKind)
+    Function<String, Placement> placementOfKind,
+    Function<String, MailboxLimit> mailboxOfKind)
     implements Resolver {
+  /** The mailbox of a registered process is unknown, and so taken to be small. */
+  private static final MailboxLimit OF_THE_REGISTERED = new MailboxLimit(1_000, 1 << 20);
+
   /** What a watcher is told of a sighting that found no process. */
   static Reason reasonOf(Sighting sighting) {
     return switch (sighting) {
@@ -100,6 +105,17 @@ record Finder(
     if (Keys.isKept(name)) {
       desk.post(() -> desk.protocol.seeker.hurry(name));
     }
+  }
+
+  @Override
+  public MailboxLimit mailboxOf(String name) {
+    return Keys.isKept(name) ? mailboxOfKind.apply(Keys.kind(name)) : OF_THE_REGISTERED;
+  }
+
+  @Override
+  public int members() {
+    Site site = desk.protocol.site;
+    return site.hasView() ? Math.max(1, site.view().members().size()) : 1;
   }
 
   @Override

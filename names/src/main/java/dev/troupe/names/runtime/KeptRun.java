@@ -11,7 +11,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
-import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
@@ -99,7 +99,7 @@ final class KeptRun extends Tenure implements Worker, Author {
   public boolean diedOfLoss(Reason reason) {
     return reason == LINK_MOVED
         || RestartBudget.isLoss(pid, reason)
-        || (reason.isOrderly() && Engine.isVictimOfALink(pid()));
+        || (reason.isOrderly() && AnyPid.of(pid()).isVictimOfALink());
   }
 
   /** {@link Kept#MOVED} tells a watcher that all work was done, which is not so after a signal. */

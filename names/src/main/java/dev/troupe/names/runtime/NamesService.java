@@ -112,9 +112,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             NamesMessage.class,
             host ->
                 new NamesProtocol(
-                    host, ledger, this::recall, task -> engine.execute(WorkClass.RECOVERY, task)));
+                    host, ledger, new Lobbies(), task -> engine.execute(WorkClass.RECOVERY, task)));
     desk = new Desk(engine, protocol);
-    finder = new Finder(desk, new Reaches(desk.protocol.seeker), pids, this::placementOf);
+    finder =
+        new Finder(
+            desk, new Reaches(desk.protocol.seeker), pids, this::placementOf, this::mailboxOf);
     router = new Router(engine, finder);
   }
 
@@ -317,14 +319,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         });
   }
 
-  /** Fails the requests that are still open. */
+  /** Fails the requests that are still open, and all that waits for a holder. */
   @Override
   public void close() {
     desk.close();
-  }
-
-  private void recall(NodeId holder, String name, Runnable then) {
-    router.recall(holder, name, () -> protocol.site.soon(then));
+    router.close();
   }
 
   private int shards() {
@@ -333,6 +332,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   private Placement placementOf(String kind) {
     return Objects.requireNonNull(declared.get(kind)).placement();
+  }
+
+  private MailboxLimit mailboxOf(String kind) {
+    MailboxLimit own = Objects.requireNonNull(declared.get(kind)).mailbox();
+    return own != null ? own : desk.engine.settings.mailbox();
   }
 
   private void insistOn(String name, Placement placement) {
@@ -364,6 +368,18 @@ public final class NamesService implements Names, Resources, AutoCloseable {
           escalation.kind(),
           escalation.id(),
           escalation.reason());
+    }
+  }
+
+  private final class Lobbies implements NamesProtocol.Cache {
+    @Override
+    public void recall(NodeId holder, String name, Runnable then) {
+      router.recall(holder, name, () -> protocol.site.soon(then));
+    }
+
+    @Override
+    public void reprieve(String name) {
+      router.reprieve(name);
     }
   }
 

@@ -75,8 +75,11 @@ public sealed interface Answer {
     }
   }
 
-  /** A replica has granted the name to {@code node}, whose lease has so long to run. */
-  record GrantedTo(NodeId node, int millisLeft) implements Answer {}
+  /**
+   * A replica, in its {@code view}, has granted the name to {@code node}, whose lease has so long
+   * to run.
+   */
+  record GrantedTo(NodeId node, int millisLeft, long view) implements Answer {}
 
   /**
    * A replica, in its {@code view}, has granted the name to nobody. An orphan's process should be

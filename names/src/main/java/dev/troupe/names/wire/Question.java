@@ -36,6 +36,9 @@ public sealed interface Question {
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
 
+  /** The process that you are waiting for is still stopping here, so let your messages wait on. */
+  record Reprieve(String name) implements Question {}
+
   /** Do you still want an answer to your question of this number? */
   record StillWanted(long number) implements Question {}
 
@@ -59,6 +62,9 @@ public sealed interface Question {
 
   /** These are the kinds that I will host from now on. */
   record Offer(List<Load> kinds) implements ToKeeper {}
+
+  /** Have all members of the view of this number been in touch with you for a while? */
+  record IsCalm(long view) implements ToKeeper {}
 
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}

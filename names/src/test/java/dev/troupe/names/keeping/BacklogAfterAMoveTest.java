@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -32,6 +32,7 @@ class BacklogAfterAMoveTest {
       KeepAliveOptions.DEFAULT.withMailbox(new MailboxLimit(1_000, 1 << 20));
 
   private Duration toSave = ofSeconds(2);
+  private Duration toHandle = Duration.ZERO;
   private int handled;
   private KeepAliveOptions options = KeepAliveOptions.DEFAULT;
   private final Simulation simulation = new Simulation(1);
@@ -52,7 +53,6 @@ class BacklogAfterAMoveTest {
 
   /** N4. One sender, 1,000 messages a second, and a mailbox for 1,000. */
   @Test
-  @KnownBug("N4")
   void whatHasWaitedDoesNotOverflowASmallMailbox() {
     start(SMALL);
     assertAllAreHandled(1, 10, 400, true);
@@ -60,15 +60,38 @@ class BacklogAfterAMoveTest {
 
   /** N4. Twelve nodes send 4,500 a second each, so that none of them is ever held back. */
   @Test
-  @KnownBug("N4")
   void whatHasWaitedDoesNotOverflowTheDefaultMailbox() {
     start(KeepAliveOptions.DEFAULT, 14);
     assertAllAreHandled(12, 45, 300, true);
   }
 
+  /**
+   * Each node's backlog would fit into the room that the successor reports, but not all of them.
+   */
+  @Test
+  void manyNodesShareTheRoomOfASmallMailbox() {
+    start(SMALL, 14);
+    assertAllAreHandled(12, 2, 300, true);
+  }
+
+  /** The backlog waits for room for longer than a message may wait for a holder. */
+  @Test
+  void aSuccessorMayTakeLongOverItsBacklog() {
+    toHandle = ofMillis(8);
+    toSave = ofSeconds(6);
+    start(KeepAliveOptions.DEFAULT.withMailbox(new MailboxLimit(100, 1 << 20)));
+    journal(2).send(new Entry(0));
+    cluster.simulation().runFor(ofSeconds(1));
+    var _ = journal(0).moveTo("n1");
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.run(2, _ -> IntStream.range(0, 2_000).mapToObj(Entry::new).forEach(journal(2)::send));
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(handled).isEqualTo(2_001);
+  }
+
   /** N12. The stop hook ends well within the 30 s that a move allows. */
   @Test
-  @KnownBug("N12")
   void aLongStopHookLosesNothing() {
     toSave = ofSeconds(12);
     start(KeepAliveOptions.DEFAULT);
@@ -127,6 +150,9 @@ class BacklogAfterAMoveTest {
     @Override
     public void onMessage(Context<Entry> self, Entry entry) {
       handled++;
+      if (!toHandle.isZero()) {
+        self.processes().sleep(toHandle);
+      }
     }
 
     @Override

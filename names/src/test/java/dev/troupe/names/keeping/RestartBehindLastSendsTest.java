@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -50,7 +49,6 @@ class RestartBehindLastSendsTest {
   }
 
   @Test
-  @KnownBug("N11")
   void norIfItIsNot() {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3));
   }

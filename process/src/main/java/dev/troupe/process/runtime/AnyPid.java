@@ -52,8 +52,21 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** Throws now what a delivery of this message would throw. */
   public void requireSendable(M message) {}
 
+  /** Whether it is a local process that a link has ended, before it had begun an orderly stop. */
+  public boolean isVictimOfALink() {
+    return false;
+  }
+
   /** False while its node is out of reach, so that a message to it would be dropped. */
   public boolean isReachable() {
+    return true;
+  }
+
+  /**
+   * Whether its node has been in reach over one and the same stream since then, by this engine's
+   * clock.
+   */
+  public boolean isReachableSince(long nanoTime) {
     return true;
   }
 

@@ -72,6 +72,14 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return !isCongested();
   }
 
+  /**
+   * Like {@link #admit}, but it never waits, and allows for so many nodes in all that may be
+   * sending a backlog at once. So this node takes only its share of the room.
+   */
+  public boolean admitShare(int bytes, int nodes) {
+    return !isCongested();
+  }
+
   /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
   public void pace() {}
 

@@ -41,7 +41,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** Totals since the start, and what is there now. */
   public record Counts(int processes, long mailboxBytes, long crashes, long overflows) {}
 
-  final EngineSettings settings;
+  public final EngineSettings settings;
   final Clock clock;
   final TaskScheduler scheduler;
   final ProcessTable table;
@@ -126,11 +126,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
    */
   public static boolean isVictimOfAnotherNode(Pid<?> pid) {
     return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();
-  }
-
-  /** Whether a local process was ended through a link, before it had begun an orderly stop. */
-  public static boolean isVictimOfALink(Pid<?> pid) {
-    return pid instanceof Mortal<?> local && local.isVictimOfALink();
   }
 
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */

@@ -107,7 +107,8 @@ abstract class Mortal<M> extends Mailbox<M> {
     return fate != null && victimOfAnotherNode;
   }
 
-  final boolean isVictimOfALink() {
+  @Override
+  public final boolean isVictimOfALink() {
     return fate != null && victimOfALink;
   }
 

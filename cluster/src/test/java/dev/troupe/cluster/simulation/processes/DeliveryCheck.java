@@ -121,6 +121,7 @@ final class DeliveryCheck {
   void onHandled(Participant receiver, Send send) {
     check(!send.handled, "P1: %s handled %s again", receiver, send);
     send.handled = true;
+    send.handledAt = simulation.now();
     checkHandledInOrder(channel(send.sender, new Target.ByPid(receiver)), receiver, send);
     if (send.target instanceof Target.ByName) {
       checkHandledInOrder(channel(send.sender, send.target), receiver, send);
@@ -193,9 +194,12 @@ final class DeliveryCheck {
     }
   }
 
+  /** A message that was handled is judged by that moment, and any other by its whole wait. */
   private void checkRefusal(Send send) {
+    long from = send.handled ? send.handledAt : send.sentAt;
+    long to = send.handled ? send.handledAt : simulation.now();
     if (send.target instanceof Target.ByName(String name)
-        && history.world.mustHaveFailed(send.sender.node, name, send.sentAt)) {
+        && history.world.mustHaveHadNoHolder(send.sender.node, name, send.sentAt, from, to)) {
       simulation.count("sent by name on a side without a majority");
       check(!send.handled, "P3: %s was handled on a side without a majority", send);
       check(

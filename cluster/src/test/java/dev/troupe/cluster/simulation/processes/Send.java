@@ -23,6 +23,7 @@ final class Send {
 
   boolean isCall;
   boolean handled;
+  long handledAt;
   boolean undelivered;
 
   /** Whether it is a call whose caller waits for the reply, and has not had it. */

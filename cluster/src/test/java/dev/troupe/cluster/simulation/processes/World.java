@@ -32,8 +32,11 @@ public interface World {
     return false;
   }
 
-  /** Whether no holder of this name can have been within reach since that time. */
-  default boolean mustHaveFailed(SimulatedNode sender, String name, long sentAt) {
+  /**
+   * Whether a message by this name cannot have met a holder between {@code from} and {@code to}.
+   */
+  default boolean mustHaveHadNoHolder(
+      SimulatedNode sender, String name, long sentAt, long from, long to) {
     return false;
   }
 }

@@ -237,10 +237,11 @@ public final class NodeScenario implements Scenario, World {
   }
 
   @Override
-  public boolean mustHaveFailed(SimulatedNode sender, String name, long sentAt) {
+  public boolean mustHaveHadNoHolder(
+      SimulatedNode sender, String name, long sentAt, long from, long to) {
     List<SimulatedNode> side = sides.sideSince(sender, sentAt - TO_RECOVER);
-    List<String> seats = named(sender, name).replicaGroup();
-    return !side.isEmpty() && !hasMajority(side, seats, Long.MAX_VALUE);
+    String key = KEPT.contains(name) ? name : Keys.kept("", name);
+    return !side.isEmpty() && !sides.allowsAHolder(side, key, from, to);
   }
 
   /** A node that has lost its disk may not vote until it is ready, which can take an operator. */

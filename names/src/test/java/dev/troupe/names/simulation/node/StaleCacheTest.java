@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Pid;
@@ -30,7 +29,6 @@ class StaleCacheTest {
   }
 
   @Test
-  @KnownBug("N9")
   void alsoIfItsNamesWakeAMomentAfterItsNetwork() {
     assertTheNewHolderGetsAll(ofMillis(50));
   }

@@ -62,6 +62,25 @@ final class SteadySides {
         : known.getValue().group(known.getValue().shardOf(name)).seats();
   }
 
+  /**
+   * Whether a node of the side can have held the name in that span, by any view that one of them
+   * had.
+   */
+  boolean allowsAHolder(List<SimulatedNode> side, String name, long from, long to) {
+    List<String> names = side.stream().map(node -> node.id().name()).toList();
+    long noticedBy = to + BETWEEN_LOOKS.toNanos();
+    return side.stream()
+        .anyMatch(node -> seatsOf(node, name).allowsAHolder(names, from, noticedBy));
+  }
+
+  private SeatHistory seatsOf(SimulatedNode node, String name) {
+    NavigableMap<Long, List<String>> seats = new TreeMap<>();
+    views
+        .getOrDefault(node, new TreeMap<>())
+        .forEach((time, view) -> seats.put(time, view.group(view.shardOf(name)).seats()));
+    return new SeatHistory(seats);
+  }
+
   private void look() {
     simulation.after(BETWEEN_LOOKS, this::look);
     if (simulation.machines().stream().anyMatch(Machine::hasSlowDisk)) {

@@ -1,0 +1,56 @@
+package dev.troupe.names.route;
+
+import dev.troupe.process.MailboxLimit;
+import java.time.Duration;
+
+/**
+ * How fast one lobby may hand its messages to the holder that it has found. Every node may have a
+ * backlog for that holder, and all of them find it at about the same time.
+ *
+ * <p>Invariant: beyond its first message, each node sends on trust only its share of a quarter of
+ * the mailbox. After that it sends only its share of the room that the holder reports.
+ */
+final class Ration {
+  private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
+  private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
+
+  final Binding binding;
+
+  private final Router router;
+  private final int nodes;
+  private long messagesOnTrust;
+  private long bytesOnTrust;
+  private boolean hasAdmitted;
+  private long admittedAt;
+
+  Ration(Router router, Binding binding, MailboxLimit mailbox) {
+    this.router = router;
+    this.binding = binding;
+    nodes = router.resolver.members();
+    messagesOnTrust = mailbox.messages() / 4 / nodes;
+    bytesOnTrust = mailbox.bytes() / 4 / nodes;
+  }
+
+  /** Whether a message of this weight may go now. If so, it has taken up its room. */
+  boolean admits(int bytes) {
+    messagesOnTrust--;
+    bytesOnTrust -= bytes;
+    boolean isTrusted = !hasAdmitted || (messagesOnTrust >= 0 && bytesOnTrust >= 0);
+    if (!isTrusted && !binding.holder.admitShare(bytes, nodes)) {
+      return false;
+    }
+    hasAdmitted = true;
+    admittedAt = router.engine.nanoTime();
+    return true;
+  }
+
+  /** For how long the holder has had no room, after {@link #admits} has refused. */
+  long stalledFor() {
+    return router.engine.nanoTime() - admittedAt;
+  }
+
+  /** How long to wait before asking again. */
+  long pause() {
+    return Math.clamp(stalledFor(), SHORTEST_PAUSE, LONGEST_PAUSE);
+  }
+}
