@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class CatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
   private static final Duration BETWEEN_COMPLAINTS = Duration.ofSeconds(15);
+  private static final Duration BETWEEN_SECOND_LOOKS = Duration.ofSeconds(3);
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(50);
 
   /** Streams take a moment to open after a start. */
@@ -45,8 +46,15 @@ public final class CatchUp {
     final Set<NodeId> absorbed = new HashSet<>();
     boolean absorbedCaughtUpHome;
 
+    /** Homes that had not caught up when they were absorbed, and are due to be asked again. */
+    final Set<NodeId> askAgain = new HashSet<>();
+
     Progress(long sinceView) {
       this.sinceView = sinceView;
+    }
+
+    boolean awaits(NodeId peer) {
+      return !absorbed.contains(peer) || askAgain.contains(peer);
     }
   }
 
@@ -55,6 +63,7 @@ public final class CatchUp {
   private final Traffic traffic;
   private final Alarm nextRound;
   private final Alarm nextComplaint;
+  private final Alarm nextSecondLook;
   private final BitSet caughtUp = new BitSet();
   private final Map<Integer, Progress> pending = new TreeMap<>();
   private final Set<NodeId> asked = new HashSet<>();
@@ -71,6 +80,7 @@ public final class CatchUp {
     this.traffic = traffic;
     nextRound = new Alarm(host, BETWEEN_ROUNDS, this::round);
     nextComplaint = new Alarm(host, BETWEEN_COMPLAINTS, this::complain);
+    nextSecondLook = new Alarm(host, BETWEEN_SECOND_LOOKS, this::askHomesAgain);
   }
 
   /** Whether reads of a shard may be answered. */
@@ -137,7 +147,7 @@ public final class CatchUp {
   /** Whether a shard that is catching up has yet to absorb what a member holds of it. */
   boolean awaits(NodeId peer, int shard) {
     Progress progress = pending.get(shard);
-    return progress != null && !progress.absorbed.contains(peer);
+    return progress != null && progress.awaits(peer);
   }
 
   /** A member's answer to the census has been dealt with, so it may be asked again. */
@@ -159,6 +169,7 @@ public final class CatchUp {
     Progress progress = pending.get(holding.shard());
     if (progress != null && view >= progress.sinceView) {
       progress.absorbed.add(peer);
+      progress.askAgain.remove(peer);
       progress.absorbedCaughtUpHome |= holding.caughtUp();
       if (isEnough(holding.shard(), progress)) {
         pending.remove(holding.shard());
@@ -178,13 +189,25 @@ public final class CatchUp {
       others().filter(peers::isInReach).filter(peer -> !asked.contains(peer)).forEach(this::ask);
       nextRound.set();
       nextComplaint.set();
+      nextSecondLook.set();
     }
+  }
+
+  /** Another home may reach the seats that this node cannot, and so have caught up meanwhile. */
+  private void askHomesAgain() {
+    pending.forEach(
+        (shard, progress) -> {
+          if (hasAllInReach(progress)) {
+            List<String> homes = peers.view().group(shard).homes();
+            others().filter(peer -> homes.contains(peer.name())).forEach(progress.askAgain::add);
+          }
+        });
   }
 
   private void ask(NodeId peer) {
     List<Integer> shards =
         pending.entrySet().stream()
-            .filter(shard -> !shard.getValue().absorbed.contains(peer))
+            .filter(shard -> shard.getValue().awaits(peer))
             .map(Map.Entry::getKey)
             .toList();
     if (!shards.isEmpty()) {

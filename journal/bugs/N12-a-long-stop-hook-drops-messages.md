@@ -1,0 +1,13 @@
+# N12. A stop hook of over 10 s makes a move drop messages
+
+**How it showed.** With a hook of 12 s, 210 of 400 messages were handled across a move.
+
+**Cause.** A process in its stop hook can let nobody in, and the waiting messages expired after their 10 s.
+
+**Fix.** While senders wait for a process that is ending, its node sends theirs a `Reprieve` every second, and no message expires within 5 s of one. That ends 5 s after the kind's stop timeout. It holds for a move, a stop and a passivation.
+
+**Test.** `BacklogAfterAMoveTest#aLongStopHookLosesNothing`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** The protocol of names has one more message. A message for a process that is slow to stop can wait about 40 s by default before it is handled or dropped.

@@ -1,0 +1,13 @@
+# N16. `sendTracked` and `whenDown` of a name never complete if the node is closed while they wait
+
+**How it showed.** Both futures were still open 12 s after `close()`.
+
+**Cause.** A lobby waited for a search and an alarm, and both had stopped with the node.
+
+**Fix.** Closing fails all that is in a lobby with `SHUTDOWN`. A later search fails at once, as before.
+
+**Test.** `ClosingWithSendsWaitingTest`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None known.

@@ -1,0 +1,13 @@
+# N8. Monitors of a name use up the room for messages
+
+**How it showed.** With 50,000 monitors waiting for a holder, the first `send` threw "Too many messages are waiting".
+
+**Cause.** The bounds of a lobby counted every parcel.
+
+**Fix.** They count only messages.
+
+**Test.** `ManyMonitorsTest#soDoVeryMany`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None known.
