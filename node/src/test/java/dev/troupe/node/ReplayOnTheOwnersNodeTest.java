@@ -54,7 +54,6 @@ class ReplayOnTheOwnersNodeTest {
   private volatile boolean isOver;
 
   @Test
-  @KnownBug(value = "T1", race = true)
   void theOwnerKeepsItsNames(@TempDir Path folder) throws Exception {
     replayWhileOthersAsk(folder, "lobby");
   }

@@ -54,6 +54,9 @@ public sealed interface Update<E>
   record Page<E>(String topic, Position asked, Position after, long head, List<Update<E>> messages)
       implements Update<E> {}
 
-  /** A fetch has to wait, since the owner is out of the reader's reach. */
+  /**
+   * A fetch has to wait, since the owner is out of the reader's reach or is still copying the log
+   * after a move.
+   */
   record Delayed<E>(String topic) implements Update<E> {}
 }

@@ -28,6 +28,11 @@ final class Budget {
     return peerBytes;
   }
 
+  /** The last quarter is left for what cannot wait. */
+  long room() {
+    return nodeBytes / 4 * 3 - held.get();
+  }
+
   boolean isExceeded() {
     return held.get() > nodeBytes;
   }

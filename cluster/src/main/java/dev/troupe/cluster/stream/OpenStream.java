@@ -156,6 +156,11 @@ final class OpenStream implements Stream {
   }
 
   @Override
+  public long roomInNode() {
+    return budget.room();
+  }
+
+  @Override
   public boolean isOpen() {
     return ending.get() == null;
   }

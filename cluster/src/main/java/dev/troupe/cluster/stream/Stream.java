@@ -42,6 +42,14 @@ public interface Stream {
    */
   void whenClear(Lane lane, Runnable task);
 
+  /**
+   * How many more bytes of what can wait this node's streams take, all together. A lane that is not
+   * congested does not say that, and one large frame for each peer could exceed the node's budget.
+   */
+  default long roomInNode() {
+    return Long.MAX_VALUE;
+  }
+
   /** False from the moment that sends are refused, which may precede {@link Receiver#onEnded}. */
   boolean isOpen();
 

@@ -41,4 +41,19 @@ class BriefLockTest {
       spinning.set(false);
     }
   }
+
+  @Test
+  void aThreadThatTakesTheLockAgainAtOnceDoesNotKeepAWaiterOut() throws InterruptedException {
+    for (int round = 0; round < 10; round++) {
+      var hasBeenIn = new AtomicBoolean();
+      lock.lock();
+      Thread waiter = Thread.ofPlatform().daemon().start(() -> lock.run(() -> hasBeenIn.set(true)));
+      await().pollInterval(Duration.ofMillis(1)).until(lock::hasOverdueWaiter);
+
+      lock.unlock();
+
+      assertThat(lock.get(hasBeenIn::get)).isTrue();
+      waiter.join();
+    }
+  }
 }

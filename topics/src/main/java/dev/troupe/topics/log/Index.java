@@ -4,9 +4,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For a run of consecutive offsets: where each message is stored, the hash of its key, and when it
- * expires. It has a fixed capacity; when it is full, the rows that are still needed go to a new
- * one.
+ * For a run of consecutive offsets: where each message is stored, its length, the hash of its key,
+ * and when it expires. It has a fixed capacity; when it is full, the rows that are still needed go
+ * to a new one.
  */
 final class Index {
   /** The hash of a message that has no key. */
@@ -15,7 +15,8 @@ final class Index {
   private static final int HANDLE = 0;
   private static final int KEY = 1;
   private static final int EXPIRY = 2;
-  private static final int COLUMNS = 3;
+  private static final int LENGTH = 3;
+  private static final int COLUMNS = 4;
 
   /** So few keys are quicker to scan than to hash. */
   private static final int FEW = 16;
@@ -49,9 +50,10 @@ final class Index {
     return count == capacity();
   }
 
-  void add(long handle, long key, long expiresAt) {
+  void add(long handle, int length, long key, long expiresAt) {
     int row = count++;
     rows[row * COLUMNS + HANDLE] = handle;
+    rows[row * COLUMNS + LENGTH] = length;
     rows[row * COLUMNS + KEY] = key;
     rows[row * COLUMNS + EXPIRY] = expiresAt;
     if (key != NO_KEY && capacity() > FEW) {
@@ -78,8 +80,8 @@ final class Index {
     return rows[cell(offset, HANDLE)];
   }
 
-  void setHandle(long offset, long handle) {
-    rows[cell(offset, HANDLE)] = handle;
+  int length(long offset) {
+    return (int) rows[cell(offset, LENGTH)];
   }
 
   long key(long offset) {

@@ -6,11 +6,11 @@ import dev.troupe.topics.Position;
 /**
  * All that a topic's next owner needs to go on publishing in the same epoch.
  *
- * @param rows for each retained message, oldest first: the hash of its key in 8 bytes, and the
- *     milliseconds until it expires in 4
+ * @param rows for each retained message, oldest first: the hash of its key in 8 bytes, the
+ *     milliseconds until it expires in 4, and its length in 4
  */
 public record LogHeader(Position head, long keySeed, Bytes rows) {
-  static final int ROW_BYTES = Long.BYTES + Integer.BYTES;
+  static final int ROW_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   public LogHeader {
     if (rows.length() % ROW_BYTES != 0 || rows.length() / ROW_BYTES > head.offset()) {

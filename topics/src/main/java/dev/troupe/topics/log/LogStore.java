@@ -4,7 +4,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Retention;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogStore {
   /** The handle of a message that was too large to be retained. */
   static final long NOWHERE = -1;
+
+  /** The ring of the heaviest topics. */
+  static final int HEAVY = 2;
 
   private static final int RINGS = 3;
   private static final int FEWEST_SEGMENTS = 32;
@@ -33,7 +35,7 @@ public final class LogStore {
   private final int mostSegments;
   private final BriefLock lock = new BriefLock();
   private final Ring[] rings = new Ring[RINGS];
-  private final byte[] scratch = new byte[SMALLEST_RECORD];
+
   private volatile int allocated;
 
   public LogStore(Retention retention, Clock clock) {
@@ -59,33 +61,56 @@ public final class LogStore {
     return clock.now();
   }
 
-  /**
-   * Stores a message, and returns a handle for it.
-   *
-   * @param topicCount how many messages its topic retains
-   */
-  long write(byte[] source, int offset, int length, long topicCount, long now) {
-    int size = Math.max(SMALLEST_RECORD, Integer.BYTES + length);
-    if (size > budget / 4) {
-      return NOWHERE;
-    }
-    long topicBytes = (topicCount + 1) * size;
-    int weightClass = topicBytes < budget / 2048 ? 0 : topicBytes < budget / 32 ? 1 : 2;
-    Ring ring = rings[weightClass];
+  /** How much of the budget a message of this length takes. */
+  static int sizeOf(int length) {
+    return Math.max(SMALLEST_RECORD, length);
+  }
+
+  /** The ring for a topic that retains so many bytes. */
+  int ringFor(long topicBytes) {
+    return topicBytes < budget / 2048 ? 0 : topicBytes < budget / 32 ? 1 : HEAVY;
+  }
+
+  /** How many bytes a heavy topic can add before it evicts what would expire after this time. */
+  long roomBefore(long time, long now) {
+    return lock.get(
+        () -> {
+          long segments = mostSegments - allocated;
+          Ring largest = largest();
+          for (Ring ring : rings) {
+            segments += ring.segmentsExpiredBy(ring == largest ? time : now);
+          }
+          return segments * segmentBytes;
+        });
+  }
+
+  /** Stores a message, and returns a handle for it. */
+  long write(byte[] source, int offset, int length, int ring, long now) {
     lock.lock();
     try {
-      while (ring.room() < size) {
-        ring.add(takeSegment(now));
+      long handle = place(length, ring, now);
+      if (handle != NOWHERE) {
+        ringOf(handle).write(handle / RINGS, source, offset, length);
       }
-      long address = ring.end();
-      ByteBuffer.wrap(scratch).putInt(length);
-      ring.write(scratch, 0, Integer.BYTES, now + age);
-      ring.write(source, offset, length, now + age);
-      ring.write(scratch, 0, size - length - Integer.BYTES, now + age);
-      return address * RINGS + weightClass;
+      return handle;
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Gives a message its place in the order of eviction. Its bytes follow by {@link #fill}. */
+  long reserve(int length, int ring, long now) {
+    return lock.get(() -> place(length, ring, now));
+  }
+
+  /** Stores a message in its reserved place, unless that has been evicted since. */
+  void fill(long handle, byte[] message) {
+    lock.run(
+        () -> {
+          if (contains(handle)) {
+            ringOf(handle).write(handle / RINGS, message, 0, message.length);
+          }
+        });
   }
 
   boolean contains(long handle) {
@@ -93,18 +118,34 @@ public final class LogStore {
   }
 
   /** The message, or null if it has been evicted. */
-  @Nullable Bytes read(long handle) {
+  @Nullable Bytes read(long handle, int length) {
     lock.lock();
     try {
-      if (!contains(handle)) {
-        return null;
-      }
-      long address = handle / RINGS;
-      int length = ByteBuffer.wrap(ringOf(handle).read(address, Integer.BYTES)).getInt();
-      return Bytes.copyOf(ringOf(handle).read(address + Integer.BYTES, length));
+      return contains(handle) ? Bytes.copyOf(ringOf(handle).read(handle / RINGS, length)) : null;
+
     } finally {
       lock.unlock();
     }
+  }
+
+  private long place(int length, int ringNumber, long now) {
+    int size = sizeOf(length);
+    if (size > budget / 4) {
+      return NOWHERE;
+    }
+    Ring ring = rings[ringNumber];
+    while (ring.room() < size) {
+      ring.add(takeSegment(now));
+    }
+    return ring.reserve(size, now + age) * RINGS + ringNumber;
+  }
+
+  private Ring largest() {
+    Ring largest = rings[0];
+    for (Ring ring : rings) {
+      largest = ring.segmentCount() > largest.segmentCount() ? ring : largest;
+    }
+    return largest;
   }
 
   private Ring ringOf(long handle) {
@@ -116,15 +157,13 @@ public final class LogStore {
    * of the budget and a message at most a quarter, so no ring loses the room that it is gathering.
    */
   private Ring.Segment takeSegment(long now) {
-    Ring largest = rings[0];
     for (Ring ring : rings) {
       if (ring.oldestHasExpired(now)) {
         return fresh(ring.removeOldest(), now);
       }
-      largest = ring.segmentCount() > largest.segmentCount() ? ring : largest;
     }
     if (allocated == mostSegments) {
-      return fresh(largest.removeOldest(), now);
+      return fresh(largest().removeOldest(), now);
     }
     var segment = new Ring.Segment(segmentBytes);
     allocated = 1 + Arrays.stream(rings).mapToInt(Ring::segmentCount).sum();

@@ -37,10 +37,6 @@ final class Ring {
     return address >= start;
   }
 
-  long end() {
-    return end;
-  }
-
   int segmentCount() {
     return count;
   }
@@ -68,16 +64,33 @@ final class Ring {
     return oldest;
   }
 
-  /** Appends bytes for which there is {@link #room}. */
-  void write(byte[] source, int offset, int length, long expiresAt) {
+  /** How many of the oldest segments hold nothing that expires after this time. */
+  int segmentsExpiredBy(long time) {
+    int expired = 0;
+    while (expired < count
+        && time - segmentAt(start + (long) expired * segmentBytes).expiresAt >= 0) {
+      expired++;
+    }
+    return expired;
+  }
+
+  /** Sets aside the next bytes, for which there is {@link #room}. Returns their address. */
+  long reserve(int length, long expiresAt) {
+    long address = end;
+    end += length;
+    for (long at = address - address % segmentBytes; at < end; at += segmentBytes) {
+      segmentAt(at).expiresAt = expiresAt;
+    }
+    return address;
+  }
+
+  /** Fills bytes that have been reserved, and are still contained. */
+  void write(long address, byte[] source, int offset, int length) {
     for (int done = 0; done < length; ) {
-      int at = (int) (end % segmentBytes);
+      int at = (int) ((address + done) % segmentBytes);
       int part = Math.min(length - done, segmentBytes - at);
-      Segment segment = segmentAt(end);
-      segment.bytes.put(at, source, offset + done, part);
-      segment.expiresAt = expiresAt;
+      segmentAt(address + done).bytes.put(at, source, offset + done, part);
       done += part;
-      end += part;
     }
   }
 

@@ -4,10 +4,10 @@ import dev.troupe.process.Bytes;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,13 @@ public final class TopicLog {
    */
   public record Slice(long after, List<Bytes> messages) {}
 
+  /**
+   * What a {@link Slice} would hold if it were read now.
+   *
+   * @param after the offset before the first message
+   */
+  public record Extent(long after, int count, int bytes) {}
+
   /** This bounds the header, which a move sends in one piece. */
   private static final int MOST_MESSAGES = 1 << 18;
 
@@ -34,6 +41,10 @@ public final class TopicLog {
   private static final Enough FOR_A_PAGE = new Enough(1024, 512 << 10);
 
   private static final Enough FOR_A_COPY = new Enough(256, 32 << 10);
+
+  /** Retries and suspended subscribers need the messages of so long ago. */
+  private static final long RECENT = Duration.ofSeconds(10).toNanos();
+
   private static final Index EMPTY = new Index(0, 0);
 
   private final LogStore store;
@@ -46,6 +57,12 @@ public final class TopicLog {
   /** Messages above the floor and up to this offset are still on the previous owner. */
   private long uncopied;
 
+  /** What the messages above the floor take in the store. */
+  private long retainedBytes;
+
+  /** The store's ring for the next message. */
+  private int ring;
+
   /** Begins an epoch, whose first message will follow {@code start}. The seed is random. */
   public TopicLog(LogStore store, Position start, long keySeed) {
     this.store = store;
@@ -55,18 +72,23 @@ public final class TopicLog {
     floor = head;
   }
 
-  /** Continues another node's epoch. Its messages are then {@linkplain #addCopied copied}. */
+  /**
+   * Continues another node's epoch. Its messages get their places at once and oldest first, so they
+   * are evicted in that order, although they are {@linkplain #addCopied copied} newest first.
+   */
   public TopicLog(LogStore store, LogHeader header) {
     this(store, header.head(), header.keySeed());
-    int count = header.rows().length() / LogHeader.ROW_BYTES;
-    floor = head - count;
-    uncopied = head;
-    index = count == 0 ? EMPTY : new Index(floor + 1, count);
     long now = store.now();
-    for (ByteBuffer rows = header.rows().asBuffer(); rows.hasRemaining(); ) {
-      index.add(
-          LogStore.NOWHERE, rows.getLong(), now + TimeUnit.MILLISECONDS.toNanos(rows.getInt()));
+    List<Row> rows = thoseThatFit(Row.allOf(header, now), now);
+    floor = head - rows.size();
+    uncopied = head;
+    index = rows.isEmpty() ? EMPTY : new Index(floor + 1, rows.size());
+    retainedBytes = Row.sizeOf(rows);
+    ring = store.ringFor(retainedBytes);
+    for (Row row : rows) {
+      index.add(store.reserve(row.length(), ring, now), row.length(), row.key(), row.expiresAt());
     }
+    dropEvicted(now);
   }
 
   public Position head() {
@@ -82,11 +104,15 @@ public final class TopicLog {
   public Position append(@Nullable Key key, byte[] bytes, int offset, int length, long now) {
     if (index.isFull()) {
       dropEvicted(now);
-      floor = Math.max(floor, head - MOST_MESSAGES * 3 / 4);
+      raiseFloor(head - MOST_MESSAGES * 3 / 4);
       reindex((int) Math.min(MOST_MESSAGES, (head - floor) * 3 / 2 + 2));
     }
-    long handle = store.write(bytes, offset, length, head - floor, now);
-    index.add(handle, KeyHash.of(key, keySeed), now + store.age());
+    skipEvicted(floor, now);
+    retainedBytes += LogStore.sizeOf(length);
+    // A topic that went back and forth between two rings would be left with many holes.
+    ring = Math.clamp(ring, store.ringFor(retainedBytes), store.ringFor(2 * retainedBytes));
+    long handle = store.write(bytes, offset, length, ring, now);
+    index.add(handle, length, KeyHash.of(key, keySeed), now + store.age());
     head++;
     return head();
   }
@@ -104,13 +130,20 @@ public final class TopicLog {
    * @return null if the first has yet to be copied
    */
   public @Nullable Slice readAfter(Position position) {
+    return extentAfter(position) instanceof Extent extent ? read(extent) : null;
+  }
+
+  /** The same as {@link #readAfter}, but it only measures. */
+  public @Nullable Extent extentAfter(Position position) {
     long now = store.now();
     boolean valid = position.epoch() == epoch && position.offset() <= head;
     long after = skipEvicted(valid ? Math.max(floor, position.offset()) : floor, now);
-    if (after == head) {
-      return new Slice(after, List.of());
-    }
-    return after < uncopied ? null : new Slice(after, read(after + 1, 1, FOR_A_PAGE));
+    return after < uncopied ? null : measure(after, 1, FOR_A_PAGE);
+  }
+
+  /** The slice ends early if a message has been evicted since it was measured. */
+  public Slice read(Extent extent) {
+    return new Slice(extent.after(), read(extent.after() + 1, 1, extent.count()));
   }
 
   /** Frees the rows of messages that have gone, if that is most of them. */
@@ -128,14 +161,24 @@ public final class TopicLog {
     var rows = ByteBuffer.allocate((int) (head - floor) * LogHeader.ROW_BYTES);
     for (long offset = floor + 1; offset <= head; offset++) {
       long millis = Math.ceilDiv(index.expiresAt(offset) - now, 1_000_000);
-      rows.putLong(index.key(offset)).putInt((int) millis);
+      rows.putLong(index.key(offset)).putInt((int) millis).putInt(index.length(offset));
     }
     return new LogHeader(head(), keySeed, Bytes.copyOf(rows.array()));
   }
 
   /** For the next owner: the message at this offset and some before it, newest first. */
   public List<Bytes> readBackFrom(long offset) {
-    return read(offset, -1, FOR_A_COPY);
+    return read(offset, -1, measure(offset + 1, -1, FOR_A_COPY).count());
+  }
+
+  /** How many bytes {@link #readBackFrom} would give. */
+  public int bytesBackFrom(long offset) {
+    return measure(offset + 1, -1, FOR_A_COPY).bytes();
+  }
+
+  /** How many bytes a {@link #header} takes at most. */
+  public int headerBytes() {
+    return (int) (head - floor) * LogHeader.ROW_BYTES;
   }
 
   /** The offset of the newest message that has yet to be copied, or 0 if none has. */
@@ -149,30 +192,69 @@ public final class TopicLog {
    */
   public void addCopied(List<Bytes> messages) {
     if (messages.isEmpty()) {
-      floor = Math.max(floor, uncopied);
+      raiseFloor(uncopied);
     }
-    long now = store.now();
     for (Iterator<Bytes> next = messages.iterator(); next.hasNext() && uncopied > floor; ) {
       byte[] bytes = next.next().toArray();
-      index.setHandle(uncopied--, store.write(bytes, 0, bytes.length, head - floor, now));
+      if (bytes.length == index.length(uncopied) && store.contains(index.handle(uncopied))) {
+        store.fill(index.handle(uncopied--), bytes);
+      } else {
+        raiseFloor(uncopied);
+      }
     }
   }
 
-  /** Goes up or down from an offset, until the slice is full or a message is missing. */
-  private List<Bytes> read(long from, int step, Enough enough) {
+  /**
+   * The newest of another node's messages. A heavy log must not take the recent messages from the
+   * topics that are here already, except for its own that are more recent still.
+   */
+  private List<Row> thoseThatFit(List<Row> rows, long now) {
+    int fewestDropped = 0;
+    for (int enough = rows.size(); fewestDropped < enough; ) {
+      int dropped = (fewestDropped + enough) / 2;
+      if (fit(rows.subList(dropped, rows.size()), now)) {
+        enough = dropped;
+      } else {
+        fewestDropped = dropped + 1;
+      }
+    }
+    return rows.subList(fewestDropped, rows.size());
+  }
+
+  private boolean fit(List<Row> rows, long now) {
+    long bytes = Row.sizeOf(rows);
+    long mayEvictUpTo = Math.max(rows.getFirst().expiresAt() - now, store.age() - RECENT);
+    return rows.size() == 1
+        || store.ringFor(bytes) != LogStore.HEAVY
+        || bytes <= store.roomBefore(now + Math.max(0, mayEvictUpTo), now);
+  }
+
+  /** Goes up or down from beside an offset, until there is enough or a message is missing. */
+  private Extent measure(long beside, int step, Enough enough) {
     long now = store.now();
-    var messages = new ArrayList<Bytes>();
+    int count = 0;
     int bytes = 0;
-    for (long offset = from;
-        messages.size() < enough.messages() && bytes < enough.bytes();
+    for (long offset = beside + step;
+        count < enough.messages()
+            && bytes < enough.bytes()
+            && offset > floor
+            && offset <= head
+            && isRetained(offset, now);
         offset += step) {
-      boolean present = offset > floor && offset <= head && isRetained(offset, now);
-      Bytes message = present ? store.read(index.handle(offset)) : null;
+      count++;
+      bytes += index.length(offset);
+    }
+    return new Extent(beside, count, bytes);
+  }
+
+  private List<Bytes> read(long from, int step, int count) {
+    var messages = new ArrayList<Bytes>(count);
+    for (long offset = from; messages.size() < count; offset += step) {
+      Bytes message = store.read(index.handle(offset), index.length(offset));
       if (message == null) {
         break;
       }
       messages.add(message);
-      bytes += message.length();
     }
     return List.copyOf(messages);
   }
@@ -181,14 +263,13 @@ public final class TopicLog {
   private long skipEvicted(long from, long now) {
     long after = from;
     while (after < head && !isRetained(after + 1, now)) {
-      floor = ++after;
+      raiseFloor(++after);
     }
     return after;
   }
 
   private boolean isRetained(long offset, long now) {
-    return now - index.expiresAt(offset) < 0
-        && (offset <= uncopied || store.contains(index.handle(offset)));
+    return now - index.expiresAt(offset) < 0 && store.contains(index.handle(offset));
   }
 
   /** A newer message can go before an older one, if the topic has become heavier in between. */
@@ -197,14 +278,20 @@ public final class TopicLog {
     while (newestGone > floor && isRetained(newestGone, now)) {
       newestGone--;
     }
-    floor = newestGone;
+    raiseFloor(newestGone);
+  }
+
+  private void raiseFloor(long to) {
+    while (floor < to) {
+      retainedBytes -= LogStore.sizeOf(index.length(++floor));
+    }
   }
 
   private void reindex(int capacity) {
     Index old = index;
     index = capacity == 0 ? EMPTY : new Index(floor + 1, capacity);
     for (long offset = floor + 1; offset <= head; offset++) {
-      index.add(old.handle(offset), old.key(offset), old.expiresAt(offset));
+      index.add(old.handle(offset), old.length(offset), old.key(offset), old.expiresAt(offset));
     }
   }
 }

@@ -1,15 +1,16 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.LogHeader;
-import dev.troupe.topics.log.LogStore;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -17,15 +18,18 @@ import java.util.function.Supplier;
  * then on, and copies the messages newest first. If the header does not come it begins a new epoch,
  * and if the copy fails the rest counts as evicted.
  */
-record Adoption(OwnedTopic topic, Link predecessor, LogStore store, Supplier<TopicLog> newEpoch) {
+record Adoption(
+    OwnedTopic topic, Link predecessor, OwnedKind.Parts parts, Supplier<TopicLog> newEpoch) {
   void start() {
-    predecessor.ask(new Question.Adopt(topic.name()), this::onHeader);
+    ask(new Question.Adopt(topic.name()), this::onHeader);
   }
 
   private void onHeader(Answer answer) {
     if (answer instanceof Answer.Header(LogHeader header, List<Bytes> newestFirst)) {
-      var log = new TopicLog(store, header);
-      log.addCopied(newestFirst);
+      var log = new TopicLog(parts.store(), header);
+      if (!newestFirst.isEmpty()) {
+        log.addCopied(newestFirst);
+      }
       topic.open(log);
       copyMore(header.head().epoch());
     } else {
@@ -39,11 +43,17 @@ record Adoption(OwnedTopic topic, Link predecessor, LogStore store, Supplier<Top
       predecessor.send(new TopicMessage.Copied(topic.name(), epoch));
       return;
     }
-    predecessor.ask(
+    ask(
         new Question.Copy(topic.name(), new Position(epoch, next)),
         answer -> {
           topic.addCopied(answer instanceof Answer.Messages(List<Bytes> some) ? some : List.of());
           copyMore(epoch);
         });
+  }
+
+  /** Storing an answer may take long, so the network's thread leaves that to a worker. */
+  private void ask(Question question, Consumer<Answer> then) {
+    predecessor.ask(
+        question, answer -> parts.engine().execute(WorkClass.LIVE, () -> then.accept(answer)));
   }
 }

@@ -1,6 +1,5 @@
 package dev.troupe.topics.owner;
 
-import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.Link;
 import java.util.Arrays;
@@ -19,13 +18,15 @@ final class Attachments {
     final Link link;
     final long number;
     boolean paused;
-    boolean awaitsClearLink;
+
+    /** Whether its fetch has a place in one of the link's lines. */
+    boolean isInLine;
 
     /** A fetch that has yet to be answered. */
     @Nullable Position fetch;
 
-    /** The lane for that fetch's page. */
-    Lane lane = Lane.LIVE;
+    /** Whether live work waits for that fetch's page. */
+    boolean isUrgent;
 
     private Attachment(Link link, long number) {
       this.link = link;

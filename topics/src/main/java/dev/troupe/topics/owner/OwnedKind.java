@@ -67,7 +67,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     if (parts.engine().id().equals(previous)) {
       topic.open(own != null ? own : newEpoch());
     } else if (previous != null && parts.links().to(previous) instanceof Link predecessor) {
-      new Adoption(topic, predecessor, parts.store(), this::newEpoch).start();
+      new Adoption(topic, predecessor, parts, this::newEpoch).start();
     } else {
       topic.open(newEpoch());
     }
@@ -96,12 +96,12 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     return topic != null;
   }
 
-  public Answer handOver(String id) {
-    return sealedLogs.handOver(id);
+  public void handOver(String id, Link.Reply reply) {
+    sealedLogs.handOver(id, reply);
   }
 
-  public Answer readBackFrom(String id, Position newest) {
-    return sealedLogs.readBackFrom(id, newest);
+  public void readBackFrom(String id, Position newest, Link.Reply reply) {
+    sealedLogs.readBackFrom(id, newest, reply);
   }
 
   public void onCopied(String id, long epoch) {

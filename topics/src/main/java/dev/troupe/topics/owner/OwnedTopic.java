@@ -109,7 +109,6 @@ public final class OwnedTopic implements Resource {
         () -> {
           if (log != null) {
             log.addCopied(newestFirst);
-            Arrays.stream(attachments.all()).forEach(this::answerFetch);
           }
         });
   }
@@ -137,12 +136,9 @@ public final class OwnedTopic implements Resource {
       frame.setPosition(id(), position);
       onUsed(now);
       for (Attachment attachment : attachments.all()) {
-        if (!attachment.paused && attachment.link.isCongested(Lane.LIVE)) {
+        if (!attachment.paused && !attachment.link.offer(attachment.number, frame)) {
           attachment.paused = true;
           attachment.link.whenClear(Lane.LIVE, () -> lock.run(() -> resume(attachment)));
-        }
-        if (!attachment.paused) {
-          attachment.link.send(attachment.number, frame);
         }
       }
       return position;
@@ -240,8 +236,10 @@ public final class OwnedTopic implements Resource {
       case TopicMessage.Pause _ when known != null -> known.paused = true;
       case TopicMessage.Fetch fetch when known != null -> {
         known.fetch = fetch.after();
-        known.lane = fetch.isUrgent() ? Lane.LIVE : Lane.BULK;
-        answerFetch(known);
+        known.isUrgent = fetch.isUrgent();
+        if (!known.isInLine) {
+          answerFetch(known, null);
+        }
       }
       case TopicMessage.Pause _, TopicMessage.Fetch _ ->
           from.send(new TopicMessage.Ended(number, null, false));
@@ -267,44 +265,78 @@ public final class OwnedTopic implements Resource {
   }
 
   /**
-   * A fetch waits while its lane is congested, or while its first message is being copied. Replay
-   * goes on the bulk lane, of which only a window of bytes is ever ahead of a live frame. But an
-   * urgent page that reaches the head travels with the frames, so that the next one follows it.
+   * Replay goes on the bulk lane, of which only a window of bytes is ever ahead of a live frame.
+   * But an urgent page that reaches the head travels with the frames, so that the next one follows
+   * it. A page waits for its turn, unless it is small and its lane is clear.
+   *
+   * @param turnIn the line in which its turn has come, if it has
+   * @return how many bytes it has sent
    */
-  private void answerFetch(Attachment attachment) {
-    if (attachment.fetch == null || log == null || attachment.awaitsClearLink) {
-      return;
+  private int answerFetch(Attachment attachment, Link.@Nullable Line turnIn) {
+    TopicLog open = log;
+    Link link = attachment.link;
+    if (attachment.fetch == null
+        || open == null
+        || !link.isOpen()
+        || attachments.find(link, attachment.number) == null) {
+      return 0;
     }
-    if (attachment.link.isCongested(attachment.lane)) {
-      attachment.awaitsClearLink = true;
-      attachment.link.whenClear(attachment.lane, () -> lock.run(() -> onLinkClear(attachment)));
-    } else if (read(log, attachment.fetch) instanceof TopicLog.Slice slice) {
-      Position head = log.head();
-      long last = slice.after() + slice.messages().size();
-      if (last < head.offset() && !slice.messages().isEmpty()) {
-        attachment.lane = Lane.BULK;
-      }
-      if (attachment.link.isCongested(attachment.lane)) {
-        answerFetch(attachment);
-        return;
-      }
-      var after = new Position(head.epoch(), slice.after());
+    TopicLog.Extent extent = measure(open, attachment.fetch);
+    if (extent == null) {
       attachment.fetch = null;
-      attachment.link.send(
-          attachment.lane,
-          new TopicMessage.Page(attachment.number, after, head.offset(), slice.messages()));
+      link.send(new TopicMessage.NotYet(attachment.number));
+      return 0;
     }
+    boolean reachesHead =
+        extent.count() == 0 || extent.after() + extent.count() == open.head().offset();
+    // A page that has had its turn on the bulk lane stays there, or it might never be sent.
+    var line =
+        attachment.isUrgent && reachesHead && turnIn != Link.Line.BULK_PAGES
+            ? Link.Line.LIVE_PAGES
+            : Link.Line.BULK_PAGES;
+    boolean mayGo =
+        line == turnIn || (extent.bytes() <= Link.SMALL_BYTES && !link.isCongested(line.lane));
+    if (mayGo
+        && link.ifRoomFor(extent.bytes(), () -> sendPage(attachment, line.lane, open, extent))) {
+      return extent.bytes();
+    }
+    attachment.isInLine = true;
+    Link.Turn turn = () -> lock.get(() -> onTurn(attachment, line));
+    if (mayGo) {
+      link.enqueueAgain(line, turn);
+    } else {
+      link.enqueue(line, turn);
+    }
+    return 0;
   }
 
-  private static TopicLog.@Nullable Slice read(TopicLog log, Position after) {
+  /**
+   * If the lease has run out meanwhile, the head cannot be trusted, and the relay must ask anew.
+   */
+  private int onTurn(Attachment attachment, Link.Line line) {
+    attachment.isInLine = false;
+    if (!isSealed && !ownership.isValid()) {
+      detachIf(each -> each == attachment);
+      attachment.link.send(new TopicMessage.Ended(attachment.number, null, true));
+    }
+    return answerFetch(attachment, line);
+  }
+
+  private static TopicLog.@Nullable Extent measure(TopicLog log, Position after) {
     return after.equals(TopicMessage.Fetch.HEAD_ONLY)
-        ? new TopicLog.Slice(log.floor(), List.of())
-        : log.readAfter(after);
+        ? new TopicLog.Extent(log.floor(), 0, 0)
+        : log.extentAfter(after);
   }
 
-  private void onLinkClear(Attachment attachment) {
-    attachment.awaitsClearLink = false;
-    answerFetch(attachment);
+  private static void sendPage(
+      Attachment attachment, Lane lane, TopicLog log, TopicLog.Extent extent) {
+    Position head = log.head();
+    var after = new Position(head.epoch(), extent.after());
+    attachment.fetch = null;
+    attachment.link.send(
+        lane,
+        new TopicMessage.Page(
+            attachment.number, after, head.offset(), log.read(extent).messages()));
   }
 
   private void detachIf(Predicate<Attachment> gone) {

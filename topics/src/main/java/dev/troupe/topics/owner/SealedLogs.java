@@ -5,16 +5,31 @@ import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.wire.Answer;
+import dev.troupe.topics.wire.Link;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The logs of the topics that have left this node, kept for their next owners. Thread-safe. */
+/**
+ * The logs of the topics that have left this node, kept for their next owners. Thread-safe.
+ *
+ * <p>In a drain all of those ask at once, for as much as this node retains. So each answer waits
+ * for its turn on the link, and its log is kept meanwhile.
+ */
 final class SealedLogs {
   /** A next owner that has been silent for so long will not come. */
   private static final long PATIENCE = Duration.ofSeconds(10).toNanos();
+
+  /** An answer may be long on its way to an heir that is in reach, and so may its next question. */
+  private static final long PATIENCE_IN_REACH = Duration.ofSeconds(40).toNanos();
+
+  /** Most topics have no more than this, and it spares them a round trip to go with the header. */
+  private static final int BYTES_WITH_A_HEADER = 2 << 10;
 
   /** Its lock guards the log. */
   private static final class Sealed {
@@ -23,6 +38,10 @@ final class SealedLogs {
     final TopicLog log;
     final boolean planned;
     volatile long lastAsked;
+    volatile boolean isAnswerOwed;
+
+    /** The link to the node that has asked for the header. */
+    volatile @Nullable Link heir;
 
     Sealed(TopicLog log, boolean planned, long now) {
       this.log = log;
@@ -51,24 +70,38 @@ final class SealedLogs {
   /**
    * Only the first to ask gets the header, since two would give one offset to different messages.
    */
-  Answer handOver(String id) {
+  void handOver(String id, Link.Reply reply) {
     Sealed kept = byId.get(id);
     if (kept == null || kept.handedOver.getAndSet(true)) {
-      return new Answer.Unknown();
+      reply.accept(new Answer.Unknown());
+      return;
     }
-    kept.lastAsked = clock.now();
+    kept.heir = reply.link();
     TopicLog log = kept.log;
-    return kept.lock.get(
-        () -> new Answer.Header(log.header(), log.readBackFrom(log.head().offset())));
+    new Owed(
+            kept,
+            Link.Line.HEADERS,
+            reply,
+            () -> log.headerBytes() + bytesWithHeader(log),
+            () -> headerOf(log))
+        .enqueue();
   }
 
-  Answer readBackFrom(String id, Position newest) {
+  void readBackFrom(String id, Position newest, Link.Reply reply) {
     Sealed kept = handedOver(id, newest.epoch());
     if (kept == null) {
-      return new Answer.Unknown();
+      reply.accept(new Answer.Unknown());
+      return;
     }
-    kept.lastAsked = clock.now();
-    return kept.lock.get(() -> new Answer.Messages(kept.log.readBackFrom(newest.offset())));
+    TopicLog log = kept.log;
+    long offset = newest.offset();
+    new Owed(
+            kept,
+            Link.Line.COPIES,
+            reply,
+            () -> log.bytesBackFrom(offset),
+            () -> new Answer.Messages(log.readBackFrom(offset)))
+        .enqueue();
   }
 
   void onCopied(String id, long epoch) {
@@ -96,6 +129,59 @@ final class SealedLogs {
   }
 
   private boolean hasExpired(Sealed kept) {
-    return clock.now() - kept.lastAsked > PATIENCE;
+    boolean isInReach = kept.heir instanceof Link heir && heir.isOpen();
+    return !kept.isAnswerOwed
+        && clock.now() - kept.lastAsked > (isInReach ? PATIENCE_IN_REACH : PATIENCE);
+  }
+
+  private static Answer headerOf(TopicLog log) {
+    return new Answer.Header(
+        log.header(), bytesWithHeader(log) > 0 ? log.readBackFrom(log.head().offset()) : List.of());
+  }
+
+  private static int bytesWithHeader(TopicLog log) {
+    int bytes = log.bytesBackFrom(log.head().offset());
+    return bytes <= BYTES_WITH_A_HEADER ? bytes : 0;
+  }
+
+  /** An answer that is measured and made only in its turn. */
+  private final class Owed implements Link.Turn {
+    private final Sealed kept;
+    private final Link.Line line;
+    private final Link.Reply reply;
+    private final IntSupplier measure;
+    private final Supplier<Answer> make;
+
+    Owed(
+        Sealed kept, Link.Line line, Link.Reply reply, IntSupplier measure, Supplier<Answer> make) {
+      this.kept = kept;
+      this.line = line;
+      this.reply = reply;
+      this.measure = measure;
+      this.make = make;
+    }
+
+    void enqueue() {
+      kept.isAnswerOwed = true;
+      reply.link().enqueue(line, this);
+    }
+
+    @Override
+    public int take() {
+      int bytes = kept.lock.get(measure::getAsInt);
+      if (reply.link().ifRoomFor(bytes, this::send)) {
+        return bytes;
+      }
+      reply.link().enqueueAgain(line, this);
+      return 0;
+    }
+
+    private void send() {
+      kept.lastAsked = clock.now();
+      kept.isAnswerOwed = false;
+      if (reply.link().isOpen()) {
+        reply.send(line.lane, kept.lock.get(make));
+      }
+    }
   }
 }

@@ -100,9 +100,21 @@ public final class Cursor {
     return toldLive && caughtUp && advanceTo(position);
   }
 
+  public boolean isNext(Position position) {
+    return verified && position.epoch() == epoch && position.offset() == offset + 1;
+  }
+
+  /**
+   * Whether its epoch may be from before its limit's. A feed may be as old, and so may a page that
+   * was fetched for somebody else, so only the answer to a new fetch can tell.
+   */
+  public boolean doubtsItsEpoch() {
+    return !verified && limit != null && limit.epoch() != epoch;
+  }
+
   /** Returns whether this is the next message, which must then be delivered. */
   public boolean advanceTo(Position position) {
-    boolean isNext = position.epoch() == epoch && position.offset() == offset + 1;
+    boolean isNext = isNext(position);
     if (isNext) {
       assert untoldGap == null : "a gap is told before what follows it";
       offset++;
@@ -165,7 +177,7 @@ public final class Cursor {
   }
 
   public boolean isBehindUntold() {
-    return toldLive && !caughtUp;
+    return toldLive && !(attached && caughtUp);
   }
 
   /** The open fetch cannot reach the owner, though the feed may. */
@@ -214,10 +226,11 @@ public final class Cursor {
   private void onFeedAt(long feedEpoch, long feedOffset) {
     if (offset == UNPLACED) {
       moveTo(new Position(feedEpoch, feedOffset));
-      verified = true;
+      verified = !doubtsItsEpoch();
     }
     attached = true;
-    caughtUp = feedEpoch == epoch && (feedOffset == offset || (feedOffset < offset && verified));
+    boolean hasAll = feedOffset == offset || (feedOffset < offset && verified);
+    caughtUp = feedEpoch == epoch && hasAll && !doubtsItsEpoch();
     verified |= caughtUp;
     needsFetch |= !caughtUp;
   }
@@ -236,7 +249,7 @@ public final class Cursor {
     caughtUp = false;
   }
 
-  /** Any epoch but the limit's has begun after it, since an epoch that has ended never returns. */
+  /** An epoch that an owner has vouched for is the limit's or a later one, since none returns. */
   private void moveTo(Position position) {
     epoch = position.epoch();
     offset =

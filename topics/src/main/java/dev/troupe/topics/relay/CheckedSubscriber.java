@@ -64,9 +64,13 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     fetchIfBehind();
   }
 
-  /** It fetches through the relay that feeds it, and so has been suspended already. */
   @Override
-  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {}
+  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
+    if (!hasLeft()) {
+      cursor.onDelayed();
+      tellEvents(delivery);
+    }
+  }
 
   @Override
   public boolean isGone() {
@@ -87,7 +91,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
 
   private void fetchIfBehind() {
     if (hasRoom() && cursor.beginFetch() instanceof Position after) {
-      cursor.workClass().run(() -> relay().fetch(after, this));
+      cursor.workClass().run(() -> relay().fetch(after, this, cursor.doubtsItsEpoch()));
     }
   }
 }

@@ -5,8 +5,10 @@ import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * follows the nodes and not the readers. A reader has one place here at most.
  *
  * <p>If all took turns, each would get so small a share that on a busy topic none would catch up.
- * So the fetches alternate between the newest position, which is soonest done, and the oldest,
- * which collects the other readers on its way.
+ * So one fetch in three is for the newest position, which is soonest done, and one for the oldest,
+ * which collects the other readers on its way. The third is for whoever has waited longest, since
+ * slow readers at both ends would otherwise take every turn.
  *
  * <p>A page goes to those for whom its fetch left. What it says about the epoch and the head may be
  * older than what a later reader has heard from its feed. So a later reader gets it only if it
@@ -31,6 +34,12 @@ final class Fetches {
 
     /** Whether live work waits for the page. */
     boolean isUrgent;
+
+    /** Since when the owner has said that it has yet to copy their page, if it has. */
+    @Nullable Long putOffSince;
+
+    /** While this is the open fetch's number, one of them must not be served by that fetch. */
+    private long tooLateFor = -1;
 
     private Group(Position after) {
       this.after = after;
@@ -48,17 +57,28 @@ final class Fetches {
       Comparator.comparingLong(Position::offset).thenComparingLong(Position::epoch);
 
   private final NavigableMap<Position, Group> waiting = new TreeMap<>(BY_OFFSET);
-  private @Nullable Group open;
-  private boolean newestIsNext;
 
-  void add(Position after, PageWaiter waiter, boolean isUrgent) {
-    Group group = waiting.computeIfAbsent(after, Group::new);
+  /** The same groups, in the order in which they began to wait. */
+  private final SequencedSet<Group> byArrival = new LinkedHashSet<>();
+
+  /** Those who wait for the owner to copy their page from its predecessor. */
+  private final List<Group> putOff = new ArrayList<>(0);
+
+  private @Nullable Group open;
+  private long opened;
+
+  /** If {@code needsNews}, the waiter is served only by a fetch that leaves from now on. */
+  void add(Position after, PageWaiter waiter, boolean isUrgent, boolean needsNews) {
+    Group group = groupAt(after);
     group.waiters.add(waiter);
     group.isUrgent |= isUrgent;
+    if (needsNews) {
+      group.tooLateFor = opened;
+    }
   }
 
   boolean isEmpty() {
-    return open == null && waiting.isEmpty();
+    return open == null && waiting.isEmpty() && putOff.isEmpty();
   }
 
   /** Whom to fetch for now. Null if a fetch is open, or nobody waits. */
@@ -66,17 +86,43 @@ final class Fetches {
     if (open != null || waiting.isEmpty()) {
       return null;
     }
-    open = (newestIsNext ? waiting.pollLastEntry() : waiting.pollFirstEntry()).getValue();
-    newestIsNext = !newestIsNext;
-    return open;
+    Group next =
+        switch ((int) (opened++ % 3)) {
+          case 0 -> waiting.firstEntry().getValue();
+          case 1 -> waiting.lastEntry().getValue();
+          default -> byArrival.getFirst();
+        };
+    remove(next);
+    open = next;
+    return next;
   }
 
   /** The open fetch has been lost with its attachment. */
   void reopen() {
     if (open instanceof Group lost) {
       open = null;
-      lost.waiters.forEach(waiter -> add(lost.after, waiter, lost.isUrgent));
+      waitAgain(lost);
     }
+  }
+
+  /** Closes the open fetch without a page. Its group is passed over until {@link #resume}. */
+  @Nullable Group putOffOpen() {
+    Group group = open;
+    if (group != null) {
+      open = null;
+      putOff.add(group);
+    }
+    return group;
+  }
+
+  boolean isOnlyOnePutOff() {
+    return putOff.size() == 1;
+  }
+
+  /** Those who were put off take their turns again. */
+  void resume() {
+    putOff.stream().filter(group -> !group.waiters.isEmpty()).forEach(this::waitAgain);
+    putOff.clear();
   }
 
   /** Closes the open fetch. {@code answer} makes its page from the position that it was for. */
@@ -90,7 +136,8 @@ final class Fetches {
     open = null;
     for (int index = 0; index < page.entries().size() && !waiting.isEmpty(); index++) {
       var before = new Position(page.after().epoch(), page.after().offset() + index);
-      if (waiting.remove(before) instanceof Group late) {
+      if (waiting.get(before) instanceof Group late && late.tooLateFor != opened) {
+        remove(late);
         served.add(new Served(late, page.forLateReaders(before)));
       }
     }
@@ -111,7 +158,7 @@ final class Fetches {
       group.waiters.clear();
       group.waiters.addAll(younger);
       if (group.waiters.isEmpty()) {
-        waiting.remove(group.after);
+        remove(group);
       }
     }
   }
@@ -120,11 +167,31 @@ final class Fetches {
   List<PageWaiter> waiters() {
     var all = new ArrayList<PageWaiter>();
     waiting.values().forEach(group -> all.addAll(group.waiters));
+    putOff.forEach(group -> all.addAll(group.waiters));
     return all;
   }
 
   void dropThoseGone() {
     waiting.values().forEach(group -> group.waiters.removeIf(PageWaiter::isGone));
     waiting.values().removeIf(group -> group.waiters.isEmpty());
+    byArrival.removeIf(group -> group.waiters.isEmpty());
+  }
+
+  private Group groupAt(Position after) {
+    Group group = waiting.computeIfAbsent(after, Group::new);
+    byArrival.add(group);
+    return group;
+  }
+
+  private void waitAgain(Group earlier) {
+    Group group = groupAt(earlier.after);
+    group.waiters.addAll(earlier.waiters);
+    group.isUrgent |= earlier.isUrgent;
+    group.putOffSince = earlier.putOffSince;
+  }
+
+  private void remove(Group group) {
+    waiting.remove(group.after);
+    byArrival.remove(group);
   }
 }

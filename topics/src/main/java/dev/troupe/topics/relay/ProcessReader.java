@@ -204,7 +204,9 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   private void fetchFor(Cursor cursor) {
     if (openFetches < MOST_OPEN_FETCHES && cursor.beginFetch() instanceof Position after) {
       openFetches++;
-      cursor.workClass().run(() -> kind.fetch(cursor.topic(), after, this));
+      cursor
+          .workClass()
+          .run(() -> kind.fetch(cursor.topic(), after, this, cursor.doubtsItsEpoch()));
     }
   }
 

@@ -40,6 +40,11 @@ final class Relay extends Upstream {
   private static final long LINGER = Duration.ofSeconds(2).toNanos();
 
   private static final long BETWEEN_LOOKS_AT_LAGGARDS = Duration.ofMillis(10).toNanos();
+  private static final long BETWEEN_ASKS_DURING_A_COPY = Duration.ofMillis(20).toNanos();
+
+  /** A page is handed out in slices of about so many messages. */
+  private static final int MESSAGES_A_SLICE = 16 * SLICE;
+
   private static final int MOST_ABSENTEES_LISTED = 10_000;
   private static final Subscriber[] NOBODY = {};
   private static final AtomicLongFieldUpdater<Relay> QUEUED =
@@ -108,12 +113,13 @@ final class Relay extends Upstream {
     }
   }
 
-  void fetch(Position after, PageWaiter waiter) {
+  /** See {@link Fetches#add}. */
+  void fetch(Position after, PageWaiter waiter, boolean needsNews) {
     fetches = fetches != null ? fetches : new Fetches();
     if (waiter instanceof HeadRequest request) {
       request.attachment = attachment();
     }
-    fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE);
+    fetches.add(after, waiter, WorkClass.current() == WorkClass.LIVE, needsNews);
     if (suspension() != null) {
       waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
     }
@@ -172,6 +178,7 @@ final class Relay extends Upstream {
       switch (message) {
         case TopicMessage.Head head -> onHead(head);
         case TopicMessage.Page page -> onPage(page);
+        case TopicMessage.NotYet _ -> onNotYet();
         case TopicMessage.Ended ended -> onEnded(ended);
       }
     }
@@ -249,10 +256,40 @@ final class Relay extends Upstream {
     }
   }
 
+  /** The others are served meanwhile. Who has to wait long is told, as in any slow move. */
+  private void onNotYet() {
+    Fetches all = fetches;
+    if (all == null || !(all.putOffOpen() instanceof Fetches.Group group)) {
+      return;
+    }
+    long now = kind.engine.nanoTime();
+    group.waiters.removeIf(PageWaiter::isGone);
+    if (group.putOffSince == null) {
+      group.putOffSince = now;
+    } else if (now - group.putOffSince >= SUSPEND_AFTER) {
+      group.putOffSince = now;
+      var delayed = new Update.Delayed<>(id);
+      inSlices(group.waiters, (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
+    }
+    if (all.isOnlyOnePutOff()) {
+      after(
+          BETWEEN_ASKS_DURING_A_COPY,
+          () -> {
+            all.resume();
+            sendFetch();
+          });
+    }
+    sendFetch();
+  }
+
   private void deliver(FetchedPage page, Fetches.Group group) {
+    int slice = Math.clamp(MESSAGES_A_SLICE / (1 + page.entries().size()), 1, SLICE);
     group
         .workClass()
-        .run(() -> inSlices(group.waiters, (waiter, delivery) -> waiter.onPage(page, delivery)));
+        .run(
+            () ->
+                inSlices(
+                    group.waiters, slice, (waiter, delivery) -> waiter.onPage(page, delivery)));
   }
 
   private void sendFetch() {
@@ -320,6 +357,10 @@ final class Relay extends Upstream {
 
   /** Acts on each of a list, before any other step runs. */
   private <T> void inSlices(List<T> all, BiConsumer<T, Delivery> action) {
+    inSlices(all, SLICE, action);
+  }
+
+  private <T> void inSlices(List<T> all, int slice, BiConsumer<T, Delivery> action) {
     var delivery = new Delivery(kind.engine);
     Iterator<T> rest = all.iterator();
     boolean isLive = WorkClass.current() == WorkClass.LIVE;
@@ -327,7 +368,7 @@ final class Relay extends Upstream {
         new Step() {
           @Override
           boolean run() {
-            for (int count = 0; count < SLICE && rest.hasNext(); count++) {
+            for (int count = 0; count < slice && rest.hasNext(); count++) {
               action.accept(rest.next(), delivery);
             }
             delivery.finish();

@@ -69,7 +69,7 @@ public final class RelayKind {
   /** Asks the owner for its head. */
   public CompletableFuture<HeadRequest.Reply> head(String id) {
     var request = new HeadRequest(engine, new TopicName(name, id));
-    fetch(id, TopicMessage.Fetch.HEAD_ONLY, request);
+    fetch(id, TopicMessage.Fetch.HEAD_ONLY, request, true);
     return request.reply();
   }
 
@@ -82,8 +82,9 @@ public final class RelayKind {
     }
   }
 
-  void fetch(String id, Position after, PageWaiter waiter) {
-    withRelay(id, relay -> relay.fetch(after, waiter));
+  /** See {@link Fetches#add}. */
+  void fetch(String id, Position after, PageWaiter waiter, boolean needsNews) {
+    withRelay(id, relay -> relay.fetch(after, waiter, needsNews));
   }
 
   Update<Object> open(String id, Entry entry) {

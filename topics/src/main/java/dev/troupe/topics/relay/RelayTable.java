@@ -44,7 +44,13 @@ public final class RelayTable {
 
   public void onMessage(TopicMessage.ToRelay message) {
     if (find(message.attachment()) instanceof Relay relay) {
-      relay.execute(() -> relay.onMessage(message));
+      // The caller is the network's thread or holds the topic's lock, and a page may be for a
+      // crowd.
+      if (message instanceof TopicMessage.Page page && !page.messages().isEmpty()) {
+        relay.executeOnAWorker(() -> relay.onMessage(message));
+      } else {
+        relay.execute(() -> relay.onMessage(message));
+      }
     }
   }
 

@@ -51,27 +51,19 @@ abstract class Serial {
   }
 
   final void execute(Runnable work) {
-    execute(
-        new Step() {
-          @Override
-          boolean run() {
-            work.run();
-            return true;
-          }
-        });
+    execute(stepOf(work));
   }
 
   final void execute(Step step) {
-    while (true) {
-      Object before = newest;
-      step.next = before instanceof Step older ? older : null;
-      if (NEWEST.compareAndSet(this, before, before == null ? this : step)) {
-        if (before == null) {
-          oldest = step;
-          runSteps(1);
-        }
-        return;
-      }
+    if (enqueue(step)) {
+      runSteps(1);
+    }
+  }
+
+  /** For work that may take long. It keeps its place in the order, but the caller never runs it. */
+  final void executeOnAWorker(Runnable work) {
+    if (enqueue(stepOf(work))) {
+      runSteps(0);
     }
   }
 
@@ -79,6 +71,30 @@ abstract class Serial {
   final void continueWith(Step step) {
     step.next = oldest;
     oldest = step;
+  }
+
+  private static Step stepOf(Runnable work) {
+    return new Step() {
+      @Override
+      boolean run() {
+        work.run();
+        return true;
+      }
+    };
+  }
+
+  /** Returns whether it was idle, so that the caller must see to the steps. */
+  private boolean enqueue(Step step) {
+    while (true) {
+      Object before = newest;
+      step.next = before instanceof Step older ? older : null;
+      if (NEWEST.compareAndSet(this, before, before == null ? this : step)) {
+        if (before == null) {
+          oldest = step;
+        }
+        return before == null;
+      }
+    }
   }
 
   private void runSteps(int most) {

@@ -27,7 +27,7 @@ abstract class Upstream extends Serial {
   }
 
   /** A move takes far less. P2 allows 5 s, and a busy node may need the rest to tell everybody. */
-  private static final long SUSPEND_AFTER = Duration.ofSeconds(2).toNanos();
+  static final long SUSPEND_AFTER = Duration.ofSeconds(2).toNanos();
 
   /** Nobody is live before the first attachment, and that may have to wait behind a recovery. */
   private static final long SUSPEND_NEW_AFTER = Duration.ofMillis(4500).toNanos();

@@ -9,7 +9,6 @@ import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** Passes what the links bring to the part that it is for. A kind may not be declared here yet. */
 record Dispatcher(
@@ -46,7 +45,7 @@ record Dispatcher(
   }
 
   @Override
-  public void onQuestion(Question question, Consumer<Answer> reply) {
+  public void onQuestion(Question question, Link.Reply reply) {
     LocalKind kind = kinds.get(question.topic().kind());
     String id = question.topic().id();
     if (kind == null) {
@@ -55,8 +54,8 @@ record Dispatcher(
       return;
     }
     switch (question) {
-      case Question.Adopt _ -> reply.accept(kind.owned().handOver(id));
-      case Question.Copy copy -> reply.accept(kind.owned().readBackFrom(id, copy.newest()));
+      case Question.Adopt _ -> kind.owned().handOver(id, reply);
+      case Question.Copy copy -> kind.owned().readBackFrom(id, copy.newest(), reply);
       case Question.ListNodes _ -> reply.accept(kind.owned().attachedNodes(id));
       case Question.ListSubscribers list -> kind.relays().listSubscribers(list, reply);
     }

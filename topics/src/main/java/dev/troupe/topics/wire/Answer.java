@@ -10,7 +10,10 @@ public sealed interface Answer {
   /** The other node does not know, is out of reach, or has not answered in time. */
   record Unknown() implements Answer {}
 
-  /** A sealed log's header, and its first {@link Messages}. Those are all that most topics have. */
+  /**
+   * A sealed log's header, and its first {@link Messages} if those are small. Otherwise there are
+   * none.
+   */
   record Header(LogHeader header, List<Bytes> newestFirst) implements Answer {}
 
   record Messages(List<Bytes> newestFirst) implements Answer {}

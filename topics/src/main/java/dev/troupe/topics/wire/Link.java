@@ -16,6 +16,42 @@ public interface Link {
    */
   long TO_RECOVER = Duration.ofSeconds(10).toNanos();
 
+  /** So many bytes may be sent without a look at the node's budget, and on any thread. */
+  int SMALL_BYTES = 32 << 10;
+
+  /** What may be large and can wait. Each sort stands in a line of its own. */
+  enum Line {
+    LIVE_PAGES(Lane.LIVE),
+    BULK_PAGES(Lane.BULK),
+    HEADERS(Lane.LIVE),
+    COPIES(Lane.BULK);
+
+    public final Lane lane;
+
+    Line(Lane lane) {
+      this.lane = lane;
+    }
+  }
+
+  /** A place in a {@link Line}. */
+  interface Turn {
+    /** Returns about how many bytes it has sent. */
+    int take();
+  }
+
+  /** The way back for the answer to one question. Use it once, on any thread. */
+  interface Reply extends Consumer<Answer> {
+    /** The link to the node that has asked. */
+    Link link();
+
+    void send(Lane lane, Answer answer);
+
+    @Override
+    default void accept(Answer answer) {
+      send(Lane.LIVE, answer);
+    }
+  }
+
   /** Takes what links bring. It may be called on the network's thread, so it must be brief. */
   interface Listener {
     void onFrame(long attachment, Entry entry);
@@ -28,8 +64,7 @@ public interface Link {
 
     void onCopied(TopicMessage.Copied copied);
 
-    /** {@code reply} is to be called once, on any thread. */
-    void onQuestion(Question question, Consumer<Answer> reply);
+    void onQuestion(Question question, Reply reply);
 
     /** A link to another node has opened. */
     void onOpened(Link link);
@@ -48,9 +83,13 @@ public interface Link {
   /** The same on any lane. Frames travel on the live one, and only that has an order with them. */
   boolean send(Lane lane, TopicMessage message);
 
-  void send(long attachment, Frame frame);
+  /** Returns false if the frame is left out, since the lane is congested or the node lacks room. */
+  boolean offer(long attachment, Frame frame);
 
-  /** {@code then} runs once, on any thread, within 5 s. It must be brief. */
+  /**
+   * {@code then} runs once, on any thread, and must be brief. That is within 5 s, but a {@link
+   * Question.OfAnHeir} waits for as long as the answers to those before it keep coming.
+   */
   void ask(Question question, Consumer<Answer> then);
 
   boolean isOpen();
@@ -66,4 +105,16 @@ public interface Link {
 
   /** Runs a task on a worker once the lane is not congested, or the link has ended. */
   void whenClear(Lane lane, Runnable task);
+
+  /** Runs a turn on a worker, once those before it have had theirs or the link has ended. */
+  void enqueue(Line line, Turn turn);
+
+  /** The same after a moment, for a turn that has found no room. */
+  void enqueueAgain(Line line, Turn turn);
+
+  /**
+   * Runs {@code send} unless so many bytes would crowd what this node queues for all its peers.
+   * Returns whether it has.
+   */
+  boolean ifRoomFor(int bytes, Runnable send);
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class Links {
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
   private final Supplier<Optional<View>> view;
   private final BooleanSupplier isReviving;
+  private final AtomicLong bytesPromised = new AtomicLong();
 
   /** Until then this node has not recovered from a member's link that has ended or come back. */
   private volatile long recoversAt;
@@ -53,7 +55,7 @@ public final class Links {
     streams.serve(
         Channel.TOPICS,
         stream -> {
-          var link = new StreamLink(stream, engine, codec, listener, this::onEnded);
+          var link = new StreamLink(stream, engine, codec, listener, bytesPromised, this::onEnded);
           if (lost.remove(link.node().name())) {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }

@@ -12,6 +12,13 @@ import java.util.function.Consumer;
  * under that owner's lock.
  */
 final class LocalLink implements Link {
+  private record LocalReply(Link link, Consumer<Answer> then) implements Reply {
+    @Override
+    public void send(Lane lane, Answer answer) {
+      then.accept(answer);
+    }
+  }
+
   private final Engine engine;
   private final Listener listener;
 
@@ -44,13 +51,14 @@ final class LocalLink implements Link {
   }
 
   @Override
-  public void send(long attachment, Frame frame) {
+  public boolean offer(long attachment, Frame frame) {
     listener.onFrame(attachment, frame.entry());
+    return true;
   }
 
   @Override
   public void ask(Question question, Consumer<Answer> then) {
-    later.add(() -> listener.onQuestion(question, then));
+    later.add(() -> listener.onQuestion(question, new LocalReply(this, then)));
   }
 
   @Override
@@ -71,5 +79,21 @@ final class LocalLink implements Link {
   @Override
   public void whenClear(Lane lane, Runnable task) {
     engine.execute(task);
+  }
+
+  @Override
+  public void enqueue(Line line, Turn turn) {
+    engine.execute(turn::take);
+  }
+
+  @Override
+  public void enqueueAgain(Line line, Turn turn) {
+    enqueue(line, turn);
+  }
+
+  @Override
+  public boolean ifRoomFor(int bytes, Runnable send) {
+    send.run();
+    return true;
   }
 }

@@ -7,11 +7,14 @@ import java.util.Set;
 public sealed interface Question {
   TopicName topic();
 
-  /** Asks the previous owner for {@link Answer.Header}. */
-  record Adopt(TopicName topic) implements Question {}
+  /** What a topic's next owner asks the previous one. Each topic has one open at most. */
+  sealed interface OfAnHeir extends Question {}
 
-  /** Asks the previous owner for {@link Answer.Messages}, from this position backwards. */
-  record Copy(TopicName topic, Position newest) implements Question {}
+  /** Asks for {@link Answer.Header}. */
+  record Adopt(TopicName topic) implements OfAnHeir {}
+
+  /** Asks for {@link Answer.Messages}, from this position backwards. */
+  record Copy(TopicName topic, Position newest) implements OfAnHeir {}
 
   /** Asks the owner for {@link Answer.Nodes}. */
   record ListNodes(TopicName topic) implements Question {}

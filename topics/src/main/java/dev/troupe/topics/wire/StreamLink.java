@@ -14,8 +14,11 @@ import dev.troupe.process.time.Alarm;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,19 @@ final class StreamLink implements Link, Receiver {
   private static final long PATIENCE = Duration.ofMillis(4500).toNanos();
   private static final int MOST_OPEN_QUESTIONS = 65_536;
 
-  private record Open(Consumer<Answer> then, Alarm timeout) {}
+  /** An heir gives up once the previous owner has answered none of its questions for so long. */
+  private static final long PATIENCE_OF_AN_HEIR = Duration.ofSeconds(30).toNanos();
+
+  private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(20).toNanos();
+
+  private record Open(Consumer<Answer> then, Alarm timeout, boolean isOfAnHeir) {}
+
+  private record StreamReply(Link link, long number) implements Reply {
+    @Override
+    public void send(Lane lane, Answer answer) {
+      link.send(lane, new TopicMessage.Answered(number, answer));
+    }
+  }
 
   private final Stream stream;
   private final Engine engine;
@@ -36,16 +51,33 @@ final class StreamLink implements Link, Receiver {
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
   private final Map<Long, Open> open = new ConcurrentHashMap<>();
+  private final AtomicInteger openOfHeirs = new AtomicInteger();
+  private final Map<Line, Turns> lines = new EnumMap<>(Line.class);
+
+  /** What all links of this node are about to queue, so that they cannot count on the same room. */
+  private final AtomicLong bytesPromised;
+
+  private volatile long heirAnsweredAt;
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
 
   StreamLink(
-      Stream stream, Engine engine, Codec codec, Listener listener, Consumer<StreamLink> onEnd) {
+      Stream stream,
+      Engine engine,
+      Codec codec,
+      Listener listener,
+      AtomicLong bytesPromised,
+      Consumer<StreamLink> onEnd) {
     this.stream = stream;
     this.engine = engine;
     this.codec = codec;
     this.listener = listener;
+    this.bytesPromised = bytesPromised;
     this.onEnd = onEnd;
+    heirAnsweredAt = engine.nanoTime();
+    for (Line line : Line.values()) {
+      lines.put(line, new Turns(stream, line.lane, engine));
+    }
   }
 
   @Override
@@ -61,8 +93,9 @@ final class StreamLink implements Link, Receiver {
   }
 
   @Override
-  public void send(long attachment, Frame frame) {
-    send(Lane.LIVE, frame.addressedTo(attachment));
+  public boolean offer(long attachment, Frame frame) {
+    return !isCongested(Lane.LIVE)
+        && ifRoomFor(frame.entryLength(), () -> send(Lane.LIVE, frame.addressedTo(attachment)));
   }
 
   private boolean send(Lane lane, Output out) {
@@ -72,10 +105,13 @@ final class StreamLink implements Link, Receiver {
   @Override
   public void ask(Question question, Consumer<Answer> then) {
     long number = questions.incrementAndGet();
-    Runnable giveUp = () -> engine.execute(() -> onAnswer(number, new Answer.Unknown()));
-    open.put(number, new Open(then, engine.clock().after(PATIENCE, giveUp)));
-    if (open.size() > MOST_OPEN_QUESTIONS || !send(new TopicMessage.Asked(number, question))) {
-      giveUp.run();
+    boolean isOfAnHeir = question instanceof Question.OfAnHeir;
+    long patience = isOfAnHeir ? PATIENCE_OF_AN_HEIR : PATIENCE;
+    int ofHeirs = openOfHeirs.addAndGet(isOfAnHeir ? 1 : 0);
+    open.put(number, new Open(then, timeOut(number, patience), isOfAnHeir));
+    boolean isOneTooMany = !isOfAnHeir && open.size() - ofHeirs > MOST_OPEN_QUESTIONS;
+    if (isOneTooMany || !send(new TopicMessage.Asked(number, question))) {
+      engine.execute(() -> onAnswer(number, new Answer.Unknown()));
     }
   }
 
@@ -98,6 +134,33 @@ final class StreamLink implements Link, Receiver {
   @Override
   public void whenClear(Lane lane, Runnable task) {
     stream.whenClear(lane, () -> engine.execute(task));
+  }
+
+  @Override
+  public void enqueue(Line line, Turn turn) {
+    Objects.requireNonNull(lines.get(line)).add(turn);
+  }
+
+  @Override
+  public void enqueueAgain(Line line, Turn turn) {
+    engine.clock().after(BETWEEN_LOOKS_FOR_ROOM, () -> engine.execute(() -> enqueue(line, turn)));
+  }
+
+  @Override
+  public boolean ifRoomFor(int bytes, Runnable send) {
+    if (bytes <= SMALL_BYTES) {
+      send.run();
+      return true;
+    }
+    try {
+      boolean fits = bytesPromised.addAndGet(bytes) <= stream.roomInNode() || !isOpen();
+      if (fits) {
+        send.run();
+      }
+      return fits;
+    } finally {
+      bytesPromised.addAndGet(-bytes);
+    }
   }
 
   @Override
@@ -132,14 +195,33 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.Copied copied -> listener.onCopied(copied);
       case TopicMessage.Draining _ -> peerIsDraining = true;
       case TopicMessage.Asked(long number, Question question) ->
-          listener.onQuestion(question, answer -> send(new TopicMessage.Answered(number, answer)));
-      case TopicMessage.Answered(long number, Answer answer) -> onAnswer(number, answer);
+          listener.onQuestion(question, new StreamReply(this, number));
+      case TopicMessage.Answered(long number, Answer answer) -> {
+        if (open.get(number) instanceof Open asked && asked.isOfAnHeir()) {
+          heirAnsweredAt = engine.nanoTime();
+        }
+        onAnswer(number, answer);
+      }
+    }
+  }
+
+  private Alarm timeOut(long number, long patience) {
+    return engine.clock().after(patience, () -> engine.execute(() -> onTimeout(number)));
+  }
+
+  private void onTimeout(long number) {
+    long left = heirAnsweredAt + PATIENCE_OF_AN_HEIR - engine.nanoTime();
+    if (left > 0 && open.get(number) instanceof Open asked && asked.isOfAnHeir()) {
+      open.replace(number, new Open(asked.then(), timeOut(number, left), true));
+    } else {
+      onAnswer(number, new Answer.Unknown());
     }
   }
 
   private void onAnswer(long number, Answer answer) {
     Open asked = open.remove(number);
     if (asked != null) {
+      openOfHeirs.addAndGet(asked.isOfAnHeir() ? -1 : 0);
       asked.timeout().cancel();
       asked.then().accept(answer);
     }

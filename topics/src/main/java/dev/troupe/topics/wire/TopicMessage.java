@@ -41,7 +41,7 @@ public sealed interface TopicMessage {
   record Detach(TopicName topic, long attachment) implements ToOwner {}
 
   /**
-   * Asks for a {@link Page}. A relay has one of these open at most.
+   * Asks for a {@link Page}, or {@link NotYet}. A relay has one of these open at most.
    *
    * @param isUrgent whether live work waits for it
    */
@@ -58,8 +58,11 @@ public sealed interface TopicMessage {
   record Page(long attachment, Position after, long head, List<Bytes> messages)
       implements ToRelay {}
 
+  /** Answers a fetch whose first message is still on the previous owner. The relay asks again. */
+  record NotYet(long attachment) implements ToRelay {}
+
   /**
-   * The sender does not own the topic, or does so no longer.
+   * * The sender does not own the topic, or does so no longer.
    *
    * @param heir who is likely to own it next
    * @param lost whether it gave the topic up against its will

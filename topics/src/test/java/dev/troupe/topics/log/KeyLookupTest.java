@@ -11,14 +11,14 @@ class KeyLookupTest {
     var index = new Index(100, Long.SIZE + 1);
     for (int bit = 0; bit < Long.SIZE; bit++) {
       assertThat(index.find(key ^ (1L << bit))).isZero();
-      index.add(0, key ^ (1L << bit), 0);
+      index.add(0, 0, key ^ (1L << bit), 0);
     }
 
     assertThat(index.find(key)).isZero();
     for (int bit = 0; bit < Long.SIZE; bit++) {
       assertThat(index.find(key ^ (1L << bit))).isEqualTo(100 + bit);
     }
-    index.add(0, key ^ 1, 0);
+    index.add(0, 0, key ^ 1, 0);
     assertThat(index.find(key ^ 1)).isEqualTo(100 + Long.SIZE);
   }
 }

@@ -156,6 +156,53 @@ class TopicLogTest {
     assertThat(readAfter(next, START)).isEqualTo(said.subList(uncopied, 600));
   }
 
+  @Test
+  void aCopiedLogLosesItsOldestMessagesFirst() {
+    var said = new ArrayList<>(append(log, 2_000, 1_000));
+    var next = new TopicLog(newStore(), log.header());
+    copy(next);
+    said.addAll(append(next, 200, 1_000));
+
+    List<String> retained = readAfter(next, START);
+
+    assertThat(retained)
+        .hasSizeGreaterThan(900)
+        .isEqualTo(said.subList(said.size() - retained.size(), said.size()));
+  }
+
+  @Test
+  void aFullLogThatArrivesLeavesTheRecentMessagesOfABusyTopicThatIsThere() {
+    LogStore heir = newStore();
+    var resident = new TopicLog(heir, START, 1);
+    for (int second = 0; second < 50; second++) {
+      pass(ofSeconds(1));
+      append(log, 20, 1_000);
+      append(resident, 20, 1_000);
+    }
+
+    var next = new TopicLog(heir, log.header());
+    copy(next);
+
+    assertThat(readAfter(resident, START)).hasSizeGreaterThanOrEqualTo(200);
+    assertThat(readAfter(next, START)).hasSizeGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void aBusyTopicWhoseMessagesDifferInSizeIsLeftWithoutHoles() {
+    for (int i = 0; i < 280; i++) {
+      append(log, 1, i % 2 == 0 ? 10 : 20_000);
+    }
+
+    int gaps = 0;
+    for (Position last = START; !last.equals(log.head()); ) {
+      TopicLog.Slice slice = requireNonNull(log.readAfter(last));
+      gaps += slice.after() > last.offset() ? 1 : 0;
+      last = at(slice.after() + slice.messages().size());
+    }
+
+    assertThat(gaps).isOne();
+  }
+
   private void copy(TopicLog next) {
     while (next.nextToCopy() > 0) {
       next.addCopied(log.readBackFrom(next.nextToCopy()));

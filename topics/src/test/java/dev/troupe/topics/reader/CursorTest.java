@@ -64,6 +64,18 @@ class CursorTest {
     assertThat(cursor.beginFetch()).isEqualTo(HEAD);
   }
 
+  @Test
+  void aReaderThatBeginsNowDoesNotTakeAFeedsWordForAnotherEpochThanItsLimits() {
+    var cursor = new Cursor("news", From.now().notBefore(new Position(9, 0)));
+    var next = new Position(HEAD.epoch(), HEAD.offset() + 1);
+
+    cursor.onMessage(next);
+
+    assertThat(cursor.<String>nextEvent()).isNull();
+    assertThat(cursor.advanceTo(next)).isFalse();
+    assertThat(cursor.beginFetch()).isEqualTo(HEAD);
+  }
+
   private static Cursor liveWithoutAFeed() {
     var cursor = new Cursor("news", From.now());
     cursor.onHead(HEAD, null);

@@ -7,10 +7,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.SimulatedProcesses;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Retention;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 /** T2. A drain is no cause for a gap, nor for a signal, however much the node retains. */
 class DrainOfManyLogsTest {
   @Test
-  @KnownBug("T2")
   void aNodeThatRetainsFourHundredMegabytesIsDrainedWithoutAGap() {
     drain(new BareTopics(3, new Retention(512 << 20, ofMinutes(1))), 400, 1_000_000);
   }
@@ -28,6 +27,26 @@ class DrainOfManyLogsTest {
   @Test
   void control_theSameTopicsWithSmallMessages() {
     drain(new BareTopics(3, new Retention(512 << 20, ofMinutes(1))), 400, 10_000);
+  }
+
+  @Test
+  void copiesThatStandInLineForLongAreNotGivenUp() {
+    var cluster = new BareTopics(3, new Retention(128 << 20, ofMinutes(10)));
+    var starts = new ArrayList<Position>();
+    for (int i = 0; i < 60; i++) {
+      cluster.place("topic" + i, 0);
+      starts.add(cluster.post(0, "topic" + i, "first"));
+      cluster.post(0, "topic" + i, padded("large", 1_000_000));
+    }
+    cluster.simulation().network().delay(cluster.nodes.machine(0), ofMillis(150));
+
+    cluster.simulation().runUntil(ofMinutes(5), cluster.node(0).drain()::isDone);
+    cluster.nodes.machine(0).kill();
+
+    for (int i = 0; i < starts.size(); i++) {
+      assertThat(cluster.subscribeAndAwait(1, "topic" + i, From.after(starts.get(i))))
+          .containsExactly("large", "Live");
+    }
   }
 
   private static void drain(BareTopics cluster, int topics, int bytes) {

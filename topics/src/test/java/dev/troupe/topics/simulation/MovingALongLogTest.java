@@ -5,7 +5,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -23,7 +22,6 @@ class MovingALongLogTest {
 
   /** T5. */
   @Test
-  @KnownBug("T5")
   void aBusyTopicStillRetainsItsNewestMessagesAndKeysAfterAMove() {
     returnAndRetryAfter(true);
   }
@@ -61,7 +59,6 @@ class MovingALongLogTest {
 
   /** T8. */
   @Test
-  @KnownBug("T8")
   void aReaderOfOldMessagesHoldsUpNobodyElseDuringTheCopy() {
     askForTheHeadDuringTheCopy(true);
   }
@@ -96,9 +93,27 @@ class MovingALongLogTest {
         .containsExactly(List.of("after", "Live"), true);
   }
 
+  @Test
+  void whoWaitsLongForTheCopyIsSuspendedAndThenGetsEverything() {
+    var cluster = new BareTopics(3, new Retention(128 << 20, MINUTE));
+    cluster.place(LOBBY, 0);
+    Position start = cluster.post(0, LOBBY, "first");
+    for (int i = 0; i < 200; i++) {
+      cluster.post(0, LOBBY, padded("old", 33_000));
+    }
+    cluster.simulation().network().delay(cluster.nodes.machine(0), ofMillis(50));
+    assertThat(cluster.nodes.await(cluster.startMove(LOBBY, 1))).isTrue();
+
+    List<String> events = cluster.subscribe(2, LOBBY, From.after(start));
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(events).containsExactly("Suspended");
+    cluster.simulation().runUntil(MINUTE, () -> events.contains("Live"));
+    assertThat(events).filteredOn("old"::equals).hasSize(200);
+  }
+
   /** T9. The new owner has a smaller budget, and cannot retain one of the messages. */
   @Test
-  @KnownBug("T9")
   void aFetchThatWaitsForTheCopyIsAnsweredWhenTheCopyEndsEarly() {
     waitForACopyThatEndsEarly(true);
   }

@@ -39,7 +39,6 @@ class ReaderStoriesTest {
 
   /** T11. */
   @Test
-  @KnownBug("T11")
   void aReaderWithoutAForwarderIsSuspendedThoughItsLastFetchWasAnswered() throws Exception {
     loseTheForwarder(true);
   }
@@ -76,7 +75,6 @@ class ReaderStoriesTest {
 
   /** T10. The forwarder is behind, and still has messages of an epoch that has ended. */
   @Test
-  @KnownBug("T10")
   void aLimitWithholdsWhatAStaleFeedHasOfAnEarlierEpoch() throws Exception {
     cluster.place(LOBBY, 0);
     cluster.topic(2, LOBBY).feed(forwarder, update -> update);

@@ -1,0 +1,13 @@
+# T2. A drain flooded the stream to its heirs
+
+**How it showed.** A node with 400 MB of logs was drained. Its streams ended, 355 of 400 topics gave a gap, and a monitor of a living process fired.
+
+**Cause.** All heirs asked at once, and each answer, with up to 32 KiB and one more message, was queued at once on the live lane.
+
+**Fix.** The old owner makes each answer only in its turn (`Turns`), when the lane has been clear and the node has room. A header carries 2 KiB of messages at most, and the rest goes on the bulk lane. An heir's question waits for as long as the answers to its earlier ones keep coming, and gives up after 30 s without any. A sealed log is kept while an answer is owed, and for 40 s after one if its heir is in reach.
+
+**Test.** `DrainOfManyLogsTest`. Its test of copies that stand in line also reads every message afterwards.
+
+**What failed on the way.** Nothing. A queue at the heir was considered, but only the old owner knows how large an answer is.
+
+**Cost.** The bulk lane carries 128 KiB in a round trip, so a large drain to a far node takes longer. If a previous owner stays connected but does not answer, the topic is unavailable for 30 s instead of 4.5 s. Speed was not measured.

@@ -1,0 +1,13 @@
+# T7. Slow subscribers kept a quick one from catching up
+
+**How it showed.** Between ten slow subscribers, a quick one was not live after 20 s. Alone it needed 0.2 s.
+
+**Cause.** A relay fetched only for the newest and the oldest position, and the slow ones at both ends asked again every 10 ms.
+
+**Fix.** Every third fetch is for whoever has waited longest.
+
+**Test.** `SlowNeighboursTest`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** The newest and the oldest position each get a third of the fetches instead of half. Speed was not measured.
