@@ -8,6 +8,6 @@
 
 **Test.** `ReaderStoriesTest`, `CursorTest` and `FetchesTest`.
 
-**What failed on the way.** One case is left as it was. If `Reader.follow` changes a limit while a page for the very same position is on its way, the reader takes that page, which it had asked for under its earlier limit.
+**What failed on the way.** A first version placed `From.now()` at the feed and fetched from there. The simulator showed messages before `Live`, so such a reader now asks for the head. One case is left as it was. If `Reader.follow` changes a limit while a page for the very same position is on its way, the reader takes that page, which it had asked for under its earlier limit.
 
 **Cost.** A sign-in fetches once for each room whose stored limit is of an earlier epoch, and is not live there until the owner has answered. Readers at one position share the fetch. Speed was not measured.

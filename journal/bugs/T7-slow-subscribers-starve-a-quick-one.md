@@ -4,7 +4,7 @@
 
 **Cause.** A relay fetched only for the newest and the oldest position, and the slow ones at both ends asked again every 10 ms.
 
-**Fix.** Every third fetch is for whoever has waited longest.
+**Fix.** Every third fetch is for whoever has waited longest. A lagging subscriber waits up to a second for its mailbox to be three quarters empty before it fetches again.
 
 **Test.** `SlowNeighboursTest`.
 

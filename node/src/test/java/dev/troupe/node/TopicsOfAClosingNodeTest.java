@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class TopicsOfAClosingNodeTest {
   @Test
-  @KnownBug("T12")
   void anOpenRequestForTheHeadOrTheSubscribersFailsWhenTheNodeCloses(@TempDir Path folder) {
     ask(folder, true);
   }

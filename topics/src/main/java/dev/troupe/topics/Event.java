@@ -45,7 +45,10 @@ public sealed interface Event<E> {
     NEW_EPOCH,
     /** The position is past the topic's newest message, or before the subscriber's limit. */
     INVALID_POSITION,
-    /** This node cannot decode the message at the gap's position. It logs why. */
+    /**
+     * This node cannot decode the message at the gap's position, or it is larger than the
+     * subscriber's whole mailbox. The node logs why.
+     */
     UNREADABLE
   }
 }

@@ -39,7 +39,7 @@ public sealed interface Update<E>
    */
   record Succession(long endedEpoch, long floor) {}
 
-  /** Stands for a message that could not be decoded. */
+  /** Stands for a message that could not be decoded, or is too large for the reader's mailbox. */
   record Unreadable<E>(String topic, Position position) implements Update<E> {}
 
   /**

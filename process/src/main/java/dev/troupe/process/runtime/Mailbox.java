@@ -52,7 +52,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   private static final int MOST_DEFERRED_BYTES = 1 << 20;
 
-  private final MailboxLimit limit;
+  final MailboxLimit limit;
 
   /**
    * Null, the newest letter, {@link #CLOSED}, the {@link Wait} of a blocked receive, or else this
@@ -243,6 +243,11 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
 
   final int backlog() {
     return (int) (Math.max(0, load) >>> BYTES_BITS);
+  }
+
+  /** Whether the process waits for mail, and so would take a message at once. */
+  final boolean awaitsMail() {
+    return inbox == null || inbox instanceof Wait;
   }
 
   final long backlogBytes() {

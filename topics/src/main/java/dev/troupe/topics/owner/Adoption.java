@@ -1,6 +1,7 @@
 package dev.troupe.topics.owner;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.log.LogHeader;
@@ -25,11 +26,14 @@ record Adoption(
   }
 
   private void onHeader(Answer answer) {
-    if (answer instanceof Answer.Header(LogHeader header, List<Bytes> newestFirst)) {
+    if (answer
+        instanceof
+        Answer.Header(LogHeader header, List<Bytes> newestFirst, List<NodeId> subscribing)) {
       var log = new TopicLog(parts.store(), header);
       if (!newestFirst.isEmpty()) {
         log.addCopied(newestFirst);
       }
+      topic.expect(subscribing);
       topic.open(log);
       copyMore(header.head().epoch());
     } else {

@@ -1,8 +1,10 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.wire.Link;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,15 @@ final class Attachments {
 
   boolean isEmpty() {
     return all.length == 0;
+  }
+
+  /** But for those that have been given up. */
+  List<NodeId> nodes() {
+    return Arrays.stream(all)
+        .map(each -> each.link)
+        .filter(link -> !link.isGivenUp())
+        .map(Link::node)
+        .toList();
   }
 
   @Nullable Attachment find(Link link, long number) {

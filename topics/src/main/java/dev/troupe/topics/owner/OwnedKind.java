@@ -78,13 +78,13 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   public void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release) {
     byId.remove(topic.id(), topic);
     if (log != null && !(release instanceof Release.Unused)) {
-      sealedLogs.add(topic.id(), log, release instanceof Release.Moved);
+      sealedLogs.add(topic.id(), log, topic.subscribingNodes(), release instanceof Release.Moved);
     }
   }
 
   @Override
   public boolean isDrained() {
-    return !sealedLogs.isAwaited();
+    return !sealedLogs.isAwaited() && parts.links().isDrainKnown();
   }
 
   /** Returns false if this node does not own that topic. */
@@ -109,9 +109,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   }
 
   public Answer attachedNodes(String id) {
-    return byId.get(id) instanceof OwnedTopic topic
-        ? topic.attachedNodes(parts.links().areSettled())
-        : new Answer.Unknown();
+    return byId.get(id) instanceof OwnedTopic topic ? topic.attachedNodes() : new Answer.Unknown();
   }
 
   /** Frees what is needed no longer, a few topics at a time. */
@@ -136,6 +134,11 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   @Override
   public Clock clock() {
     return parts.engine().clock();
+  }
+
+  @Override
+  public Links links() {
+    return parts.links();
   }
 
   @Override

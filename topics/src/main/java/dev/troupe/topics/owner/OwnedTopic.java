@@ -16,12 +16,14 @@ import dev.troupe.topics.owner.Attachments.Attachment;
 import dev.troupe.topics.wire.Answer;
 import dev.troupe.topics.wire.Frame;
 import dev.troupe.topics.wire.Link;
+import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.TopicMessage;
 import dev.troupe.topics.wire.TopicName;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,8 @@ public final class OwnedTopic implements Resource {
 
     Clock clock();
 
+    Links links();
+
     /** How long messages are retained, in nanoseconds. */
     long retention();
 
@@ -45,10 +49,10 @@ public final class OwnedTopic implements Resource {
     void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release);
   }
 
-  /**
-   * By then the relays of a former owner have attached again, or have suspended their subscribers.
-   */
-  private static final long SETTLES_WITHIN = Duration.ofSeconds(5).toNanos();
+  /** A relay's look-up of the owner may stand in line for a minute. */
+  private static final long SETTLES_WITHIN = Duration.ofSeconds(70).toNanos();
+
+  private static final long KEPT_AT_LEAST = Duration.ofSeconds(5).toNanos();
 
   private final Surroundings surroundings;
   private final Ownership ownership;
@@ -60,6 +64,9 @@ public final class OwnedTopic implements Resource {
 
   /** An epoch that a relay was in before it attached here. Unless it is the log's, it has ended. */
   private long earlierEpoch = TopicMessage.Attach.NO_EPOCH;
+
+  /** The nodes that were attached before a move or before the seal, and have not attached since. */
+  private List<NodeId> expected = List.of();
 
   private boolean isSealed;
   private long lastUsed;
@@ -151,18 +158,24 @@ public final class OwnedTopic implements Resource {
     lock.run(() -> handle(from, message));
   }
 
-  Answer.Nodes attachedNodes(boolean linksAreSettled) {
-    return lock.get(
-        () ->
-            new Answer.Nodes(
-                Arrays.stream(attachments.all())
-                    .map(each -> each.link)
-                    .filter(link -> !link.isGivenUp())
-                    .map(Link::node)
-                    .toList(),
-                linksAreSettled
-                    && !isSealed
-                    && surroundings.clock().now() - heldSince >= SETTLES_WITHIN));
+  /** These nodes were attached to the previous owner. They are named however long they take. */
+  void expect(List<NodeId> nodes) {
+    lock.run(
+        () -> {
+          List<NodeId> attached = attachments.nodes();
+          expected = nodes.stream().filter(node -> !attached.contains(node)).toList();
+        });
+  }
+
+  List<NodeId> subscribingNodes() {
+    return lock.get(this::attachedOrExpected);
+  }
+
+  Answer.Nodes attachedNodes() {
+    boolean isSettled =
+        surroundings.links().areSettled()
+            && surroundings.clock().now() - heldSince >= SETTLES_WITHIN;
+    return lock.get(() -> new Answer.Nodes(attachedOrExpected(), isSettled && !isSealed));
   }
 
   /** Forgets the nodes that have long been out of reach and the messages that have gone. */
@@ -202,6 +215,7 @@ public final class OwnedTopic implements Resource {
             () -> {
               TopicLog closed = log;
               isSealed = true;
+              expected = attachedOrExpected();
               log = null;
               for (Attachment attachment : attachments.all()) {
                 attachment.link.send(new TopicMessage.Ended(attachment.number, heir, lost));
@@ -213,6 +227,14 @@ public final class OwnedTopic implements Resource {
       last.addCopied(List.of());
     }
     surroundings.onReleased(this, last, release);
+  }
+
+  /** An expected node that is out of reach unsettles the links, so the list is not called whole. */
+  private List<NodeId> attachedOrExpected() {
+    return Stream.concat(
+            attachments.nodes().stream(),
+            expected.stream().filter(node -> surroundings.links().to(node) != null))
+        .toList();
   }
 
   private void handle(Link from, TopicMessage.ToOwner message) {
@@ -230,6 +252,9 @@ public final class OwnedTopic implements Resource {
           earlierEpoch = attach.lastEpoch();
         }
         onUsed(surroundings.clock().now());
+        if (expected.contains(from.node())) {
+          expected = expected.stream().filter(node -> !node.equals(from.node())).toList();
+        }
         resume(attachments.findOrAdd(from, number));
       }
       case TopicMessage.Detach _ -> detachIf(attachment -> attachment == known);
@@ -357,7 +382,7 @@ public final class OwnedTopic implements Resource {
   private boolean isInUse() {
     return !attachments.isEmpty()
         || surroundings.clock().now() - lastUsed
-            < Math.max(SETTLES_WITHIN, surroundings.retention());
+            < Math.max(KEPT_AT_LEAST, surroundings.retention());
   }
 
   private TopicLog openLog() {

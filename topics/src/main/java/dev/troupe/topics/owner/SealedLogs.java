@@ -1,5 +1,6 @@
 package dev.troupe.topics.owner;
 
+import dev.troupe.process.NodeId;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Position;
@@ -36,6 +37,7 @@ final class SealedLogs {
     final BriefLock lock = new BriefLock();
     final AtomicBoolean handedOver = new AtomicBoolean();
     final TopicLog log;
+    final List<NodeId> subscribing;
     final boolean planned;
     volatile long lastAsked;
     volatile boolean isAnswerOwed;
@@ -43,7 +45,8 @@ final class SealedLogs {
     /** The link to the node that has asked for the header. */
     volatile @Nullable Link heir;
 
-    Sealed(TopicLog log, boolean planned, long now) {
+    Sealed(TopicLog log, List<NodeId> subscribing, boolean planned, long now) {
+      this.subscribing = subscribing;
       this.log = log;
       this.planned = planned;
       lastAsked = now;
@@ -57,8 +60,8 @@ final class SealedLogs {
     this.clock = clock;
   }
 
-  void add(String id, TopicLog log, boolean planned) {
-    byId.put(id, new Sealed(log, planned, clock.now()));
+  void add(String id, TopicLog log, List<NodeId> subscribing, boolean planned) {
+    byId.put(id, new Sealed(log, subscribing, planned, clock.now()));
   }
 
   /** Forgets a log. Returns it if no other node has had it, so that this one may go on with it. */
@@ -83,7 +86,7 @@ final class SealedLogs {
             Link.Line.HEADERS,
             reply,
             () -> log.headerBytes() + bytesWithHeader(log),
-            () -> headerOf(log))
+            () -> headerOf(log, kept.subscribing))
         .enqueue();
   }
 
@@ -134,9 +137,11 @@ final class SealedLogs {
         && clock.now() - kept.lastAsked > (isInReach ? PATIENCE_IN_REACH : PATIENCE);
   }
 
-  private static Answer headerOf(TopicLog log) {
+  private static Answer headerOf(TopicLog log, List<NodeId> subscribing) {
     return new Answer.Header(
-        log.header(), bytesWithHeader(log) > 0 ? log.readBackFrom(log.head().offset()) : List.of());
+        log.header(),
+        bytesWithHeader(log) > 0 ? log.readBackFrom(log.head().offset()) : List.of(),
+        subscribing);
   }
 
   private static int bytesWithHeader(TopicLog log) {

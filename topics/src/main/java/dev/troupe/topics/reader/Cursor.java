@@ -6,6 +6,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update.Succession;
+import dev.troupe.topics.wire.TopicMessage;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,13 @@ public final class Cursor {
    * @return false if the page is for an earlier cursor of the same reader, and must be ignored
    */
   public boolean onPage(Position asked, Position after, long head) {
+    if (offset == UNPLACED) {
+      boolean isAnswer = fetching && asked.equals(TopicMessage.Fetch.HEAD_ONLY);
+      if (isAnswer) {
+        beginAt(new Position(after.epoch(), head));
+      }
+      return isAnswer;
+    }
     if (asked.epoch() != epoch
         || asked.offset() > offset
         || (!verified && asked.offset() != offset)) {
@@ -210,7 +218,7 @@ public final class Cursor {
     }
     needsFetch = false;
     fetching = true;
-    return position();
+    return offset == UNPLACED ? TopicMessage.Fetch.HEAD_ONLY : position();
   }
 
   /** The class in which to fetch. What a reader lacks while it believes that it is live is late. */
@@ -224,15 +232,21 @@ public final class Cursor {
   }
 
   private void onFeedAt(long feedEpoch, long feedOffset) {
-    if (offset == UNPLACED) {
-      moveTo(new Position(feedEpoch, feedOffset));
-      verified = !doubtsItsEpoch();
+    // Outside its limit's epoch, a reader that begins now asks the owner where that is.
+    if (offset == UNPLACED && !fetching && (limit == null || limit.epoch() == feedEpoch)) {
+      beginAt(new Position(feedEpoch, feedOffset));
     }
     attached = true;
     boolean hasAll = feedOffset == offset || (feedOffset < offset && verified);
     caughtUp = feedEpoch == epoch && hasAll && !doubtsItsEpoch();
     verified |= caughtUp;
     needsFetch |= !caughtUp;
+  }
+
+  private void beginAt(Position head) {
+    moveTo(head);
+    verified = true;
+    delayed = false;
   }
 
   private boolean suspend() {

@@ -1,5 +1,6 @@
 package dev.troupe.topics.reader;
 
+import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,15 @@ public final class LeftTopics {
   }
 
   /**
-   * The position that was reached in a topic if that has the greater offset, or else {@code limit}.
-   * Across epochs this is exact only if offsets rise, as they do from the time of day.
+   * The position that was reached in a topic if that is known to be later, or else {@code limit}.
+   * The offsets of two epochs can be compared only if they begin at the time of day.
    */
-  public Position laterOf(String wanted, Position limit) {
+  public Position laterOf(String wanted, Position limit, Numbering numbering) {
     Position latest = limit;
     for (LeftTopics each = this; each != null; each = each.earlier) {
-      if (each.topic.equals(wanted) && each.reached.offset() > latest.offset()) {
+      boolean compares =
+          each.reached.epoch() == limit.epoch() || numbering == Numbering.FROM_TIME_OF_DAY;
+      if (each.topic.equals(wanted) && compares && each.reached.offset() > latest.offset()) {
         latest = each.reached;
       }
     }

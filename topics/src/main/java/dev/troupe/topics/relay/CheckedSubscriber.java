@@ -25,9 +25,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     if (hasRoom()) {
       cursor.onMessage(entry.position());
       tellEvents(delivery);
-      if (hasRoom() && cursor.advanceTo(entry.position())) {
-        send(entry, delivery);
-      }
+      sendIfNext(entry, delivery);
       fetchIfBehind();
     }
   }
@@ -42,7 +40,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
   }
 
   @Override
-  void onSuspended(Event.Suspended<Object> suspension, Delivery delivery) {
+  void suspend(Event.Suspended<Object> suspension, Delivery delivery) {
     if (cursor.onSuspended()) {
       delivery.send(process, suspension, toMessage);
     }
@@ -55,9 +53,7 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     }
     tellEvents(delivery);
     for (Entry entry : page.entries()) {
-      if (hasRoom() && cursor.advanceTo(entry.position())) {
-        send(entry, delivery);
-      }
+      sendIfNext(entry, delivery);
     }
     cursor.onPageEnd(page.head());
     tellEvents(delivery);
@@ -83,8 +79,23 @@ final class CheckedSubscriber extends Subscriber implements PageWaiter {
     }
   }
 
+  private void sendIfNext(Entry entry, Delivery delivery) {
+    if (!cursor.isNext(entry.position())) {
+      return;
+    }
+    switch (claimRoomFor(entry)) {
+      case NOW -> {
+        send(entry, delivery);
+        onSent(entry);
+      }
+      case LATER -> {}
+      case NEVER -> send(entry.tooLargeFor(process, relay().id), delivery);
+    }
+  }
+
   private void send(Entry entry, Delivery delivery) {
     Relay relay = relay();
+    cursor.advanceTo(entry.position());
     Supplier<Event<Object>> open = () -> ProcessReader.eventOf(relay.kind.open(relay.id, entry));
     delivery.send(process, entry, entry.weight(), open, toMessage);
   }

@@ -10,7 +10,7 @@ import java.util.function.Function;
 final class FeedSubscriber extends Subscriber {
   private final Function<Update<Object>, ?> toMessage;
 
-  /** One suspension is sent even to a full mailbox, but no more than one. */
+  /** Whether it has been sent a suspension, and no head since. */
   private boolean suspended;
 
   /**
@@ -26,10 +26,15 @@ final class FeedSubscriber extends Subscriber {
 
   @Override
   void onEntry(Entry entry, Delivery delivery) {
-    if (hasRoom()) {
-      Relay relay = relay();
-      delivery.send(
-          process, entry, entry.weight(), () -> relay.kind.open(relay.id, entry), toMessage);
+    switch (claimRoomFor(entry)) {
+      case NOW -> {
+        Relay relay = relay();
+        delivery.send(
+            process, entry, entry.weight(), () -> relay.kind.open(relay.id, entry), toMessage);
+        onSent(entry);
+      }
+      case LATER -> {}
+      case NEVER -> lag(); // It is then told the head, and its readers fetch the message.
     }
   }
 
@@ -56,7 +61,7 @@ final class FeedSubscriber extends Subscriber {
   }
 
   @Override
-  void onSuspended(Event.Suspended<Object> suspension, Delivery delivery) {
+  void suspend(Event.Suspended<Object> suspension, Delivery delivery) {
     if (!suspended) {
       suspended = true;
       delivery.send(process, suspension, toMessage);

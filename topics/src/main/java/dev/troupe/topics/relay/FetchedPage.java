@@ -58,20 +58,30 @@ final class FetchedPage {
   }
 
   /**
-   * Only as many messages as it takes to fill so many bytes. A reader sees from the head that it
-   * must fetch again.
+   * Only as many messages as fit into so many bytes, but one at least. A reader sees from the head
+   * that it must fetch again.
    */
   FetchedPage within(long bytes) {
     if (weight <= bytes) {
       return this;
     }
     int count = 0;
-    int taken = 0;
-    while (count < entries.size() && taken < bytes) {
+    long taken = 0;
+    while (count < entries.size() && (count == 0 || taken + entries.get(count).weight() <= bytes)) {
       taken += entries.get(count++).weight();
     }
-    List<Entry> first = List.copyOf(entries.subList(0, count));
-    return new FetchedPage(this, asked, head, first, Delivery.NOTICE_BYTES + taken);
+    return with(List.copyOf(entries.subList(0, count)));
+  }
+
+  /** The same answer with other messages, or none. */
+  FetchedPage with(List<Entry> others) {
+    int bytes = others.stream().mapToInt(Entry::weight).sum();
+    return new FetchedPage(this, asked, head, others, Delivery.NOTICE_BYTES + bytes);
+  }
+
+  /** For a reader whose mailbox is too small for the first message. */
+  FetchedPage withoutItsFirstFor(Object reader) {
+    return with(entries.stream().limit(1).map(first -> first.tooLargeFor(reader, topic)).toList());
   }
 
   Position asked() {

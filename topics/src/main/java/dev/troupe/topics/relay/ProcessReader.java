@@ -78,7 +78,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     limits.forEach(
         (topic, limit) -> {
           if (!contains(topic)) {
-            Position unread = left == null ? limit : left.laterOf(topic, limit);
+            Position unread = left == null ? limit : left.laterOf(topic, limit, kind.numbering);
             addCursor(new Cursor(topic, start.apply(topic, unread).notBefore(limit)));
           }
         });
@@ -150,7 +150,15 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   public void onPage(FetchedPage fetched, Delivery delivery) {
     // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
     FetchedPage page = fetched.within(kind.engine.roomIn(process).bytes());
-    delivery.send(process, page, page.weight(), page::open, toMessage);
+    Mailboxes mailboxes = kind.table.mailboxes;
+    switch (mailboxes.claim(process, page.weight())) {
+      case NOW -> {
+        send(page, delivery);
+        mailboxes.release(page.weight());
+      }
+      case LATER -> send(page.with(List.of()), delivery); // It asks again when it has got that far.
+      case NEVER -> send(page.withoutItsFirstFor(process), delivery);
+    }
   }
 
   @Override
@@ -161,6 +169,10 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   @Override
   public boolean isGone() {
     return !kind.engine.isAlive(process);
+  }
+
+  private void send(FetchedPage page, Delivery delivery) {
+    delivery.send(process, page, page.weight(), page::open, toMessage);
   }
 
   private void apply(Cursor cursor, Update<Object> update, Context.Callback<Event<Object>> then)

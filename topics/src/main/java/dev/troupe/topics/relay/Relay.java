@@ -315,7 +315,7 @@ final class Relay extends Upstream {
   private void lookAtLaggards() {
     Queue<Subscriber> earlier = Objects.requireNonNull(laggards);
     laggards = null;
-    inSlices(List.copyOf(earlier), (subscriber, _) -> subscriber.lookForRoom());
+    inSlices(List.copyOf(earlier), Subscriber::lookForRoom);
   }
 
   private void expireAbsentees() {

@@ -31,6 +31,7 @@ public final class RelayTable {
   private int used;
 
   final LongAdder subscribers = new LongAdder();
+  final Mailboxes mailboxes = new Mailboxes();
 
   public RelayTable(Engine engine) {
     this.engine = engine;

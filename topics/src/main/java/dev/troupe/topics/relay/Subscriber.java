@@ -3,6 +3,7 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Fit;
 import dev.troupe.process.runtime.Watch;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
@@ -14,12 +15,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One process's place in a relay. Its methods are for the relay's steps, but for the public ones.
  *
- * <p>While its mailbox is past the high mark it is <i>lagging</i>, and is sent nothing but a
- * suspension. When there is room again it is told the head, and so fetches what it has missed.
+ * <p>Once its mailbox is past the high mark, or has no room for the next message, it is
+ * <i>lagging</i>. It is then sent nothing but a suspension, as soon as that fits. When the mailbox
+ * is nearly empty again it is told the head, and so fetches what it has missed.
  */
 abstract sealed class Subscriber extends Watch implements Feed
     permits FeedSubscriber, CheckedSubscriber {
   private static final int GONE = -1;
+
+  /** About a second of them. Other mail may keep a mailbox from ever being nearly empty. */
+  private static final int LOOKS_FOR_MUCH_ROOM = 100;
 
   final AnyPid<Object> process;
   private volatile @Nullable Relay relay;
@@ -27,6 +32,12 @@ abstract sealed class Subscriber extends Watch implements Feed
   private @Nullable String name;
   private int index = GONE;
   private boolean lagging;
+  private byte looks;
+
+  /** The weight of the message for which it had no room. */
+  private int bytesAwaited;
+
+  private Event.@Nullable Suspended<Object> untoldSuspension;
 
   Subscriber(AnyPid<Object> process) {
     this.process = process;
@@ -46,7 +57,18 @@ abstract sealed class Subscriber extends Watch implements Feed
     return false;
   }
 
-  abstract void onSuspended(Event.Suspended<Object> suspended, Delivery delivery);
+  /** There is room to tell it. */
+  abstract void suspend(Event.Suspended<Object> suspended, Delivery delivery);
+
+  final void onSuspended(Event.Suspended<Object> suspended, Delivery delivery) {
+    if (Fit.of(process, Delivery.NOTICE_BYTES) == Fit.NOW) {
+      untoldSuspension = null;
+      suspend(suspended, delivery);
+    } else {
+      untoldSuspension = suspended;
+      lag();
+    }
+  }
 
   /** Returns false if it has been cancelled already. */
   final boolean join(Relay joined, int place) {
@@ -79,16 +101,55 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   /** Whether it may be sent one more message. If not, it is lagging from now on. */
   final boolean hasRoom() {
-    if (!lagging && process.isCongested()) {
-      lagging = true;
-      relay().onLagging(this);
+    if (!lagging
+        && (process.isCongested() || Fit.of(process, Delivery.NOTICE_BYTES) == Fit.LATER)) {
+      lag();
     }
     return !lagging;
   }
 
-  final void lookForRoom() {
+  /** See {@link Mailboxes#claim}. If the message fits only later, it is lagging from now on. */
+  final Fit claimRoomFor(Entry entry) {
+    Fit fit =
+        lagging || process.isCongested()
+            ? Fit.LATER
+            : relay().kind.table.mailboxes.claim(process, entry.weight());
+    if (fit == Fit.LATER && !lagging) {
+      bytesAwaited = entry.weight();
+      lag();
+    }
+    return fit;
+  }
+
+  final void onSent(Entry entry) {
+    relay().kind.table.mailboxes.release(entry.weight());
+  }
+
+  final void lag() {
+    if (!lagging) {
+      lagging = true;
+      relay().onLagging(this);
+    }
+  }
+
+  /** It waits for much room, or it would fetch a whole page for each few messages that it takes. */
+  final void lookForRoom(Delivery delivery) {
+    if (hasLeft()) {
+      return;
+    }
+    if (untoldSuspension != null) {
+      onSuspended(untoldSuspension, delivery);
+    }
     lagging = false;
-    if (!hasLeft() && hasRoom()) {
+    looks = (byte) Math.min(LOOKS_FOR_MUCH_ROOM, looks + 1);
+    boolean hasWaitedEnough = looks == LOOKS_FOR_MUCH_ROOM || Fit.isNearlyEmpty(process);
+    if (untoldSuspension != null
+        || !hasWaitedEnough
+        || Fit.of(process, bytesAwaited) == Fit.LATER) {
+      lag();
+    } else if (hasRoom()) {
+      bytesAwaited = 0;
+      looks = 0;
       relay().tellWhereItStands(this);
     }
   }

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A kind of entity with topics, as the application sees it. */
 @SuppressWarnings("unchecked") // Below this, messages are untyped. Decoding checks their class.
-record DeclaredTopics<M, E>(KeepAlive<M> entities, RelayKind relays, OwnedKind.Parts parts)
+record DeclaredTopics<M, E>(
+    KeepAlive<M> entities, RelayKind relays, OwnedKind.Parts parts, OpenRequests requests)
     implements EntityTopics<M, E> {
   private static final int RECEIPT_BYTES = 128;
 
@@ -68,7 +69,7 @@ record DeclaredTopics<M, E>(KeepAlive<M> entities, RelayKind relays, OwnedKind.P
 
     @Override
     public CompletableFuture<Position> head() {
-      return kind.relays.head(id()).thenApply(HeadRequest.Reply::head);
+      return kind.requests.add(kind.relays.head(id()).thenApply(HeadRequest.Reply::head));
     }
 
     @Override
@@ -79,7 +80,8 @@ record DeclaredTopics<M, E>(KeepAlive<M> entities, RelayKind relays, OwnedKind.P
               kind.parts.links(),
               new TopicName(kind.entities.kind(), id()),
               limit);
-      return kind.relays.head(id()).thenCompose(reply -> survey.askThrough(reply.owner()));
+      return kind.requests.add(
+          kind.relays.head(id()).thenCompose(reply -> survey.askThrough(reply.owner())));
     }
 
     @Override

@@ -59,6 +59,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final OwnedKind.Parts parts;
   private final Resources names;
   private final RelayTable relays;
+  private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
 
   /**
@@ -106,7 +107,15 @@ public final class TopicsService implements PubSub, AutoCloseable {
     var local =
         new LocalKind(
             owned,
-            new RelayKind(kind, type, parts.codec(), parts.engine(), parts.links(), names, relays));
+            new RelayKind(
+                kind,
+                type,
+                numbering,
+                parts.codec(),
+                parts.engine(),
+                parts.links(),
+                names,
+                relays));
     if (kinds.putIfAbsent(kind, local) != null) {
       throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
     }
@@ -115,7 +124,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
           names.<M, OwnedTopic>keepAlive(
               kind, owned, topic -> factory.apply(owned.publisher(topic)), options);
       sweepLater(owned);
-      return new DeclaredTopics<>(entities, local.relays(), parts);
+      return new DeclaredTopics<>(entities, local.relays(), parts, requests);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;
@@ -138,6 +147,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   @Override
   public void close() {
     parts.submissions().abandonAll();
+    requests.close();
   }
 
   private void sweepLater(OwnedKind kind) {

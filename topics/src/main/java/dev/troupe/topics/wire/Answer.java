@@ -11,10 +11,13 @@ public sealed interface Answer {
   record Unknown() implements Answer {}
 
   /**
-   * A sealed log's header, and its first {@link Messages} if those are small. Otherwise there are
-   * none.
+   * A sealed log's header.
+   *
+   * @param newestFirst its first {@link Messages} if those are small, and otherwise none
+   * @param subscribing the nodes that were attached, or were still expected to attach
    */
-  record Header(LogHeader header, List<Bytes> newestFirst) implements Answer {}
+  record Header(LogHeader header, List<Bytes> newestFirst, List<NodeId> subscribing)
+      implements Answer {}
 
   record Messages(List<Bytes> newestFirst) implements Answer {}
 

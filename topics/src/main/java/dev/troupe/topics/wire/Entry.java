@@ -25,7 +25,7 @@ public final class Entry {
 
   private final Position position;
   private final int weight;
-  private final byte @Nullable [] encoded;
+  private volatile byte @Nullable [] encoded;
   private volatile @Nullable Update<Object> opened;
 
   /** For a message that was published on this node, and weighs so much. */
@@ -36,11 +36,17 @@ public final class Entry {
     opened = published;
   }
 
-  /** For what {@link #encode} has written. It will be held both encoded and decoded. */
+  /** For what {@link #encode} has written. The bytes are let go once they are decoded. */
   public Entry(Position position, byte[] encoded) {
     this.position = position;
-    this.weight = OVERHEAD_BYTES + 2 * encoded.length;
+    this.weight = OVERHEAD_BYTES + encoded.length;
     this.encoded = encoded;
+  }
+
+  private Entry(Update.Unreadable<Object> unreadable) {
+    position = unreadable.position();
+    weight = OVERHEAD_BYTES;
+    opened = unreadable;
   }
 
   static void encode(@Nullable Key key, Object message, Codec codec, Output out) {
@@ -60,14 +66,26 @@ public final class Entry {
     return weight;
   }
 
+  /** What stands for this message with a subscriber whose mailbox is too small for it. */
+  public Entry tooLargeFor(Object subscriber, String topic) {
+    LOG.warn(
+        "{} gets a gap at {} of topic '{}': a message of {} bytes can never fit into its mailbox. Raise its MailboxLimit",
+        subscriber,
+        position,
+        topic,
+        weight);
+    return new Entry(new Update.Unreadable<>(topic, position));
+  }
+
   /** The message, or word that it is unreadable. Call it only in a subscriber's turn. */
   public Update<Object> open(String topic, Class<?> type, Codec codec) {
     Update<Object> update = opened;
-    if (update == null) {
-      update = decode(Objects.requireNonNull(encoded), topic, type, codec);
+    if (update == null && encoded instanceof byte[] bytes) {
+      update = decode(bytes, topic, type, codec);
       opened = update;
+      encoded = null;
     }
-    return update;
+    return update != null ? update : Objects.requireNonNull(opened);
   }
 
   private Update<Object> decode(byte[] bytes, String topic, Class<?> type, Codec codec) {

@@ -8,6 +8,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Update;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's open links. Thread-safe. */
 public final class Links {
+  private static final long TO_ANNOUNCE_A_DRAIN = Duration.ofSeconds(5).toNanos();
   private final Engine engine;
   private final Codec codec;
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
@@ -38,7 +40,7 @@ public final class Links {
   /** By name, the last start of each node whose link has ended during or after its drain. */
   private final Map<String, NodeId> drained = new ConcurrentHashMap<>();
 
-  private volatile boolean isDraining;
+  private volatile @Nullable Long drainingSince;
 
   public Links(
       Engine engine, Codec codec, Supplier<Optional<View>> view, BooleanSupplier isReviving) {
@@ -60,7 +62,7 @@ public final class Links {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }
           byNode.put(link.node(), link);
-          if (isDraining) {
+          if (drainingSince != null) {
             engine.execute(() -> link.send(new TopicMessage.Draining()));
           }
           listener.onOpened(link);
@@ -102,11 +104,19 @@ public final class Links {
 
   /** Tells all nodes, now or once they are in reach, that this one has begun to drain. */
   public void announceDrain() {
-    isDraining = true;
+    drainingSince = engine.nanoTime();
     nodes().stream()
         .map(this::to)
         .filter(Objects::nonNull)
         .forEach(link -> link.send(new TopicMessage.Draining()));
+  }
+
+  /** Whether all nodes in reach have heard of this one's drain, or have had the time to. */
+  public boolean isDrainKnown() {
+    return !(drainingSince instanceof Long since)
+        || engine.nanoTime() - since >= TO_ANNOUNCE_A_DRAIN
+        || byNode.values().stream()
+            .allMatch(link -> !(link instanceof StreamLink other) || other.peerHasHeardOfDrain());
   }
 
   /** Null if that start of the node is out of reach. */

@@ -60,6 +60,7 @@ final class StreamLink implements Link, Receiver {
   private volatile long heirAnsweredAt;
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
+  private volatile boolean peerHasHeardOfDrain;
 
   StreamLink(
       Stream stream,
@@ -187,13 +188,21 @@ final class StreamLink implements Link, Receiver {
     open.keySet().forEach(number -> engine.execute(() -> onAnswer(number, new Answer.Unknown())));
   }
 
+  boolean peerHasHeardOfDrain() {
+    return peerHasHeardOfDrain;
+  }
+
   private void onMessage(TopicMessage message) {
     switch (message) {
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
       case TopicMessage.ToOwner toOwner -> listener.onToOwner(this, toOwner);
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.Copied copied -> listener.onCopied(copied);
-      case TopicMessage.Draining _ -> peerIsDraining = true;
+      case TopicMessage.Draining _ -> {
+        peerIsDraining = true;
+        send(new TopicMessage.DrainHeard());
+      }
+      case TopicMessage.DrainHeard _ -> peerHasHeardOfDrain = true;
       case TopicMessage.Asked(long number, Question question) ->
           listener.onQuestion(question, new StreamReply(this, number));
       case TopicMessage.Answered(long number, Answer answer) -> {

@@ -78,6 +78,9 @@ public sealed interface TopicMessage {
   /** The sender has begun to drain. See {@link Link#isGivenUp}. */
   record Draining() implements TopicMessage {}
 
+  /** Answers {@link Draining}. */
+  record DrainHeard() implements TopicMessage {}
+
   /** See {@link Link#ask}. */
   record Asked(long number, Question question) implements TopicMessage {}
 

@@ -6,6 +6,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update.Succession;
+import dev.troupe.topics.wire.TopicMessage;
 import org.junit.jupiter.api.Test;
 
 class CursorTest {
@@ -73,7 +74,11 @@ class CursorTest {
 
     assertThat(cursor.<String>nextEvent()).isNull();
     assertThat(cursor.advanceTo(next)).isFalse();
-    assertThat(cursor.beginFetch()).isEqualTo(HEAD);
+    assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
+    cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(9, 0), 5);
+    cursor.onPageEnd(5);
+    assertThat(cursor.<String>nextEvent())
+        .isEqualTo(new Event.Live<String>("news", new Position(9, 5)));
   }
 
   private static Cursor liveWithoutAFeed() {

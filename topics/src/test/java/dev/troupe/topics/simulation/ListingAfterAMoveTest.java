@@ -3,7 +3,6 @@ package dev.troupe.topics.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.topics.From;
@@ -23,7 +22,6 @@ class ListingAfterAMoveTest {
   private Duration timeInLine = Duration.ZERO;
 
   @Test
-  @KnownBug("T15")
   void aSubscriberWhoseNodeHasYetToAttachAgainIsNotLeftOutOfACompleteList() {
     listAfter(ofSeconds(6));
   }
@@ -33,11 +31,20 @@ class ListingAfterAMoveTest {
     listAfter(ofSeconds(3));
   }
 
+  @Test
+  void norIsOneWhoseNodeTakesLongerThanALookUpMay() {
+    listAfter(ofSeconds(80), ofSeconds(100));
+  }
+
   private void listAfter(Duration wait) {
+    listAfter(wait, ofSeconds(8));
+  }
+
+  private void listAfter(Duration wait, Duration inLine) {
     cluster.place("lobby", 0);
     cluster.subscribeAndAwait(1, "lobby", From.now());
     cluster.runFor(ofSeconds(15));
-    timeInLine = ofSeconds(8);
+    timeInLine = inLine;
 
     assertThat(cluster.nodes.await(cluster.startMove("lobby", 2))).isTrue();
     cluster.runFor(wait);

@@ -67,6 +67,22 @@ class ListingTest {
   }
 
   @Test
+  void aDrainIsNotOverBeforeTheOthersHaveHeardOfIt() {
+    Network.Damage stall =
+        cluster
+            .simulation()
+            .network()
+            .cutOneWay(
+                List.of(cluster.machine(3)), List.of(cluster.machine(0), cluster.machine(1)));
+    cluster.simulation().after(ofMillis(800), stall::heal);
+    cluster.await(cluster.nodes.node(3).drain());
+    cluster.machine(3).crash();
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(list()).isEqualTo(new Subscribers(1, List.of(), false));
+  }
+
+  @Test
   void theDeathOfANodeWithoutSubscribersLeavesTheListAvailable() {
     cluster.machine(4).crash();
     cluster.simulation().runFor(ofSeconds(4));

@@ -3,19 +3,22 @@ package dev.troupe.topics.simulation;
 import static dev.troupe.topics.simulation.BareTopics.padded;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** T6. "A topic never overflows a subscriber." */
@@ -37,7 +40,6 @@ class OverflowingASubscriberTest {
   private final CompletableFuture<Reason> death = cluster.processes(1).whenDown(subscriber);
 
   @Test
-  @KnownBug("T6")
   void aMessageThatFitsAnEmptyMailboxDoesNotOverflowIt() {
     publishAt(0, 600_000);
   }
@@ -48,14 +50,12 @@ class OverflowingASubscriberTest {
   }
 
   @Test
-  @KnownBug("T6")
   void messagesOfAThirdOfTheMailboxDoNotOverflowASlowSubscriber() {
     perEvent = ofMillis(500);
     publishAt(0, 100, 250_000, 350_000);
   }
 
   @Test
-  @KnownBug("T6")
   void theSuspensionsOfManyTopicsDoNotOverflowASlowSubscriber() {
     for (int i = 0; i < 150; i++) {
       cluster.place("topic" + i, 0);
@@ -74,7 +74,6 @@ class OverflowingASubscriberTest {
 
   /** They have the default mailbox, and their node a budget of 256 MiB for all. */
   @Test
-  @KnownBug("T6")
   void oneMessageForEachOfManyBusySubscribersKillsNone() {
     var deaths = new ArrayList<Reason>();
     for (int i = 0; i < 160; i++) {
@@ -94,6 +93,46 @@ class OverflowingASubscriberTest {
     cluster.runFor(ofSeconds(5));
 
     assertThat(deaths).isEmpty();
+  }
+
+  @Test
+  void aMessageThatCanNeverFitIsAGapAndTheNextOneFollows() {
+    cluster.place("lobby", 0);
+    cluster.topic(1, "lobby").subscribe(subscriber, From.now(), event -> event);
+    cluster.runFor(ofSeconds(1));
+
+    cluster.post(0, "lobby", padded("large", 2_000_000));
+    cluster.post(0, "lobby", "next");
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(events).containsExactly("Live", "Gap UNREADABLE", "next");
+  }
+
+  @Test
+  void neitherAForwarderNorItsReaderIsOverflowedBySuchAMessage() {
+    var options = SpawnOptions.DEFAULT.withMailbox(SMALL);
+    var reader = new AtomicReference<Reader<String>>();
+    Pid<Update<String>> session =
+        cluster
+            .processes(1)
+            .spawn(
+                (_, update) ->
+                    requireNonNull(reader.get())
+                        .onUpdate(update, it -> events.add(BareTopics.brief(it))),
+                options);
+    reader.set(cluster.kind(1).reader(session, update -> update));
+    requireNonNull(reader.get()).add("lobby", From.now());
+    Pid<Update<String>> forwarder =
+        cluster.processes(1).spawn((_, update) -> session.send(update), options);
+    cluster.place("lobby", 0);
+    cluster.topic(1, "lobby").feed(forwarder, update -> update);
+    cluster.runFor(ofSeconds(1));
+
+    cluster.post(0, "lobby", padded("large", 2_000_000));
+    cluster.post(0, "lobby", "next");
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(events).containsExactly("Live", "Gap UNREADABLE", "next");
   }
 
   private void publishAt(int owner, int... sizes) {

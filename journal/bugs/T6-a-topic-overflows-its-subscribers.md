@@ -1,0 +1,13 @@
+# T6. A topic overflowed its subscribers
+
+**How it showed.** One message of 600 KB ended a subscriber with a limit of 1 MiB. So did two smaller ones, and the suspensions of 150 topics. One message each ended 35 of 160 busy subscribers through the node's budget.
+
+**Cause.** A relay asked whether a mailbox was congested, and never whether the next message would fit. It weighed a message from another node twice, and sent suspensions and a page's first message unasked.
+
+**Fix.** `Fit` says whether a message fits now, later or never, by the mailbox's bounds and the node's budget. Relays also count the heavy messages that other relays are about to send. What fits later makes the subscriber lag, and a suspension is kept until it fits. What never fits is a gap. An entry lets go of its bytes once it is decoded, and weighs them once.
+
+**Test.** `OverflowingASubscriberTest`, with two more tests for a message that never fits.
+
+**What failed on the way.** An idle process is not held to the node's budget, or a few stuck ones would silence all others. A reader's empty pages and notices of delay are still sent unasked, one for each of its fetches.
+
+**Cost.** A few more reads for each delivery, and 8 bytes for each subscriber. Speed was not measured.

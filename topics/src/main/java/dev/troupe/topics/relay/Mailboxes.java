@@ -1,0 +1,34 @@
+package dev.troupe.topics.relay;
+
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Fit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Sends only what a mailbox has room for. Several relays may look at one mailbox at the same
+ * moment, so each also counts the heavy messages that the others are about to send. Thread-safe.
+ */
+final class Mailboxes {
+  /** Lighter messages fit into what is left for other senders. */
+  private static final int HEAVY_BYTES = 4 << 10;
+
+  private final AtomicLong underWay = new AtomicLong();
+
+  /** If the answer is {@link Fit#NOW}, send the message and then call {@link #release}. */
+  Fit claim(AnyPid<?> process, int bytes) {
+    if (bytes < HEAVY_BYTES) {
+      return Fit.of(process, bytes);
+    }
+    Fit fit = Fit.of(process, underWay.addAndGet(bytes));
+    if (fit != Fit.NOW) {
+      release(bytes);
+    }
+    return fit == Fit.NEVER && Fit.of(process, bytes) != Fit.NEVER ? Fit.LATER : fit;
+  }
+
+  void release(int bytes) {
+    if (bytes >= HEAVY_BYTES) {
+      underWay.addAndGet(-bytes);
+    }
+  }
+}
