@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class Scale {
   static final long QUICK_LIMIT = 256 << 10;
 
-  /** What a handle or an opaque message counts for. */
-  private static final int HANDLE_WEIGHT = 24;
+  /** A view keeps all of its list alive, and does not tell how much that is. */
+  private static final Class<?> VIEW_OF_A_LIST = List.of(1, 2, 3).subList(0, 2).getClass();
+
+  private static final Shape VIEW =
+      new Shape.Refused("is a subList, which keeps its whole list alive; use List.copyOf");
 
   private static final int SHORT_STRING = 512;
 
@@ -27,7 +31,7 @@ final class Scale {
       new ClassValue<>() {
         @Override
         protected Scale computeValue(Class<?> type) {
-          return new Scale(Shape.of(type));
+          return new Scale(type == VIEW_OF_A_LIST ? VIEW : Shape.of(type));
         }
       };
 
@@ -42,7 +46,7 @@ final class Scale {
     this.base =
         switch (shape) {
           case Scalar scalar -> scalar.weight;
-          case Shape.Handle _ -> HANDLE_WEIGHT;
+          case Shape.Handle _ -> Opaque.USUAL_BYTES;
           case Shape.Container _ -> 32;
           case Shape.Composite _, Shape.Constants _, Shape.Refused _ -> 0;
         };
@@ -72,7 +76,9 @@ final class Scale {
     }
     Scale scale = SCALES.get(value.getClass());
     if (scale.fixed) {
-      return total + scale.base;
+      return scale.shape instanceof Shape.Handle && value instanceof Opaque handle
+          ? total + handle.retainedBytes()
+          : total + scale.base;
     }
     if (depth >= Messages.MAX_DEPTH && !(scale.shape instanceof Scalar)) {
       throw Flaw.tooDeep();
@@ -105,7 +111,7 @@ final class Scale {
   }
 
   private long addOnce(long total, Object value, int depth, SeenParts seen) {
-    if (seen.contains(value)) {
+    if (seen.isPastCeiling(total) || seen.contains(value)) {
       return total;
     }
     long after = addParts(total, value, depth, seen);
@@ -162,8 +168,8 @@ final class Scale {
   /** A shortcut for a field that is declared as a handle, and so nearly always holds a real one. */
   static long addHandle(
       String step, long total, @Nullable Object value, int depth, @Nullable SeenParts seen) {
-    return value instanceof Opaque
-        ? total + HANDLE_WEIGHT
+    return value instanceof Opaque handle
+        ? total + handle.retainedBytes()
         : addNamed(step, total, value, depth, seen);
   }
 

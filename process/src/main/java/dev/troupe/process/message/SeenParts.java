@@ -9,50 +9,51 @@ import java.util.Set;
  * once. It keeps them alive. Forgetting a part is safe, since that can only overstate a weight.
  */
 public final class SeenParts {
-  /** Past this many it starts again with heavier parts only, which bounds its size and its work. */
-  private static final int CAPACITY = 1 << 17;
+  private static final int LEAST_CAPACITY = 1 << 17;
+  private static final int MOST_CAPACITY = 1 << 20;
 
-  private final boolean includesLeaves;
-  private final Set<Object> parts = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final boolean isOfManyMessages;
+  private final int capacity;
+  private Set<Object> parts = newSet();
+
+  /** Those that have not been met since {@link #parts} was last full. */
+  private Set<Object> olderParts = Set.of();
+
   private long lightest;
+  private long ceiling = Long.MAX_VALUE;
 
-  private SeenParts(int lightest, boolean includesLeaves) {
+  private SeenParts(int lightest, int capacity, boolean isOfManyMessages) {
     this.lightest = lightest;
-    this.includesLeaves = includesLeaves;
+    this.capacity = capacity;
+    this.isOfManyMessages = isOfManyMessages;
   }
 
-  /** Only to keep a walk short. A string counts each time, as it will once it is encoded. */
+  /**
+   * Only to keep a walk short. A string counts each time, as it will once it is encoded. When it is
+   * full it starts again with heavier parts only, which bounds its size and the walk.
+   */
   static SeenParts ofOneMessage() {
-    return new SeenParts(1 << 10, false);
+    return new SeenParts(1 << 10, LEAST_CAPACITY, false);
   }
 
-  /** For finding out how much of the heap many messages take together. */
-  public static SeenParts ofManyMessages() {
-    return new SeenParts(256, true);
+  /**
+   * For finding out how much of the heap many messages take together, if that is about {@code
+   * bytes}. When it is full it forgets the parts that it has not met for longest.
+   */
+  public static SeenParts ofManyMessages(long bytes) {
+    return new SeenParts(256, Math.clamp(bytes >> 10, LEAST_CAPACITY, MOST_CAPACITY), true);
   }
 
-  /** Whether something of this weight is worth a look. Lighter things always count in full. */
-  public boolean considers(long weight) {
-    return weight >= lightest;
-  }
-
-  /** What one more message, which weighs {@code alone} by itself, adds to those before it. */
+  /**
+   * What one more message, which weighs {@code alone} by itself, adds to those before it. The work
+   * that this takes is in proportion to the result.
+   */
   public int weighNewParts(Object message, int alone) {
+    ceiling = alone;
     try {
       return considers(alone) ? (int) Math.min(Scale.add(0, message, 0, this), alone) : alone;
     } catch (Flaw _) {
       return alone; // One of the runtime's own, which was given a weight and not checked.
-    }
-  }
-
-  boolean contains(Object part) {
-    return !parts.isEmpty() && parts.contains(part);
-  }
-
-  void remember(Object part, long weight) {
-    if (considers(weight) && parts.add(part) && parts.size() > CAPACITY) {
-      parts.clear();
-      lightest *= 4;
     }
   }
 
@@ -61,11 +62,54 @@ public final class SeenParts {
    * has.
    */
   public boolean isRepeatedLeaf(Object leaf, long weight) {
-    if (!includesLeaves || !considers(weight)) {
+    if (!isOfManyMessages || !considers(weight)) {
       return false;
     }
     boolean repeated = contains(leaf);
     remember(leaf, repeated ? 0 : weight);
     return repeated;
+  }
+
+  /** Whether the message in hand has been found to save nothing, so that its walk may end. */
+  boolean isPastCeiling(long total) {
+    return total > ceiling;
+  }
+
+  boolean contains(Object part) {
+    if (!parts.isEmpty() && parts.contains(part)) {
+      return true;
+    }
+    boolean isOlder = !olderParts.isEmpty() && olderParts.contains(part);
+    if (isOlder) {
+      add(part);
+    }
+    return isOlder;
+  }
+
+  void remember(Object part, long weight) {
+    if (considers(weight)) {
+      add(part);
+    }
+  }
+
+  /** Whether something of this weight is worth a look. Lighter things always count in full. */
+  private boolean considers(long weight) {
+    return weight >= lightest;
+  }
+
+  private void add(Object part) {
+    if (!parts.add(part) || parts.size() <= capacity) {
+      return;
+    }
+    if (isOfManyMessages) {
+      olderParts = parts;
+    } else {
+      lightest *= 4;
+    }
+    parts = newSet();
+  }
+
+  private static Set<Object> newSet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>());
   }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The pid that a call's reply goes to. The first of the reply, the target's death, the timeout and
  * the caller's death settles it; from then on it is a dead pid, so a late reply goes nowhere.
+ *
+ * <p>Its request may wait in a mailbox for much longer, and keeps it alive. So a call that is over
+ * lets go of its listener and its outcome, which may hold anything.
  */
 final class Call<R> extends Phantom<R> {
   /**
@@ -28,6 +31,12 @@ final class Call<R> extends Phantom<R> {
 
   private static final Reason INTERRUPTED = new Reason.Failed("the calling thread was interrupted");
 
+  /** Stands for any outcome that has been passed on. */
+  private static final Outcome<?> PASSED_ON = new Outcome.Failed<>(Reason.NO_PROCESS);
+
+  /** With its tie, its alarm and its future or callback. */
+  private static final int RETAINED_BYTES = 280;
+
   private enum Style {
     BLOCKING,
     FUTURE,
@@ -35,11 +44,11 @@ final class Call<R> extends Phantom<R> {
   }
 
   private final Destination<?> target;
-  private final Turn turn = Turn.ofCaller();
-  private final @Nullable Process<?> caller = turn.process;
+  private final @Nullable Process<?> caller = Turn.ofCaller().process;
   private final boolean endsWithCaller;
   private final boolean inOrder;
-  private final Consumer<Outcome<R>> listener;
+  private final boolean isBlocking;
+  private Consumer<Outcome<R>> listener;
   private final AtomicReference<@Nullable Outcome<R>> outcome = new AtomicReference<>();
   private volatile @Nullable Alarm timeout;
   private volatile boolean tied;
@@ -66,6 +75,7 @@ final class Call<R> extends Phantom<R> {
   private Call(Destination<?> target, Style style, Consumer<Outcome<R>> listener) {
     super(target.engine());
     this.target = target;
+    isBlocking = style == Style.BLOCKING;
     endsWithCaller = style != Style.FUTURE;
     // A behaviour that blocks takes the reply ahead of its mailbox anyway. A script may look there.
     inOrder =
@@ -87,12 +97,14 @@ final class Call<R> extends Phantom<R> {
     Patience patience = Patience.of(call.engine, Clock.nanos(timeout));
     call.send(bound, request, true);
     if (patience.inProcess()) {
-      call.turn.await(wait, patience);
+      Turn.ofCaller().await(wait, patience);
     } else {
       wait.awaitUnlessInterrupted(patience.left());
     }
     Reason unanswered = patience.isInterrupted() ? INTERRUPTED : Reason.TIMEOUT;
-    return switch (call.settle(new Outcome.Failed<>(unanswered))) {
+    Outcome<R> outcome = call.settle(new Outcome.Failed<>(unanswered));
+    call.forgetOutcome();
+    return switch (outcome) {
       case Outcome.Replied<R>(R value) -> value;
       case Outcome.Failed<R>(Reason reason) -> throw call.failure(reason);
     };
@@ -131,6 +143,11 @@ final class Call<R> extends Phantom<R> {
     new Call<>(bound, Style.CALLBACK, listener)
         .send(bound, request, timeout.compareTo(BRIEF) > 0)
         .failAfter(timeout);
+  }
+
+  @Override
+  public int retainedBytes() {
+    return RETAINED_BYTES;
   }
 
   @Override
@@ -177,6 +194,7 @@ final class Call<R> extends Phantom<R> {
   }
 
   private <M> Call<R> send(Destination<M> to, Function<Pid<R>, ? extends M> request, boolean tie) {
+    Turn turn = Turn.ofCaller();
     turn.act(
         () -> {
           engine.table.add(this);
@@ -221,11 +239,20 @@ final class Call<R> extends Phantom<R> {
       return earlier;
     }
     listener.accept(proposed);
+    if (!isBlocking) {
+      forgetOutcome();
+    }
     retire();
     return proposed;
   }
 
+  @SuppressWarnings("unchecked") // A failure holds no reply.
+  private void forgetOutcome() {
+    outcome.setRelease((Outcome<R>) PASSED_ON);
+  }
+
   private void retire() {
+    listener = _ -> {};
     Alarm alarm = timeout;
     if (alarm != null) {
       alarm.cancel();

@@ -3,58 +3,101 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.message.SeenParts;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node's mailboxes really hold, with shared parts counted once, and who must go if that is
  * too much. The {@link MailboxBudget} takes one when its estimate is past the limit, and guards it.
  *
- * <p>Invariant: {@link #bytes} is at least what the counted mailboxes keep alive. Letters that come
- * later are added, and those that leave are not taken off.
+ * <p>Invariant: once it is complete, {@link #bytes} is at least what the counted mailboxes keep
+ * alive. Letters that come later are added, and those that leave are not taken off.
  *
  * <p>Mailboxes are counted from the most innocent on: first those that only wait for their turn,
  * then those whose process is behind, and among each the smaller first. So a shared part is charged
  * to the best of its holders, and ending all from some point on frees just what they were charged.
+ *
+ * <p>It looks at every letter, which takes seconds on a large heap, so it goes a slice at a time.
+ * Its work is in proportion to the bytes that it finds, and it ends by one and a half times the
+ * limit.
  */
 final class Census {
-  /** With {@link #LETTERS_OF_EACH}, this bounds the work. Further letters count in full. */
-  private static final int LETTERS_OF_ALL = 2_000_000;
-
-  private static final int LETTERS_OF_EACH = 32;
+  /** From each end of a mailbox, whose limit is far lower by default. Others count in full. */
+  private static final int MOST_LETTERS = 1 << 20;
 
   /** One mailbox when the census began. */
   record Entry(Process<?> process, boolean behind, long bytes) {}
 
+  private final Engine engine;
   private final long limit;
-  private SeenParts seen = SeenParts.ofManyMessages();
+  private final AtomicLong bytesMeanwhile = new AtomicLong();
+
+  /** Senders race for it, which at worst counts a message again. */
+  private @Nullable Object newestMeanwhile;
+
+  private SeenParts seen;
   private volatile long bytes;
 
-  Census(long limit) {
+  private @Nullable List<Entry> entries;
+  private int counted;
+  private long waiting;
+  private int kept;
+  private long keptBytes;
+
+  /** The letters of the mailbox that is being counted, and what it weighs as far as is known. */
+  private @Nullable Iterator<Letter> letters;
+
+  private long weight;
+
+  Census(Engine engine, long limit) {
+    this.engine = engine;
     this.limit = limit;
+    seen = SeenParts.ofManyMessages(limit);
   }
 
   long bytes() {
-    return bytes;
+    return bytes + bytesMeanwhile.get();
   }
 
+  /** A letter has come after the census was complete. */
   void add(Letter letter) {
-    bytes += letter.bytes - saving(letter);
+    bytes += letter.isMessage() ? letter.bytes - saving(letter) : letter.weight();
   }
 
   /**
-   * Counts all mailboxes, and returns those that must end. If any must, enough do to free a quarter
-   * of the limit. Those that only wait for their turn may take the total to one and a half times
-   * the limit, since holding back their senders is enough unless there are very many of those.
+   * From any thread. A letter has come while the census is being taken. It counts in full, unless
+   * it is one more of a fan-out.
+   *
+   * @return how many multiples of {@code step} the weight of all such letters has passed with it
    */
-  List<Entry> take(ProcessTable table) {
-    List<Entry> entries = list(table);
-    int lettersOfEach = Math.max(LETTERS_OF_EACH, LETTERS_OF_ALL / Math.max(1, entries.size()));
-    long waiting = 0;
-    int kept = 0;
-    long keptBytes = 0;
-    for (int counted = 1; counted <= entries.size(); counted++) {
-      Entry entry = entries.get(counted - 1);
-      bytes += weigh(entry, lettersOfEach);
+  long addMeanwhile(Letter letter, long step) {
+    Object shared = letter.content instanceof LazyMessage lazy ? lazy.source : letter.content;
+    int added = shared == newestMeanwhile ? Letter.OVERHEAD_BYTES : letter.weight();
+    newestMeanwhile = shared;
+    long before = bytesMeanwhile.getAndAdd(added);
+    return (before + added) / step - before / step;
+  }
+
+  /**
+   * Counts about so many more bytes. Those that only wait for their turn may take the total to one
+   * and a half times the limit, since holding back their senders is enough unless there are very
+   * many of those.
+   *
+   * @return once it is complete, those that must end. If any must, enough do to free a quarter of
+   *     the limit
+   */
+  Optional<List<Entry>> advance(long sliceBytes) {
+    List<Entry> all = entries != null ? entries : (entries = list());
+    for (long left = sliceBytes; counted < all.size(); ) {
+      Entry entry = all.get(counted);
+      left = weigh(entry.process, left);
+      if (letters != null) {
+        return Optional.empty();
+      }
+      counted++;
       waiting = entry.behind ? waiting : bytes;
       long allowed = Math.clamp(waiting + limit / 2, limit, limit + limit / 2);
       if (bytes <= allowed - limit / 4) {
@@ -62,34 +105,53 @@ final class Census {
         keptBytes = bytes;
       } else if (bytes > allowed) {
         bytes = keptBytes;
-        seen = SeenParts.ofManyMessages(); // It would keep the victims' messages alive.
-        return entries.subList(kept, entries.size()).reversed();
+        seen = SeenParts.ofManyMessages(limit); // It would keep the victims' messages alive.
+        return complete(all.subList(kept, all.size()).reversed());
       }
     }
-    return List.of();
+    return complete(List.of());
   }
 
-  private static List<Entry> list(ProcessTable table) {
-    List<Entry> entries = new ArrayList<>();
-    table.forEach(
+  private Optional<List<Entry>> complete(List<Entry> victims) {
+    entries = List.of();
+    return Optional.of(victims);
+  }
+
+  private List<Entry> list() {
+    List<Entry> found = new ArrayList<>();
+    engine.table.forEach(
         pid -> {
-          if (pid instanceof Process<?> process && !MailboxBudget.ignores(process.backlogBytes())) {
-            entries.add(new Entry(process, process.lags(), process.backlogBytes()));
+          if (pid instanceof Process<?> process
+              && !MailboxBudget.ignores(process.budgetedBytes())) {
+            found.add(new Entry(process, process.lags(), process.budgetedBytes()));
           }
         });
-    entries.sort(Comparator.comparing(Entry::behind).thenComparingLong(Entry::bytes));
-    return entries;
+    found.sort(Comparator.comparing(Entry::behind).thenComparingLong(Entry::bytes));
+    return found;
   }
 
-  /** The process may be taking letters meanwhile. One that is missed for that counts in full. */
-  private long weigh(Entry entry, int mostLetters) {
-    long weight = entry.process.backlogBytes();
-    if (seen.considers(weight / Math.max(1, entry.process.backlog()))) {
-      for (Letter letter : entry.process.peek(mostLetters)) {
-        weight -= saving(letter);
-      }
+  /**
+   * Goes on with one mailbox, and returns what is left of the slice. The process may be taking
+   * letters meanwhile. One that is missed for that counts in full.
+   */
+  private long weigh(Process<?> process, long sliceBytes) {
+    if (letters == null) {
+      weight = process.budgetedBytes();
+      letters = process.peek(MOST_LETTERS).iterator();
     }
-    return Math.max(0, weight);
+    long left = sliceBytes;
+    while (letters.hasNext()) {
+      if (left <= 0) {
+        return left;
+      }
+      Letter letter = letters.next();
+      int saving = saving(letter);
+      weight -= saving;
+      left -= letter.bytes - saving;
+    }
+    letters = null;
+    bytes += Math.max(0, weight);
+    return left;
   }
 
   private int saving(Letter letter) {

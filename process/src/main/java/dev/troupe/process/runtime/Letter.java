@@ -1,7 +1,9 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Down;
+import dev.troupe.process.Exit;
 import dev.troupe.process.Signal;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.schedule.Rank;
 import org.jspecify.annotations.Nullable;
 
@@ -10,11 +12,17 @@ final class Letter {
   /** What a letter itself adds to the weight of its message. */
   static final int OVERHEAD_BYTES = 32;
 
+  /** An exit signal with its letter, and what is left of the dead process that it names. */
+  private static final int EXIT_BYTES = OVERHEAD_BYTES + 24 + 120;
+
   final Object content;
   final int bytes;
 
   /** The {@link Rank} that its handler runs with. */
   final byte rank;
+
+  /** Whether it is counted among the {@link UnreadExits}. */
+  boolean isBudgetedExit;
 
   @Nullable Letter next;
 
@@ -38,6 +46,13 @@ final class Letter {
           default -> Rank.next();
         };
     return new Letter(notice, 0, rank);
+  }
+
+  /** What it adds to the node's budget, if it counts at all. */
+  int weight() {
+    return !isMessage() && content instanceof Exit exit
+        ? EXIT_BYTES + Messages.weigh(exit.reason())
+        : bytes;
   }
 
   /** The same, in no mailbox. */

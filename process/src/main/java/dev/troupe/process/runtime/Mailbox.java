@@ -291,7 +291,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     deliver((M) new CountedNotice(notice), weight);
   }
 
-  private void pushAndWake(Letter letter) {
+  final void pushAndWake(Letter letter) {
     if (push(letter)) {
       schedule(letter);
     } else if (dozing) {
@@ -462,6 +462,8 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
       if (before > 0) {
         engine.budget.remove(bytesOf(before), bytesOf(before) - letter.bytes);
       }
+    } else if (letter.isBudgetedExit) {
+      engine.budget.exits.remove(this, letter);
     }
   }
 

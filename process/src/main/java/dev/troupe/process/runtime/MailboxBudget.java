@@ -1,10 +1,14 @@
 package dev.troupe.process.runtime;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Past the limit, a {@link Census} finds out what the mailboxes really hold. If that is too much
  * as well, the processes that are furthest behind die. If the mail only waits for its receivers to
  * get a turn, its senders are held back instead.
+ *
+ * <p>A census is taken in slices, so that no thread stands still for it. Whoever adds mail
+ * meanwhile counts twelve times as much, so it is complete before the mail has grown by an eighth
+ * of the limit.
  */
 final class MailboxBudget {
   private static final int GRAIN_BITS = 10;
@@ -28,13 +36,31 @@ final class MailboxBudget {
   /** Each takes a thread, and holding back a crowd that sends one message each gains nothing. */
   private static final int MOST_HELD_BACK = 64;
 
+  /** A few milliseconds of work, if the messages are made of small parts. */
+  private static final long SLICE_BYTES = 1 << 20;
+
+  /** Also the most that one of Troupe's own threads counts for one letter. */
+  private static final int FIRST_SLICES = 16;
+
+  private static final long OWN_THREADS_PATIENCE_MILLIS = 10;
+
   private final AtomicLong usedGrains = new AtomicLong();
   private final Semaphore heldBack = new Semaphore(MOST_HELD_BACK);
+  final UnreadExits exits = new UnreadExits(this::record);
+
+  /** Held for one slice of a census. */
+  private final ReentrantLock counting = new ReentrantLock(true);
+
   private final long limitGrains;
+  private final long mailForASlice;
   private final Engine engine;
 
-  /** Null in calm. It and the next three change under this object's lock. */
+  /**
+   * The newest complete one; null in calm. It and the next four change under this object's lock.
+   */
   private volatile @Nullable Census census;
+
+  private volatile @Nullable Census unfinished;
 
   /** Senders are held back while the estimate is above this. Zero if they never are. */
   private volatile long fullAboveGrains;
@@ -44,6 +70,7 @@ final class MailboxBudget {
 
   MailboxBudget(long limitBytes, Engine engine) {
     this.limitGrains = limitBytes >> GRAIN_BITS;
+    this.mailForASlice = Math.clamp(limitBytes / 64, 1, SLICE_BYTES / 12);
     this.engine = engine;
   }
 
@@ -66,8 +93,18 @@ final class MailboxBudget {
   /** A mailbox that held {@code bytesBefore} has got one more letter. */
   void add(Letter letter, long bytesBefore) {
     long bytesAfter = bytesBefore + letter.bytes;
-    if (!ignores(bytesAfter) && (record(bytesBefore, bytesAfter) > limitGrains || census != null)) {
+    if (!ignores(bytesAfter)
+        && (record(bytesBefore, bytesAfter) > limitGrains
+            || census != null
+            || unfinished != null)) {
       measure(letter);
+    }
+  }
+
+  /** An exit signal has been added to the {@link #exits}. */
+  void onExit(Letter exit) {
+    if (usedGrains.get() > limitGrains || census != null || unfinished != null) {
+      measure(exit);
     }
   }
 
@@ -102,36 +139,92 @@ final class MailboxBudget {
   }
 
   /** Runs in the sender, so that no flood can outrun it. */
-  private synchronized void measure(Letter letter) {
-    if (census instanceof Census known) {
-      known.add(letter);
-      if (known.bytes() <= nextCensusAtBytes) {
-        return;
-      }
-    }
-    if (usedGrains.get() > limitGrains) {
-      takeCensus();
-    } else {
-      dropCensus();
+  private void measure(Letter letter) {
+    Census begun = unfinished == null ? addOrBeginCensus(letter) : null;
+    if (begun != null) {
+      advance(begun, FIRST_SLICES);
+      advanceLater(begun);
+    } else if (unfinished instanceof Census running) {
+      advance(running, running.addMeanwhile(letter, mailForASlice));
     }
   }
 
-  private void takeCensus() {
+  /** Returns the census if this call has begun one. */
+  private synchronized @Nullable Census addOrBeginCensus(Letter letter) {
+    if (unfinished != null) {
+      return null;
+    }
+    if (census instanceof Census known) {
+      known.add(letter);
+      if (known.bytes() <= nextCensusAtBytes) {
+        return null;
+      }
+    }
+    if (usedGrains.get() > limitGrains) {
+      unfinished = new Census(engine, limitGrains << GRAIN_BITS);
+    } else {
+      dropCensus();
+    }
+    return unfinished;
+  }
+
+  private void advance(Census running, long slices) {
+    long most = OwnThreads.mayHoldCaller() ? slices : Math.min(slices, FIRST_SLICES);
+    for (long done = 0; done < most && unfinished == running && takeTurnAtCounting(); done++) {
+      try {
+        if (unfinished == running) {
+          running.advance(SLICE_BYTES).ifPresent(victims -> conclude(running, victims));
+        }
+      } finally {
+        counting.unlock();
+      }
+    }
+  }
+
+  /** The threads that keep the node alive wait only briefly, and else leave it to the others. */
+  private boolean takeTurnAtCounting() {
+    if (OwnThreads.mayHoldCaller()) {
+      counting.lock();
+      return true;
+    }
+    try {
+      return counting.tryLock(OWN_THREADS_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  /** So that a census is completed even if no more mail comes. */
+  private void advanceLater(Census running) {
+    if (unfinished == running) {
+      engine.execute(
+          WorkClass.LIVE,
+          () -> {
+            advance(running, 1);
+            advanceLater(running);
+          });
+    }
+  }
+
+  private void conclude(Census fresh, List<Census.Entry> victims) {
     long limit = limitGrains << GRAIN_BITS;
-    var fresh = new Census(limit);
-    census = fresh; // First, so that other senders wait here and cannot outrun it either.
-    for (Census.Entry victim : fresh.take(engine.table)) {
-      boolean isCatchingUp = victim.process().backlogBytes() < victim.bytes() / 2;
+    for (Census.Entry victim : victims) {
+      boolean isCatchingUp = victim.process().budgetedBytes() < victim.bytes() / 2;
       if (!isCatchingUp) {
         engine.reports.overBudget(victim.process(), limit);
         victim.process().terminate(Reason.MAILBOX_OVERFLOW);
       }
     }
-    // A census walks all processes, so the next must wait for a good deal of new mail.
-    nextCensusAtBytes = Math.max(limit, fresh.bytes() + limit / 8);
-    double shareToKeep = limit * 0.75 / fresh.bytes();
-    fullAboveGrains = fresh.bytes() > limit ? 1 + (long) (usedGrains.get() * shareToKeep) : 0;
-    reviewLater();
+    synchronized (this) {
+      census = fresh;
+      unfinished = null;
+      // A census walks all processes, so the next must wait for a good deal of new mail.
+      nextCensusAtBytes = Math.max(limit, fresh.bytes() + limit / 8);
+      double shareToKeep = limit * 0.75 / fresh.bytes();
+      fullAboveGrains = fresh.bytes() > limit ? 1 + (long) (usedGrains.get() * shareToKeep) : 0;
+      reviewLater();
+    }
   }
 
   private void dropCensus() {
@@ -152,7 +245,10 @@ final class MailboxBudget {
    */
   private synchronized void review() {
     reviewIsDue = false;
-    if (fullAboveGrains != 0 || usedGrains.get() <= limitGrains / 2) {
+    if (isFull() && usedGrains.get() > limitGrains) {
+      census = null; // The next letter begins another, and its senders are held back meanwhile.
+      reviewLater();
+    } else if (fullAboveGrains != 0 || usedGrains.get() <= limitGrains / 2) {
       dropCensus();
     } else if (census != null) {
       reviewLater();

@@ -35,6 +35,9 @@ abstract class Mortal<M> extends Mailbox<M> {
   private static final VarHandle RUNNER =
       Fields.handle(MethodHandles.lookup(), "runner", int.class);
 
+  /** The process that spawned this one with a link. The dead forget it, to keep no ancestors. */
+  @Nullable AnyPid<?> parent;
+
   /** Why the process died; null while it lives. */
   private volatile @Nullable Reason fate;
 
@@ -61,8 +64,9 @@ abstract class Mortal<M> extends Mailbox<M> {
    */
   volatile boolean stoppingInOrder;
 
-  Mortal(Engine engine, MailboxLimit limit) {
+  Mortal(Engine engine, MailboxLimit limit, @Nullable AnyPid<?> parent) {
     super(engine, limit);
+    this.parent = parent;
   }
 
   /** Stops whatever the process is running. Called once, by the thread that fixed its fate. */
@@ -241,19 +245,41 @@ abstract class Mortal<M> extends Mailbox<M> {
     removeLink(other);
   }
 
-  /** Acts under the lock, so that a link has no effect once {@link #unlink} has returned. */
   @Override
-  public final synchronized void linkBroken(AnyPid<?> other, Reason reason) {
+  public final void linkBroken(AnyPid<?> other, Reason reason) {
+    if (breakLink(other, reason) instanceof Letter budgeted) {
+      engine.budget.onExit(budgeted);
+    }
+  }
+
+  /**
+   * Acts under the lock, so that a link has no effect once {@link #unlink} has returned. The exits
+   * of its own children count for nothing, since it has started each of them in a turn of its own.
+   *
+   * @return the signal, if it has been added to the {@link UnreadExits}
+   */
+  private synchronized @Nullable Letter breakLink(AnyPid<?> other, Reason reason) {
     boolean beganElsewhere = !other.node().equals(node()) || Engine.isVictimOfAnotherNode(other);
     if (!removeLink(other)) {
-      return;
+      return null;
     }
     if (fate == null && !trapping && !stoppingInOrder && reason != Reason.NORMAL) {
       victimOfALink = true;
     }
-    if (trapsOrObeys(reason, beganElsewhere)) {
-      post(Letter.notice(new Exit(other, reason)));
+    if (!trapsOrObeys(reason, beganElsewhere)) {
+      return null;
     }
+    Letter exit = Letter.notice(new Exit(other, reason));
+    if (other instanceof Mortal<?> child && child.parent == this) {
+      post(exit);
+      return null;
+    }
+    if (handOver(exit)) {
+      return null;
+    }
+    engine.budget.exits.add(this, exit);
+    pushAndWake(exit);
+    return exit;
   }
 
   /** Anybody can send any number of these, so unlike a link's they count against the mailbox. */
@@ -308,6 +334,7 @@ abstract class Mortal<M> extends Mailbox<M> {
       return false;
     }
     close();
+    engine.budget.exits.removeAll(this);
     onTerminated();
     return true;
   }
@@ -344,6 +371,7 @@ abstract class Mortal<M> extends Mailbox<M> {
       // Until then a late watch or link from another node must find it, and wait like the others.
       last.afterAllSends(this::forget);
     }
+    engine.budget.exits.removeAll(this);
     onBuried(reason);
     // Nobody changes the links or ties of a buried process, so they need no lock.
     for (Tie tie = ties; tie != null; ) {
@@ -362,6 +390,7 @@ abstract class Mortal<M> extends Mailbox<M> {
     } else {
       signalAfterLastSends(last, linked, watchers, reason);
     }
+    parent = null;
   }
 
   private void signalAfterLastSends(

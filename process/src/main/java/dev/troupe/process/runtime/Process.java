@@ -21,9 +21,6 @@ final class Process<M> extends Mortal<M> {
   /** What a dead process holds in place of its state, since its pid may be kept for long. */
   private static final Behavior<Object> DEAD = (_, _) -> {};
 
-  /** The process that spawned this one with a link. The dead forget it, to keep no ancestors. */
-  @Nullable AnyPid<?> parent;
-
   /** The callbacks of {@code ask} and {@code onComplete} that have yet to run. */
   int pendingCallbacks;
 
@@ -41,9 +38,8 @@ final class Process<M> extends Mortal<M> {
   private int handled;
 
   Process(Engine engine, Behavior<M> behavior, MailboxLimit limit, @Nullable AnyPid<?> parent) {
-    super(engine, limit);
+    super(engine, limit, parent);
     this.behavior = behavior;
-    this.parent = parent;
   }
 
   @Override
@@ -177,6 +173,11 @@ final class Process<M> extends Mortal<M> {
         || (agenda instanceof Agenda held && !held.peekPostponed(1).isEmpty());
   }
 
+  /** What it holds by the node's estimate. */
+  long budgetedBytes() {
+    return backlogBytes() + engine.budget.exits.bytesOf(this);
+  }
+
   @Override
   List<Letter> peek(int most) {
     List<Letter> found = super.peek(most);
@@ -216,7 +217,6 @@ final class Process<M> extends Mortal<M> {
       unfinished.fail(reason);
       startup = null;
     }
-    parent = null;
   }
 
   /** Returns the reason if the process is to end. */

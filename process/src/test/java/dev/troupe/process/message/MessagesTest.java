@@ -56,7 +56,7 @@ class MessagesTest {
     record Local(int number, Colour colour, @Nullable Timer timer, Instant when) {}
     Stream.of(
             new Local(1, Colour.RED, null, Instant.EPOCH),
-            new Post(1, "hello", List.of("a", "b", "c").subList(1, 3)),
+            new Post(1, "hello", List.copyOf(List.of("a", "b", "c").subList(1, 3))),
             new Spec(() -> {}),
             new Pair(null, null),
             new Reason.Failed("why"),
@@ -98,6 +98,11 @@ class MessagesTest {
     assertRefused(new Masked(new ArrayList<>()), "Masked.names is a java.util.ArrayList");
     assertRefused(new Box<>(Collections.unmodifiableList(new ArrayList<>())), "use List.copyOf");
     assertRefused(new Box<>(new BigInteger("1") {}), "Box.content is a");
+  }
+
+  @Test
+  void refusesAViewOfAListThatItCannotWeigh() {
+    assertRefused(new Box<>(List.of(1, 2, 3).subList(0, 1)), "Box.content is a subList");
   }
 
   @Test

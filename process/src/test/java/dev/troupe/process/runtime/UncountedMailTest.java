@@ -2,9 +2,9 @@ package dev.troupe.process.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.Pid;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,28 +48,24 @@ class UncountedMailTest {
 
   /** R2. */
   @Test
-  @KnownBug("R2")
   void requestsWhoseCallsHaveTimedOut() throws Exception {
     assertThatTheNodeSurvives(Flood.CALLS);
   }
 
   /** R2. One slow receiver is enough if the callbacks hold something. */
   @Test
-  @KnownBug("R2")
   void requestsWhoseCallbacksHaveRun() throws Exception {
     assertThatTheNodeSurvives(Flood.CALLBACKS);
   }
 
   /** R7. */
   @Test
-  @KnownBug("R7")
   void exitsOfProcessesThatHadLinkedToTheReceiver() throws Exception {
     assertThatTheNodeSurvives(Flood.LINKS);
   }
 
   /** R16. */
   @Test
-  @KnownBug("R16")
   void shortViewsOfLongLists() throws Exception {
     assertThatTheNodeSurvives(Flood.SUBLISTS);
   }
@@ -156,7 +152,11 @@ class UncountedMailTest {
                 300_000,
                 pid -> {
                   List<Long> history = LongStream.range(0, 1_000).boxed().toList();
-                  pid.send(new Latest(history.subList(990, 1_000)));
+                  try {
+                    pid.send(new Latest(history.subList(990, 1_000)));
+                  } catch (InvalidMessageException _) {
+                    pid.send(new Latest(List.copyOf(history.subList(990, 1_000))));
+                  }
                 });
       }
     }
