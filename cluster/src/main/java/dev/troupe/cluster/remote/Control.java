@@ -61,6 +61,11 @@ sealed interface Control {
   /** Whether messages arrive faster than workers decode them. See {@link Throttle}. */
   record Behind(boolean behind) implements Control {}
 
+  /** Asks for an {@link Arrived} once all that {@code from} has sent is in mailboxes, or lost. */
+  record AskArrived(long from, long id) implements Control {}
+
+  record Arrived(long id) implements Control {}
+
   record AskRoom(long to) implements Control {}
 
   /** How much may follow the {@link AskRoom} that this answers. */

@@ -130,6 +130,16 @@ abstract sealed class HeldFrame {
     }
   }
 
+  /** A step of this node's own, which must follow a receiver's messages however long they take. */
+  static final class Barrier extends HeldFrame {
+    final Runnable step;
+
+    Barrier(Runnable step) {
+      super(NOBODY);
+      this.step = step;
+    }
+  }
+
   /** A control frame, as the step that carries it out. */
   static final class Signal extends HeldFrame {
     /** The receiver of a death, which is for whoever watches. */

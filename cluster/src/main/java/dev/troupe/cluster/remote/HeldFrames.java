@@ -1,10 +1,12 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.remote.HeldFrame.Barrier;
 import dev.troupe.cluster.remote.HeldFrame.Message;
 import dev.troupe.cluster.remote.HeldFrame.Signal;
 import dev.troupe.process.runtime.FanOut;
 import dev.troupe.process.schedule.Rank;
+import dev.troupe.process.time.Alarm;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +52,9 @@ final class HeldFrames {
   /** Once the stream has ended. It may have been silent for 3 s, and P2 allows 5 in all. */
   static final long LAST_PATIENCE_NANOS = 500_000_000;
 
+  /** For a step that has no deadline of its own. It is as long as a move may take by default. */
+  static final long LONGEST_PATIENCE_NANOS = 30_000_000_000L;
+
   /** For all sessions of a node together: room for the largest message, and as much again. */
   static final long MAX_BYTES = 2L * Codec.MAX_BYTES;
 
@@ -77,6 +82,7 @@ final class HeldFrames {
   /** All that stands in any queue, oldest first. */
   private final HeldFrame.Chain queued = new HeldFrame.Chain();
 
+  private final HeldSenders senders = new HeldSenders();
   private final Deque<Signal> deaths = new ArrayDeque<>();
   private final Deque<Signal> byDeadline = new ArrayDeque<>();
   private final Deque<Message> unstarted = new ArrayDeque<>();
@@ -163,6 +169,46 @@ final class HeldFrames {
     checkLater();
   }
 
+  /**
+   * Runs a step once all that is held for a receiver now has been delivered or dropped. Nothing is
+   * dropped for its sake, so whoever waits for it needs a deadline. Any thread.
+   */
+  void afterMessagesFor(long receiver, Runnable step) {
+    if (!empty) {
+      synchronized (this) {
+        if (queues.containsKey(receiver)) {
+          enqueue(receiver, new Barrier(step));
+          return;
+        }
+      }
+    }
+    step.run();
+  }
+
+  /**
+   * Runs a step once none of a dead sender's messages is held. Those that are still here after
+   * {@link #LONGEST_PATIENCE_NANOS} are dropped, and their loss is signalled.
+   */
+  synchronized void afterMessagesFrom(long sender, Runnable step) {
+    Alarm deadline = after(LONGEST_PATIENCE_NANOS, () -> dropMessagesFrom(sender));
+    Runnable inTime =
+        () -> {
+          deadline.cancel();
+          step.run();
+        };
+    if (!senders.await(sender, inTime)) {
+      inTime.run();
+    }
+  }
+
+  private void dropMessagesFrom(long sender) {
+    synchronized (this) {
+      drop((_, message) -> message.sender == sender).forEach(this::advance);
+      settle();
+    }
+    startDecoding();
+  }
+
   /** For a signal's step: whether it is overdue, and runs ahead of its receiver's messages. */
   synchronized boolean isStuck(long receiver) {
     return runningOverdue && queues.containsKey(receiver);
@@ -179,18 +225,28 @@ final class HeldFrames {
 
   /** Ends the wait of {@link #close} now. The session's end signals all that is dropped here. */
   synchronized void abandon() {
+    List<HeldFrame> dropped = queues.values().stream().flatMap(Deque::stream).toList();
+    senders.onAllGone();
     queues.clear();
     queued.clear();
     deaths.clear();
     byDeadline.clear();
     heldBytes = 0;
     settle();
+    for (HeldFrame frame : dropped) {
+      if (frame instanceof Barrier barrier) {
+        barrier.step.run();
+      }
+    }
   }
 
   private void enqueue(long receiver, HeldFrame frame) {
     if (frame.places++ == 0) {
       frame.serial = ++serial;
       queued.add(frame);
+      if (frame instanceof Message) {
+        senders.onHeld(frame.sender);
+      }
     }
     queues.computeIfAbsent(receiver, _ -> new ArrayDeque<>(2)).add(frame);
   }
@@ -198,7 +254,10 @@ final class HeldFrames {
   private void onDequeued(HeldFrame frame) {
     if (--frame.places == 0) {
       queued.remove(frame);
-      heldBytes -= frame instanceof Message message ? message.heldBytes : 0;
+      if (frame instanceof Message message) {
+        heldBytes -= message.heldBytes;
+        senders.onGone(message.sender);
+      }
     }
   }
 
@@ -237,6 +296,7 @@ final class HeldFrames {
       onDequeued(frame);
       switch (frame) {
         case Signal signal -> run(signal);
+        case Barrier barrier -> barrier.step.run();
         case Message message
             when message.decoded instanceof Decoded(Object content, int weight)
                 && content != null ->
@@ -259,6 +319,7 @@ final class HeldFrames {
 
   /** Ends every change: signals the deaths that nothing is ahead of any more. */
   private void settle() {
+    senders.runDueSteps();
     while (!deaths.isEmpty() && queued.oldestSerial() > deaths.getFirst().serial) {
       run(deaths.remove());
     }
@@ -399,7 +460,7 @@ final class HeldFrames {
     return List.copyOf(queues.keySet());
   }
 
-  private void after(long nanos, Runnable task) {
-    peers.engine.clock().after(nanos, () -> peers.engine.execute(task));
+  private Alarm after(long nanos, Runnable task) {
+    return peers.engine.clock().after(nanos, () -> peers.engine.execute(task));
   }
 }

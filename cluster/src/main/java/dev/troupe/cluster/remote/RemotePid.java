@@ -85,6 +85,24 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public void afterArrivalsFor(long receiver, Runnable then) {
+    if (session() instanceof Session open) {
+      open.held.afterMessagesFor(receiver, then);
+    } else {
+      then.run();
+    }
+  }
+
+  @Override
+  public void afterArrivalsFrom(long sender, Runnable then) {
+    if (session() instanceof Session open) {
+      open.arrivals.ask(sender, then);
+    } else {
+      then.run();
+    }
+  }
+
+  @Override
   public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
     Envelope.ofThread().sendAll(receivers, message);
   }

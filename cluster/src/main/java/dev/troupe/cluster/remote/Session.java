@@ -39,12 +39,13 @@ final class Session implements Receiver, HeldFrames.Owner {
   final WatchedTable watched;
   final Credits credits;
   final Throttle throttle;
+  final HeldFrames held;
+  final Arrivals arrivals;
 
   private final Peers peers;
   private final Stream stream;
   private final WatcherTable watchers;
   private final UnreadableMessages problems;
-  private final HeldFrames held;
 
   // The network's thread only.
   private final Input value = new Input();
@@ -62,6 +63,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.credits = new Credits(this::send, this::later);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
+    this.arrivals = new Arrivals(this::send);
     this.throttle = new Throttle(stream);
   }
 
@@ -127,6 +129,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   @Override
   public void onEnded(Ending ending) {
     credits.close();
+    peers.engine.execute(arrivals::close);
     held.close(() -> fireAll(ending));
   }
 
@@ -209,6 +212,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
       case Control.Sever it -> held.addSignal(it.from(), it.to(), step);
       case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
+      case Control.AskArrived it -> held.afterMessagesFrom(it.from(), step);
       // These keep their place while they can, but no message is worth losing for them.
       case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
       case Control.Unlink it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
@@ -226,6 +230,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       // A watch that comes early misses nothing.
       case Control.Watch _,
           Control.Unwatch _,
+          Control.Arrived _,
           Control.Room _,
           Control.Behind _,
           Control.AskTypeName _,
@@ -261,6 +266,8 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Lost(long from, long to) -> signalLoss(to, from);
       case Control.AskTypeName question -> problems.onQuestion(question);
       case Control.TypeName answer -> problems.onAnswer(answer);
+      case Control.AskArrived(_, long id) -> send(new Control.Arrived(id));
+      case Control.Arrived(long id) -> arrivals.end(id);
       case Control.AskRoom(long to) -> send(shareOfRoom(to));
       case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case Control.Room room -> credits.onRoom(room);

@@ -120,8 +120,9 @@ public final class Directory {
   }
 
   /**
-   * Runs {@code then} once all that was sent by name is in the holder's mailbox, or has been lost
-   * with a stream. That says nothing of those to whom the resident offers its process meanwhile.
+   * Runs {@code then} once all that was sent by name has reached this node, or has been lost with a
+   * stream. A worker may still be decoding it. That says nothing of those to whom the resident
+   * offers its process meanwhile.
    */
   public void recall(Resident resident, Runnable then) {
     NodeId[] cachers = resident.takeCachers();

@@ -9,6 +9,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * outcome yet. Such a write is refused once the name has been given up, so a process that moves,
  * stops or is closed with its node keeps its name until they have ended. Every write has a
  * deadline, which bounds that wait.
+ *
+ * <p>A dead process's messages by name count as one more, until they are known to have arrived.
+ * Otherwise those of a successor on another node could overtake them.
  */
 public final class OpenWrites {
   private final Site site;

@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Passivation implements Phase {
   private final Ward ward;
+  private final Worker worker;
   private final StopRequest request;
 
   /** With no reason {@code ifUnused}, only the process's own {@code onIdle} can stop it. */
   Passivation(Ward ward, Worker worker, @Nullable Reason ifUnused) {
     this.ward = ward;
+    this.worker = worker;
     request = worker.stopIfIdle(ifUnused, this::onAlive);
   }
 
   void start() {
-    ward.keeper.directory.recall(ward, request::submit);
+    ward.keeper.directory.recall(ward, () -> worker.afterArrivals(request::submit));
   }
 
   /** Returns false if the process is deciding just now, or has stopped. */

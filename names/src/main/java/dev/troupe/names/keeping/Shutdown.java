@@ -140,8 +140,15 @@ final class Shutdown {
       then.run();
       return;
     }
-    request = worker.stopWhenFinished(reason);
-    request.submit();
+    StopRequest asked = worker.stopWhenFinished(reason);
+    request = asked;
+    // A message that is being decoded counts as work in the mailbox, and has the same time.
+    worker.afterArrivals(
+        () -> {
+          if (request == asked && !cancelled) {
+            asked.submit();
+          }
+        });
     if (timer == null) {
       checkLater(worker);
     }

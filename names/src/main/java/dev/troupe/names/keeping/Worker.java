@@ -30,6 +30,12 @@ public interface Worker extends Occupant {
    */
   boolean diedOfLoss(Reason reason);
 
+  /**
+   * Runs {@code then} as a step of the protocol, once all that has reached this node for it is in
+   * its mailbox. That has no deadline, since a message's constructor may never return.
+   */
+  void afterArrivals(Runnable then);
+
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 

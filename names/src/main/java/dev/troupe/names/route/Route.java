@@ -42,6 +42,7 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     if (binding != null && binding.enter()) {
       try {
+        extendCallersTrail(binding);
         binding.holder.deliver(message, bytes);
       } finally {
         binding.leave();
@@ -145,12 +146,20 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     if (binding != null && binding.enter()) {
       try {
+        extendCallersTrail(binding);
         mail.deliver(binding.holder, Author.currentNumber(), message, bytes);
       } finally {
         binding.leave();
       }
     } else {
       Sender.begin(routes.router, mail, message, bytes);
+    }
+  }
+
+  private void extendCallersTrail(Binding binding) {
+    NodeId node = binding.holder.node();
+    if (!node.equals(engine().id()) && Trail.ofCaller(engine()) instanceof Trail trail) {
+      trail.extendTo(node);
     }
   }
 

@@ -31,6 +31,7 @@ final class Sender implements Sequencer {
   private final Router router;
   private final SendOrder order;
   private final LossSignals losses;
+  private final @Nullable Trail trail;
   private long sends;
   private int inLobbies;
 
@@ -58,6 +59,7 @@ final class Sender implements Sequencer {
   private Sender(Router router, Author author) {
     this.router = router;
     this.author = author;
+    trail = Trail.ofCaller(router.engine);
     order = new SendOrder(router, this);
     losses = new LossSignals(router, this, this::forgetDropped);
   }
@@ -288,6 +290,7 @@ final class Sender implements Sequencer {
     try {
       // With the holder known, a message that cannot be encoded fails in its sender.
       if (!order.waitsFor(send.name) && order.letsGo(sends, send.name, binding.holder, null)) {
+        extendTrail(binding.holder);
         mail.deliver(binding.holder, author.number(), message, bytes);
       } else {
         binding.holder.requireSendable(message);
@@ -379,12 +382,19 @@ final class Sender implements Sequencer {
     if (order.isOvertaken(send, holder)) {
       send.drop(Reason.NO_PROCESS); // It has got the name only since the send.
     } else if (order.letsGo(send.number(), send.name, holder, queue)) {
+      extendTrail(holder);
       send.deliverTo(holder);
     } else {
       return false;
     }
     order.remove(send);
     return true;
+  }
+
+  private void extendTrail(Pid<?> holder) {
+    if (trail != null && !holder.node().equals(router.engine.id())) {
+      trail.extendTo(holder.node());
+    }
   }
 
   private void enterLobby(SendByName send, Consumer<NameUnavailableException> ifFull) {

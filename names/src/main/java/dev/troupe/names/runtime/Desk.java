@@ -49,13 +49,16 @@ final class Desk {
   /** Its parts may be used only inside a task, unless they say that they are thread-safe. */
   final NamesProtocol protocol;
 
+  final Transit transit;
+
   private final Set<Request<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closing;
   private volatile boolean closed;
 
-  Desk(Engine engine, NamesProtocol protocol) {
+  Desk(Engine engine, NamesProtocol protocol, Transit transit) {
     this.engine = engine;
     this.protocol = protocol;
+    this.transit = transit;
   }
 
   /**

@@ -1,10 +1,12 @@
 package dev.troupe.names.runtime;
 
 import dev.troupe.names.Kept;
+import dev.troupe.names.keeping.OpenWrites;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
 import dev.troupe.names.route.Router;
+import dev.troupe.names.route.Trail;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -13,16 +15,21 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.StopRequest;
+import dev.troupe.process.schedule.Fields;
 import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a kept process. */
-final class KeptRun extends Tenure implements Worker, Author {
+final class KeptRun extends Tenure implements Worker, Author, Trail {
   private static final Reason LINK_MOVED = new Reason.Failed("a linked process was moved");
+
+  private static final VarHandle TRAIL = Fields.handle(MethodHandles.lookup(), "trail", long.class);
 
   private final Hold hold;
   private final long tokenMark;
@@ -30,6 +37,7 @@ final class KeptRun extends Tenure implements Worker, Author {
   private volatile boolean ended;
   private volatile boolean lostName;
   private volatile byte idleness;
+  private volatile long trail;
 
   private KeptRun(Desk desk, String name, Hold hold) {
     super(desk, name);
@@ -86,8 +94,35 @@ final class KeptRun extends Tenure implements Worker, Author {
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
-    Router.afterLastSends(
-        desk.engine, dead, () -> desk.post(() -> desk.protocol.keeper.onDeath(name, this, reason)));
+    Router.afterLastSends(desk.engine, dead, () -> desk.post(() -> onLastSendsGone(dead, reason)));
+  }
+
+  /**
+   * They have left, but may not have arrived. A successor on this node sends behind them on the
+   * same streams, so only the release of the name has to wait.
+   */
+  private void onLastSendsGone(Pid<?> dead, Reason reason) {
+    if (trail != 0 && reason != Reason.NAME_LOST) {
+      OpenWrites open = desk.protocol.keeper.writes;
+      open.onMade(name);
+      desk.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
+    }
+    desk.protocol.keeper.onDeath(name, this, reason);
+  }
+
+  @Override
+  public long trail() {
+    return trail;
+  }
+
+  @Override
+  public void addToTrail(long bits) {
+    var _ = (long) TRAIL.getAndBitwiseOr(this, bits);
+  }
+
+  @Override
+  public void afterArrivals(Runnable then) {
+    desk.transit.afterMessagesFor(number(), then);
   }
 
   @Override

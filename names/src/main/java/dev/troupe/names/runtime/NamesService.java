@@ -113,7 +113,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
             host ->
                 new NamesProtocol(
                     host, ledger, new Lobbies(), task -> engine.execute(WorkClass.RECOVERY, task)));
-    desk = new Desk(engine, protocol);
+    desk = new Desk(engine, protocol, new Transit(protocol.site, pids));
     finder =
         new Finder(
             desk, new Reaches(desk.protocol.seeker), pids, this::placementOf, this::mailboxOf);

@@ -76,6 +76,22 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
    */
   public void signalLoss(long sender) {}
 
+  /**
+   * Runs a brief task once all that has come from this pid's node for the local process {@code
+   * receiver} is in its mailbox, or is lost. A worker may still have been decoding it.
+   */
+  public void afterArrivalsFor(long receiver, Runnable then) {
+    then.run();
+  }
+
+  /**
+   * Runs a brief task once all that the local process {@code sender} has sent to this pid's node is
+   * in mailboxes there, or is lost. That takes a round trip.
+   */
+  public void afterArrivalsFrom(long sender, Runnable then) {
+    then.run();
+  }
+
   /** Delivers to all the remote pids of one fan-out, of which this is the first. */
   public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
     receivers.forEach(receiver -> receiver.deliver(message, bytes));
