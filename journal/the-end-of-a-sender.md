@@ -37,7 +37,9 @@ Two failed (at 0b8c519b).
 - `node` 7900052 was an older bug, in links. After a lost message both nodes sever the link between the two processes, and each told the other by an ordinary unlink. A process that linked again at once had its new link
   removed by that unlink, without a signal. Severing now has a frame of its own, which signals such a link (`LinkRacesTest`).
 
-## What is left
+## What was left
+This has since been mended: see [N2](bugs/N2-a-normal-end-is-reported-as-no-connection.md).
+
 A holder that is in a long stop hook takes no message, but is still reported as the holder. The watchers on its node then get `NO_CONNECTION` in time, instead of the true reason.
 
 The same happens with no fault at all when nodes lack cores, since the question then takes over 1 s. With seven JVMs just started on four cores, an independent check saw `NO_CONNECTION` for 18 of 1,155 such ends. The messages

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Addressees;
 import java.util.Objects;
 
 /**
@@ -71,9 +72,12 @@ sealed interface Control {
   /** How much may follow the {@link AskRoom} that this answers. */
   record Room(long from, long messages, long bytes) implements Control {}
 
-  /**
-   * Answers a watch ({@code to} is 0) or a link that has come after the death of {@code from},
-   * whose signal is waiting for its last sends.
-   */
-  record SignalFollows(long from, long to) implements Control {}
+  /** Precedes the signals of a process that has died with sends waiting. It may come in parts. */
+  record SendsWait(long from, long nanosSinceDeath, Addressees waiting) implements Control {}
+
+  /** Follows the last send for each of these. */
+  record Sent(long from, Addressees done) implements Control {}
+
+  /** Follows the last send of all. */
+  record AllSent(long from) implements Control {}
 }

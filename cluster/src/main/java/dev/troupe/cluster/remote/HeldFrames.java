@@ -423,7 +423,8 @@ final class HeldFrames {
           drop(
               (receiver, message) ->
                   message.serial < newest.getOrDefault(new Pair(receiver, message.sender), 0L)
-                      || newest.containsKey(new Pair(Signal.EVERYBODY, message.sender)));
+                      || message.serial
+                          < newest.getOrDefault(new Pair(Signal.EVERYBODY, message.sender), 0L));
       runningOverdue = true;
       overdue.forEach(HeldFrames::run);
       runningOverdue = false;

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +31,23 @@ final class LinkTable {
   }
 
   /** {@code unlinkId} is {@link #ACTIVE}, or the unlink that awaits its acknowledgement. */
-  private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId) {}
+  private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId, long madeAt) {}
 
   private final Consumer<Control> out;
+  private final LongSupplier clock;
   private final Map<Pair, End> ends = new LinkedHashMap<>();
   private long lastUnlinkId;
 
-  LinkTable(Consumer<Control> out) {
+  LinkTable(Consumer<Control> out, LongSupplier clock) {
     this.out = out;
+    this.clock = clock;
   }
 
   void link(AnyPid<?> local, AnyPid<?> remote) {
     if (active(local.number(), remote.number()) == null && local.linkFrom(remote)) {
-      ends.put(new Pair(local.number(), remote.number()), new End(local, remote, ACTIVE));
+      ends.put(
+          new Pair(local.number(), remote.number()),
+          new End(local, remote, ACTIVE, clock.getAsLong()));
       out.accept(new Control.Link(local.number(), remote.number()));
     }
   }
@@ -51,7 +56,7 @@ final class LinkTable {
     End end = active(local, remote);
     if (end != null) {
       end.local.unlinkFrom(end.remote);
-      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId));
+      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId, end.madeAt));
       out.accept(new Control.Unlink(local, remote, lastUnlinkId));
     }
   }
@@ -68,7 +73,7 @@ final class LinkTable {
     End end = active(local, remote);
     if (end != null) {
       end.local.linkBroken(end.remote, Reason.NO_CONNECTION);
-      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId));
+      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId, end.madeAt));
       out.accept(new Control.Sever(local, remote, lastUnlinkId));
     }
   }
@@ -80,6 +85,11 @@ final class LinkTable {
   void onSever(long local, long remote, long id) {
     onBroken(local, remote, Reason.NO_CONNECTION);
     out.accept(new Control.Unlinked(local, remote, id));
+  }
+
+  /** When the two were linked, or null if they are not. */
+  @Nullable Long madeAt(long local, long remote) {
+    return active(local, remote) instanceof End end ? end.madeAt : null;
   }
 
   /** Tells later whether the two have been linked from now until then, without a break. */
@@ -95,7 +105,7 @@ final class LinkTable {
       return;
     }
     if (local.linkFrom(remote)) {
-      ends.put(pair, new End(local, remote, ACTIVE));
+      ends.put(pair, new End(local, remote, ACTIVE, clock.getAsLong()));
     } else {
       out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS));
     }

@@ -2,10 +2,12 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process on another node. It hands each request to the session of the moment. */
@@ -99,6 +101,20 @@ sealed class RemotePid<M> extends AnyPid<M> {
       open.arrivals.ask(sender, then);
     } else {
       then.run();
+    }
+  }
+
+  @Override
+  public void announceLastWords(long sender, long nanosSinceDeath, Supplier<Addressees> waiting) {
+    if (session() instanceof Session open) {
+      open.lastWords.announce(sender, nanosSinceDeath, waiting);
+    }
+  }
+
+  @Override
+  public void reportLastWords(long sender, @Nullable Addressees done) {
+    if (session() instanceof Session open) {
+      open.lastWords.report(sender, done);
     }
   }
 

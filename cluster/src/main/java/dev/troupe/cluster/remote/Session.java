@@ -13,24 +13,25 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.runtime.LinkSignal;
 import dev.troupe.process.runtime.MailboxRoom;
 import dev.troupe.process.schedule.Rank;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that the processes of two nodes have to do with each other during one stream. */
 final class Session implements Receiver, HeldFrames.Owner {
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
-
-  /** A stream ends unless a watch is answered within 4.5 s, and the signal is due within 5 s. */
-  private static final long FOR_A_LATE_SIGNAL = Duration.ofMillis(400).toNanos();
 
   final Peer peer;
   final NodeId node;
@@ -41,6 +42,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   final Throttle throttle;
   final HeldFrames held;
   final Arrivals arrivals;
+  final LastWordsTable lastWords;
 
   private final Peers peers;
   private final Stream stream;
@@ -57,13 +59,14 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.stream = stream;
     this.node = stream.peer().id();
     this.openedAt = peers.engine.nanoTime();
-    this.links = new LinkTable(this::send);
-    this.watched = new WatchedTable(this::send, this::later);
+    this.links = new LinkTable(this::send, peers.engine::nanoTime);
+    this.watched = new WatchedTable(this::send, this::later, peers.engine::nanoTime);
     this.watchers = new WatcherTable(node, this::send);
     this.credits = new Credits(this::send, this::later);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new Arrivals(this::send);
+    this.lastWords = new LastWordsTable(peers.engine, this::send);
     this.throttle = new Throttle(stream);
   }
 
@@ -144,7 +147,12 @@ final class Session implements Receiver, HeldFrames.Owner {
     }
     Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
     var all =
-        List.of(links.breakAll(), watched.fireAll(), watchers.dropAll(), List.of(down).iterator());
+        List.of(
+            links.breakAll(),
+            watched.fireAll(),
+            lastWords.fireAll(),
+            watchers.dropAll(),
+            List.of(down).iterator());
     WorkClass.SIGNAL.run(() -> peer.signals.add(all));
   }
 
@@ -207,11 +215,12 @@ final class Session implements Receiver, HeldFrames.Owner {
     Runnable step = WorkClass.inherit(() -> onControl(control));
     switch (control) {
       case Control.Down it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
-      case Control.SignalFollows it -> held.addSignal(it.from(), HeldFrame.Signal.EVERYBODY, step);
       case Control.LinkBroken it -> held.addSignal(it.from(), it.to(), step);
       case Control.Exit it -> held.addSignal(it.from(), it.to(), step);
       case Control.Sever it -> held.addSignal(it.from(), it.to(), step);
       case Control.Lost it -> held.addSignal(it.from(), peers.engine.callerOf(it.to()), step);
+      case Control.Sent it -> held.afterMessagesFrom(it.from(), step);
+      case Control.AllSent it -> held.afterMessagesFrom(it.from(), step);
       case Control.AskArrived it -> held.afterMessagesFrom(it.from(), step);
       // These keep their place while they can, but no message is worth losing for them.
       case Control.Link it -> held.addSignal(HeldFrame.NOBODY, it.to(), step);
@@ -230,6 +239,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       // A watch that comes early misses nothing.
       case Control.Watch _,
           Control.Unwatch _,
+          Control.SendsWait _,
           Control.Arrived _,
           Control.Room _,
           Control.Behind _,
@@ -241,17 +251,14 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   private void onControl(Control control) {
     switch (control) {
-      case Control.Watch(long to) -> {
-        watchers.add(to, peers.local(to));
-        announceLateSignal(to, 0);
-      }
-      case Control.SignalFollows(long from, long to) -> whileOpen(() -> awaitSignal(from, to));
+      case Control.Watch(long to) -> watchers.add(to, peers.local(to));
+      case Control.SendsWait frame -> onSendsWait(frame);
+      case Control.Sent(long from, Addressees done) -> signal(() -> lastWords.onSent(from, done));
+      case Control.AllSent(long from) -> signal(() -> lastWords.onAllSent(from));
       case Control.Unwatch(long to) -> watchers.remove(to);
       case Control.Down(long from, Reason reason) -> onDown(from, reason);
-      case Control.Link(long from, long to) -> {
-        whileOpen(() -> links.onLink(peers.local(to), remote(from)));
-        announceLateSignal(to, from);
-      }
+      case Control.Link(long from, long to) ->
+          whileOpen(() -> links.onLink(peers.local(to), remote(from)));
       case Control.Unlink(long from, long to, long id) ->
           whileOpen(() -> links.onUnlink(to, from, id));
       case Control.Sever(long from, long to, long id) ->
@@ -259,7 +266,7 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
       case Control.LinkBroken(long from, long to, Reason reason) ->
-          whileOpen(() -> links.onBroken(to, from, reason));
+          whileOpen(() -> onLinkBroken(to, from, reason));
       case Control.Exit(long from, long to, Reason reason) ->
           peers.local(to).exitFrom(remote(from), reason);
       case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
@@ -274,45 +281,49 @@ final class Session implements Receiver, HeldFrames.Owner {
     }
   }
 
-  private void announceLateSignal(long local, long remote) {
-    if (peers.engine.isDeadWithSendsWaiting(peers.local(local))) {
-      send(new Control.SignalFollows(local, remote));
-    }
-  }
-
-  /** If the signal does not follow in time, the watchers are told that there is no connection. */
-  private void awaitSignal(long remote, long local) {
-    if (local != 0) {
-      BooleanSupplier unbroken = links.staysAsItIs(local, remote);
-      later(
-          FOR_A_LATE_SIGNAL,
-          () -> {
-            if (unbroken.getAsBoolean()) {
-              links.sever(local, remote);
-            }
-          });
-    } else {
-      BooleanSupplier unfired = watched.staysAsItIs(remote(remote));
-      later(
-          FOR_A_LATE_SIGNAL,
-          () -> {
-            if (unfired.getAsBoolean()) {
-              giveUpWatching(remote);
-            }
-          });
-    }
-  }
-
-  private void giveUpWatching(long number) {
-    send(new Control.Unwatch(number));
-    List<Runnable> signals = watched.onDown(remote(number), Reason.NO_CONNECTION);
-    peers.engine.execute(() -> peer.signals.add(List.of(signals.iterator())));
+  private void onSendsWait(Control.SendsWait frame) {
+    long diedAfter = peers.engine.nanoTime() - stream.lag() - frame.nanosSinceDeath();
+    whileOpen(() -> lastWords.onSendsWait(remote(frame.from()), diedAfter, frame.waiting()));
   }
 
   private void onDown(long number, Reason reason) {
+    signal(
+        () ->
+            watched.onDown(
+                remote(number),
+                reason,
+                (watch, madeAfter) -> lastWords.holdsBack(number, watch, reason, madeAfter)));
+  }
+
+  /**
+   * A link whose signal must wait stays as it is meanwhile, so that it can be removed or severed.
+   */
+  private void onLinkBroken(long local, long remote, Reason reason) {
+    if (lastWords.expects(remote) && links.madeAt(local, remote) instanceof Long madeAt) {
+      BooleanSupplier unbroken = links.staysAsItIs(local, remote);
+      Consumer<Reason> signal =
+          told ->
+              whileOpen(
+                  () -> {
+                    if (unbroken.getAsBoolean()) {
+                      links.onBroken(local, remote, told);
+                    }
+                  });
+      if (lastWords.holdsBack(remote, new LinkSignal(local, signal), reason, madeAt)) {
+        return;
+      }
+    }
+    links.onBroken(local, remote, reason);
+  }
+
+  /** Takes signals from the tables under the peer's lock, and makes them outside it. */
+  private void signal(Supplier<List<Runnable>> take) {
     List<Runnable> signals;
     synchronized (peer) {
-      signals = watched.onDown(remote(number), reason);
+      if (peer.session() != this) {
+        return; // The end of the stream signals everything.
+      }
+      signals = take.get();
     }
     peer.signals.add(List.of(signals.iterator()));
   }
@@ -335,7 +346,8 @@ final class Session implements Receiver, HeldFrames.Owner {
         return; // The end of the stream signals everything.
       }
       links.sever(local, remote);
-      signals = watched.onLoss(local, remote(remote));
+      signals = new ArrayList<>(watched.onLoss(local, remote(remote)));
+      signals.addAll(lastWords.onLoss(local, remote));
     }
     signals.forEach(Runnable::run);
   }

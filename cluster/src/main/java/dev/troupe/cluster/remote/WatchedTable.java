@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +26,21 @@ import org.jspecify.annotations.Nullable;
 final class WatchedTable {
   private static final long LINGER_NANOS = 1_000_000_000;
 
+  /** May keep a signal for later. */
+  interface Holding {
+    boolean holdsBack(Watch watch, long madeAfter);
+  }
+
   private static final class Entry {
     final Pid<?> pid;
+    final long madeAt;
     @Nullable Watch first;
     boolean lingering;
     boolean closed;
 
-    Entry(Pid<?> pid) {
+    Entry(Pid<?> pid, long madeAt) {
       this.pid = pid;
+      this.madeAt = madeAt;
     }
 
     synchronized boolean add(Watch watch) {
@@ -51,11 +58,16 @@ final class WatchedTable {
       return !closed && first == null && !lingering;
     }
 
-    /** The signal for the next watch. When none is left, it is closed. */
-    synchronized @Nullable Runnable takeSignal(Reason reason) {
+    /** Takes the next watch out. When none is left, it is closed. */
+    synchronized @Nullable Watch take() {
       Watch watch = first;
       closed = watch == null;
-      return watch == null ? null : takeSignal(watch, reason);
+      first = watch == null ? null : watch.removeFrom(watch);
+      return watch;
+    }
+
+    @Nullable Runnable takeSignal(Reason reason) {
+      return take() instanceof Watch watch ? () -> watch.fire(pid, reason) : null;
     }
 
     Runnable takeSignal(Watch watch, Reason reason) {
@@ -80,10 +92,12 @@ final class WatchedTable {
 
   private final Consumer<Control> out;
   private final Later later;
+  private final LongSupplier clock;
   private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
   private List<Entry> lingering = new ArrayList<>();
 
-  WatchedTable(Consumer<Control> out, Later later) {
+  WatchedTable(Consumer<Control> out, Later later, LongSupplier clock) {
+    this.clock = clock;
     this.out = out;
     this.later = later;
   }
@@ -102,7 +116,7 @@ final class WatchedTable {
 
   void add(Pid<?> target, Watch watch) {
     if (!join(target, watch)) {
-      var entry = new Entry(target);
+      var entry = new Entry(target, clock.getAsLong());
       entry.add(watch);
       // First the frame: whoever joins will send next, and the target must be watched by then.
       out.accept(new Control.Watch(target.number()));
@@ -120,18 +134,14 @@ final class WatchedTable {
     }
   }
 
-  /** Tells later whether the target has been watched from now until then, without a signal. */
-  BooleanSupplier staysAsItIs(Pid<?> target) {
-    Entry entry = entries.get(target);
-    return () -> entry != null && entries.get(target) == entry;
-  }
-
-  /** Returns the signals, to be run outside the lock. */
-  List<Runnable> onDown(Pid<?> target, Reason reason) {
+  /** Returns the signals that are not held back, to be run outside the lock. */
+  List<Runnable> onDown(Pid<?> target, Reason reason, Holding holding) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.remove(target);
-    for (Runnable signal; entry != null && (signal = entry.takeSignal(reason)) != null; ) {
-      signals.add(signal);
+    while (entry != null && entry.take() instanceof Watch watch) {
+      if (!holding.holdsBack(watch, entry.madeAt)) {
+        signals.add(() -> watch.fire(entry.pid, reason));
+      }
     }
     return signals;
   }

@@ -24,6 +24,7 @@ final class Inbox {
   private int partialLength;
   private volatile long received;
   private long frames;
+  private long delivered;
 
   /** {@code onGrowth} runs when a large unfinished frame has taken more memory. */
   Inbox(Sink sink, Runnable onGrowth) {
@@ -88,6 +89,7 @@ final class Inbox {
   private void deliver(byte[] bytes, int at, int size) {
     frames++;
     sink.accept(bytes[at + 4] & 0xff, bytes, at + FRAME_HEADER_BYTES, size - FRAME_HEADER_BYTES);
+    delivered += size;
   }
 
   private static int sizeOfFrameAt(byte[] bytes, int at) {
@@ -113,6 +115,11 @@ final class Inbox {
 
   long received() {
     return received;
+  }
+
+  /** Where the frame starts that is being delivered, or will be next. */
+  long delivered() {
+    return delivered;
   }
 
   long frames() {

@@ -83,7 +83,8 @@ final class OpenStream implements Stream {
       waiters[index] = new Waiters(() -> isCongested(lane));
       inboxes[index] = new Inbox(this::deliver, owner::shedIncoming);
     }
-    roundTrips = new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()]);
+    roundTrips =
+        new RoundTrips(outboxes[Lane.LIVE.ordinal()], inboxes[Lane.LIVE.ordinal()], answeredAt);
   }
 
   @Override
@@ -139,6 +140,11 @@ final class OpenStream implements Stream {
       sum += outbox.backlog();
     }
     return sum;
+  }
+
+  @Override
+  public long lag() {
+    return network.nanoTime() - roundTrips.caughtUpAt();
   }
 
   long gathering() {
@@ -254,6 +260,7 @@ final class OpenStream implements Stream {
     if (status.echo() > peersEcho) {
       peersEcho = status.echo();
       pings.onEcho(peersEcho, heardAt);
+      roundTrips.onEcho(pings.inReachAt());
       answeredAt = heardAt;
     }
     for (int lane = 0; lane < outboxes.length; lane++) {

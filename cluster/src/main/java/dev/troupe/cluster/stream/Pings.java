@@ -32,6 +32,11 @@ final class Pings {
     }
   }
 
+  /** When the newest answered ping left, or a little earlier. */
+  long inReachAt() {
+    return inReachAt;
+  }
+
   /** The shortest round trip so far, which had least queueing in it; half a second at most. */
   long quickest() {
     return quickest;

@@ -25,13 +25,42 @@ final class RoundTrips {
   private final ArrayDeque<Mark> announced = new ArrayDeque<>(0);
   private long peersNewestFrame;
 
-  RoundTrips(Outbox outbox, Inbox inbox) {
+  /** Each says that the peer queued all frames beyond its position after its time. */
+  private final ArrayDeque<Mark> echoed = new ArrayDeque<>(0);
+
+  private long caughtUpAt;
+
+  RoundTrips(Outbox outbox, Inbox inbox, long now) {
+    caughtUpAt = now;
     this.outbox = outbox;
     this.inbox = inbox;
   }
 
   void onStatus(Control.Status status) {
     peersNewestFrame = Math.max(peersNewestFrame, status.newestLiveFrame());
+  }
+
+  /** The last status has answered a ping that left at that time. */
+  void onEcho(long sentAt) {
+    if (!echoed.isEmpty() && echoed.getLast().position() == peersNewestFrame) {
+      echoed.removeLast();
+    }
+    if (echoed.isEmpty() || echoed.getLast().since() != sentAt) {
+      echoed.addLast(new Mark(sentAt, peersNewestFrame));
+    }
+    catchUp();
+  }
+
+  /** The peer queued the frame that is being delivered after this time, by this node's clock. */
+  long caughtUpAt() {
+    catchUp();
+    return caughtUpAt;
+  }
+
+  private void catchUp() {
+    while (!echoed.isEmpty() && echoed.getFirst().position() < inbox.delivered()) {
+      caughtUpAt = echoed.removeFirst().since();
+    }
   }
 
   void tick(long now) {

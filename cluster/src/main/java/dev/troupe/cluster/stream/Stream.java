@@ -33,6 +33,14 @@ public interface Stream {
   /** The bytes sent on a lane that the peer has not acknowledged. */
   long backlog(Lane lane);
 
+  /**
+   * For {@link Receiver#onFrame} of a live frame: the peer queued it at most this many nanoseconds
+   * ago. The bound comes from pings, and so is about half a second even on a quick link.
+   */
+  default long lag() {
+    return 0;
+  }
+
   /** Whether senders should hold back. Cheap enough to ask at every send; false once ended. */
   boolean isCongested(Lane lane);
 

@@ -4,85 +4,89 @@ import dev.troupe.names.route.Resolver.Presence;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
-import dev.troupe.process.time.Alarm;
+import dev.troupe.process.runtime.Addressees;
+import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The signals of a process that has died while sends of it were waiting. The sender's lock guards
  * this.
  *
- * <p>Invariant: a node is told of the death only when no waiting send is for one of its pids, or by
- * a name that one of its processes held at the death. So the news overtakes no message to a
- * watcher.
+ * <p>Each watching node is told at once, with the true reason, and with the names and pids for
+ * which sends are waiting. It holds back only the signals of those receivers ({@link LastWords}),
+ * until it hears that their messages have gone. So the news overtakes no message to a watcher, and
+ * no bystander waits.
  *
- * <p>The news does not wait for look-ups, which may take 10 s. Each watching node is asked whether
- * it has the holder. If not, it is told at once. If so, the holder is found, and the messages go
- * first. That takes two round trips. Over a link that is too slow for those, the watchers get
- * {@link Reason#NO_CONNECTION} in time instead. That does not say that the process is dead, so
- * messages may still follow it, and none has to be dropped.
+ * <p>A receiver's signal cannot wait for look-ups, which may take 10 s. So each watching node is
+ * asked whether it has the holder. If so, the holder is found, and is hurried if it is moving.
  */
 final class DeathSignals {
-  /** A signal is due within 5 s, and a stream may take 4 s over it before it is ended. */
-  private static final long FOR_ANOTHER_NODE = Duration.ofSeconds(1).toNanos();
+  /** No signal waits for longer, so no node is asked for longer after its last watch. */
+  private static final long ASKING = Duration.ofSeconds(5).toNanos();
 
-  private record Signals(Reason reason, Consumer<Reason> fire) {}
+  private static final long LONGEST_PAUSE = Duration.ofMillis(160).toNanos();
 
-  /** One watching node, while its signals wait. */
-  private final class Audience {
+  /** One watching node, while sends wait. */
+  private static final class Audience {
     final NodeId node;
-    final List<Signals> signals = new ArrayList<>(1);
-    final Alarm deadline;
 
-    /** Its processes that may have a send waiting. */
-    final ArrayDeque<Pid<?>> pids;
+    /** Counts the rounds of questions. One that has a successor asks no more. */
+    int round;
 
-    /** The names that may have a send waiting, and that it has not denied holding. */
-    final SequencedSet<String> names = new LinkedHashSet<>(order.names());
+    long roundBeganAt;
+    boolean isRoundDue;
 
     Audience(NodeId node) {
       this.node = node;
-      pids = new ArrayDeque<>(order.pidsOn(node));
-      long patience = isAnother(node) ? FOR_ANOTHER_NODE : NameMonitor.PATIENCE;
-      deadline = router.after(patience, () -> sender.step(() -> giveUp(this)));
-    }
-
-    boolean isClear() {
-      while (!pids.isEmpty() && !order.waitsFor(pids.getFirst())) {
-        pids.removeFirst();
-      }
-      while (!names.isEmpty() && !order.waitsFor(names.getFirst())) {
-        names.removeFirst();
-      }
-      return pids.isEmpty() && names.isEmpty();
     }
   }
 
   private final Router router;
   private final Sender sender;
   private final SendOrder order;
-  private final Map<NodeId, Audience> waiting = new LinkedHashMap<>(2);
+  private final Pid<?> dead;
+  private final long diedAt;
+  private final Map<NodeId, Audience> audiences = new LinkedHashMap<>(2);
   private final List<Runnable> afterAll = new ArrayList<>(1);
 
-  DeathSignals(Router router, Sender sender, SendOrder order) {
+  /** The sends since the last step that were the last for their name or pid. */
+  private final List<Send> lastOfQueues = new ArrayList<>(0);
+
+  /** Null until this node has a watcher. */
+  private @Nullable LastWords here;
+
+  private boolean over;
+
+  DeathSignals(Router router, Sender sender, SendOrder order, Pid<?> dead) {
     this.router = router;
     this.sender = sender;
     this.order = order;
+    this.dead = dead;
+    diedAt = router.engine.nanoTime();
   }
 
-  void add(NodeId node, Reason reason, Consumer<Reason> fire) {
-    Audience audience = waiting.computeIfAbsent(node, Audience::new);
-    audience.signals.add(new Signals(reason, fire));
-    if (audience.signals.size() == 1) {
-      audience.names.forEach(name -> ask(audience, name));
+  void add(NodeId node, Reason reason, List<Watch> watches) {
+    List<Watch> free = watches;
+    if (!over && isAnother(node)) {
+      long age = router.engine.nanoTime() - diedAt;
+      router
+          .resolver
+          .nobodyOn(node)
+          .announceLastWords(dead.number(), age, () -> order.addresseesOn(node));
+      searchOn(node);
+    } else if (!over) {
+      free = watches.stream().filter(watch -> !holdsBackHere(watch, reason)).toList();
+      if (free.size() < watches.size()) {
+        searchOn(node);
+      }
     }
+    fire(free.stream().<Runnable>map(watch -> () -> watch.fire(dead, reason)).toList());
   }
 
   /** {@code then} waits for all sends, to whichever node. */
@@ -90,57 +94,111 @@ final class DeathSignals {
     afterAll.add(then);
   }
 
+  /** Whether a signal may be waiting, on any node. */
   boolean areWaiting() {
-    return !waiting.isEmpty();
+    return (here != null && here.holdsSignals()) || !otherNodesWaiting().isEmpty();
   }
 
   List<NodeId> otherNodesWaiting() {
-    return waiting.keySet().stream().filter(this::isAnother).toList();
+    return audiences.keySet().stream().filter(this::isAnother).toList();
+  }
+
+  void onLastOfQueue(Send send) {
+    lastOfQueues.add(send);
   }
 
   /** Call this after every change. {@code isOver} says that all sends have left or been dropped. */
   void advance(boolean isOver) {
-    for (var audiences = waiting.values().iterator(); audiences.hasNext(); ) {
-      Audience audience = audiences.next();
-      if (isOver || audience.isClear()) {
-        audiences.remove();
-        audience.deadline.cancel();
-        router.engine.execute(() -> audience.signals.forEach(it -> it.fire.accept(it.reason)));
-      }
-    }
     if (isOver) {
+      over = true;
+      for (NodeId node : otherNodesWaiting()) {
+        router.resolver.nobodyOn(node).reportLastWords(dead.number(), null);
+      }
+      audiences.clear();
+      fire(here == null ? List.of() : here.onAllSent());
       afterAll.forEach(router.engine::execute);
       afterAll.clear();
+    } else if (!lastOfQueues.isEmpty()) {
+      for (NodeId node : otherNodesWaiting()) {
+        router.resolver.nobodyOn(node).reportLastWords(dead.number(), servedOn(node));
+      }
+      fire(here == null ? List.of() : here.onSent(servedOn(router.engine.id())));
+    }
+    lastOfQueues.clear();
+  }
+
+  private boolean holdsBackHere(Watch watch, Reason reason) {
+    if (here == null) {
+      here = new LastWords(router.engine, dead);
+      here.expect(order.addresseesOn(router.engine.id()));
+    }
+    return here.holdsBack(watch, reason, router.engine.nanoTime());
+  }
+
+  private Addressees servedOn(NodeId node) {
+    List<String> names = new ArrayList<>();
+    List<Long> pids = new ArrayList<>();
+    for (Send send : lastOfQueues) {
+      if (send instanceof SendByName byName) {
+        names.add(byName.name);
+      } else if (send instanceof Send.ToPid toPid && toPid.receiver().node().equals(node)) {
+        pids.add(toPid.receiver().number());
+      }
+    }
+    return new Addressees(names, pids);
+  }
+
+  private void fire(List<Runnable> signals) {
+    if (!signals.isEmpty()) {
+      router.engine.execute(() -> signals.forEach(Runnable::run));
     }
   }
 
-  private void ask(Audience audience, String name) {
-    if (waitsFor(audience, name)) {
+  /** A later watch may be that of a new holder. Those that come together share a round. */
+  private void searchOn(NodeId node) {
+    Audience audience = audiences.computeIfAbsent(node, Audience::new);
+    if (audience.round == 0) {
+      beginRound(audience);
+    } else if (!audience.isRoundDue) {
+      audience.isRoundDue = true;
+      long pause = audience.roundBeganAt + LONGEST_PAUSE - router.engine.nanoTime();
+      router.after(pause, () -> sender.step(() -> beginRound(audience)));
+    }
+  }
+
+  private void beginRound(Audience audience) {
+    audience.round++;
+    audience.roundBeganAt = router.engine.nanoTime();
+    audience.isRoundDue = false;
+    order.names().forEach(name -> ask(audience, audience.round, name));
+  }
+
+  private void ask(Audience audience, int round, String name) {
+    if (isWaiting(name) && audience.round == round && ageOfRound(audience) < ASKING) {
       router.resolver.askIfHeldOn(
-          audience.node, name, answer -> sender.step(() -> onAnswer(audience, name, answer)));
+          audience.node,
+          name,
+          answer -> sender.step(() -> onAnswer(audience, round, name, answer)));
     }
   }
 
-  private void onAnswer(Audience audience, String name, Presence answer) {
-    if (answer == Presence.HOLDER && waitsFor(audience, name)) {
+  private void onAnswer(Audience audience, int round, String name, Presence answer) {
+    if (answer == Presence.HOLDER && isWaiting(name)) {
       order.routeOf(name).searchOn(audience.node);
     }
-    if (answer == Presence.NO_HOLDER) {
-      audience.names.remove(name);
-    } else {
-      router.after(HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(audience, name)));
+    if (answer != Presence.NO_HOLDER) {
+      long pause =
+          Math.clamp(ageOfRound(audience) / 8, HolderChecks.BETWEEN_QUESTIONS, LONGEST_PAUSE);
+      router.after(pause, () -> sender.step(() -> ask(audience, round, name)));
     }
   }
 
-  private void giveUp(Audience audience) {
-    if (waiting.remove(audience.node, audience)) {
-      router.engine.execute(
-          () -> audience.signals.forEach(it -> it.fire.accept(Reason.NO_CONNECTION)));
-    }
+  private long ageOfRound(Audience audience) {
+    return router.engine.nanoTime() - audience.roundBeganAt;
   }
 
-  private boolean waitsFor(Audience audience, String name) {
-    return waiting.get(audience.node) == audience && order.waitsFor(name);
+  private boolean isWaiting(String name) {
+    return !over && order.waitsFor(name);
   }
 
   private boolean isAnother(NodeId node) {

@@ -35,6 +35,11 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
         public boolean mayBeFor(long number) {
           return watcher instanceof Watch watch && watch.mayBeFor(number);
         }
+
+        @Override
+        public long owner() {
+          return watcher instanceof Watch watch ? watch.owner() : 0;
+        }
       };
 
   NameMonitor(Route<M> route) {

@@ -4,6 +4,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -74,6 +75,9 @@ public interface Resolver {
 
   /** Whether a process holds the name and may still handle messages, or that cannot be told. */
   CompletableFuture<Boolean> mayBeHeld(String name);
+
+  /** A pid of that node which stands for no process, for what concerns the node as a whole. */
+  AnyPid<?> nobodyOn(NodeId node);
 
   /** The names that a process of this node holds, or is trying to get. */
   List<String> namesOf(Pid<?> local);

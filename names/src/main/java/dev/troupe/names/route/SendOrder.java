@@ -3,6 +3,7 @@ package dev.troupe.names.route;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.Engine;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendOrder {
   private final Router router;
+  private final Sender sender;
   private final HolderChecks checks;
   private final SequencedSet<Send> waiting = new LinkedHashSet<>(2);
   private final Map<Pid<?>, SendQueue> byPid = new LinkedHashMap<>(2);
@@ -40,6 +42,7 @@ final class SendOrder {
 
   SendOrder(Router router, Sender sender) {
     this.router = router;
+    this.sender = sender;
     checks = new HolderChecks(router, sender, due::add);
   }
 
@@ -68,9 +71,11 @@ final class SendOrder {
       due.add(queue);
     } else if (send instanceof Send.ToPid toPid) {
       byPid.remove(toPid.receiver());
+      sender.onLastOfQueue(send);
     } else if (send instanceof SendByName byName) {
       queuesLike(byName.name).remove(byName.name);
       checks.forget(byName.name);
+      sender.onLastOfQueue(send);
     }
     long oldest = waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().number();
     while (!passes.isEmpty() && passes.firstEntry().getValue() < oldest) {
@@ -115,9 +120,11 @@ final class SendOrder {
     return Stream.concat(byKeptName.keySet().stream(), byRegisteredName.keySet().stream()).toList();
   }
 
-  /** The processes of a node for which sends by pid are waiting. */
-  List<Pid<?>> pidsOn(NodeId node) {
-    return byPid.keySet().stream().filter(pid -> pid.node().equals(node)).toList();
+  /** Whom the waiting sends are for, as far as that may be anybody on one node. */
+  Addressees addresseesOn(NodeId node) {
+    return new Addressees(
+        names(),
+        byPid.keySet().stream().filter(pid -> pid.node().equals(node)).map(Pid::number).toList());
   }
 
   /** The route of a name for which sends are waiting. */

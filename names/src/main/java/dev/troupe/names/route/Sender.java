@@ -7,6 +7,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Sequencer;
+import dev.troupe.process.runtime.Watch;
 import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
 import java.util.List;
@@ -148,8 +149,8 @@ final class Sender implements Sequencer {
 
   @Override
   public synchronized boolean takesEnd() {
-    if (!retired) {
-      deathSignals = new DeathSignals(router, this, order);
+    if (!retired && author instanceof Author.AProcess(Pid<?> dead)) {
+      deathSignals = new DeathSignals(router, this, order, dead);
       router.deadSenders.incrementAndGet();
       deathSignals.addLast(router.deadSenders::decrementAndGet);
     }
@@ -157,8 +158,8 @@ final class Sender implements Sequencer {
   }
 
   @Override
-  public void afterSendsTo(NodeId node, Reason reason, Consumer<Reason> signals) {
-    step(() -> Objects.requireNonNull(deathSignals).add(node, reason, signals));
+  public void signalEnd(NodeId node, Reason reason, List<Watch> watches) {
+    step(() -> Objects.requireNonNull(deathSignals).add(node, reason, watches));
   }
 
   @Override
@@ -200,7 +201,14 @@ final class Sender implements Sequencer {
     return author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid);
   }
 
-  /** The other nodes that watch its process, and have had no signal. Hold the lock. */
+  /** That was the last waiting send for its name or pid. Hold the lock. */
+  void onLastOfQueue(Send send) {
+    if (deathSignals != null) {
+      deathSignals.onLastOfQueue(send);
+    }
+  }
+
+  /** The other nodes that watch its process, and may not have signalled its end. Hold the lock. */
   List<NodeId> nodesWatching(Pid<?> process) {
     return deathSignals != null
         ? deathSignals.otherNodesWaiting()

@@ -13,6 +13,7 @@ import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -195,6 +196,11 @@ record Finder(
                     request.succeed(
                         sighting instanceof Sighting.Found
                             || sighting instanceof Sighting.Unsure)));
+  }
+
+  @Override
+  public AnyPid<?> nobodyOn(NodeId node) {
+    return AnyPid.of(pids.apply(node, 0L));
   }
 
   @Override

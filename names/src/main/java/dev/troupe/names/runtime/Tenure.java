@@ -46,6 +46,11 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
   }
 
   @Override
+  public final String clusterName() {
+    return name;
+  }
+
+  @Override
   public final long number() {
     return pid().number();
   }

@@ -3,6 +3,8 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process on this node or on another. The runtime calls these methods on a remote pid, and the
@@ -91,6 +93,15 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   public void afterArrivalsFrom(long sender, Runnable then) {
     then.run();
   }
+
+  /**
+   * Tells this pid's node, unless it knows, that the local process {@code sender} has died with
+   * sends waiting. The signals of that death must follow this. See {@link LastWords}.
+   */
+  public void announceLastWords(long sender, long nanosSinceDeath, Supplier<Addressees> waiting) {}
+
+  /** Tells that node that all sends for these have left or been dropped; with null, for anybody. */
+  public void reportLastWords(long sender, @Nullable Addressees done) {}
 
   /** Delivers to all the remote pids of one fan-out, of which this is the first. */
   public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {

@@ -15,6 +15,11 @@ public interface Attachment {
     return null;
   }
 
+  /** The cluster-wide name under which this lets the process get messages, if any. */
+  default @Nullable String clusterName() {
+    return null;
+  }
+
   /** What the process's sends must pass through just now, if anything. */
   default @Nullable Sequencer sequencer() {
     return null;

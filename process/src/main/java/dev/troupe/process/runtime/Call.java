@@ -66,6 +66,11 @@ final class Call<R> extends Phantom<R> {
         }
 
         @Override
+        public long owner() {
+          return number();
+        }
+
+        @Override
         void cut() {
           settle(new Outcome.Failed<>(Reason.KILLED));
         }

@@ -221,30 +221,18 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   @Override
   public CompletableFuture<Reason> whenDown(Recipient<?> target) {
-    var down = new CompletableFuture<Reason>();
-    var watch =
-        new Watch() {
-          @Override
-          public void fire(Pid<?> pid, Reason reason) {
-            execute(() -> down.complete(reason));
-          }
-        };
+    var watch = new FutureWatch(this);
     Destination<?> bound = Destination.of(target).bind();
     Turn.ofCaller().act(() -> bound.watch(watch));
     // A future that is cancelled or times out must not leave its watch behind.
-    down.whenComplete((_, _) -> bound.unwatch(watch));
-    return down;
+    watch.down.whenComplete((_, _) -> bound.unwatch(watch));
+    return watch.down;
   }
 
   @Override
   public boolean isAlive(Pid<?> local) {
     Process<?> process = process(local);
     return process != null && process.isAlive();
-  }
-
-  /** Whether a local process is dead, and the news of that has to wait for its last sends. */
-  public boolean isDeadWithSendsWaiting(Pid<?> local) {
-    return local instanceof Mortal<?> process && !process.isAlive() && process.sequencer() != null;
   }
 
   /** Ends a local process at once. If it has ended by itself, its waiting sends are given up. */

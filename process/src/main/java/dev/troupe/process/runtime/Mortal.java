@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -225,7 +224,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   public final synchronized boolean linkFrom(AnyPid<?> other) {
     addLink(other);
     if (isBuried() && sequencer() instanceof Sequencer last) {
-      signalLate(last, other.node(), told -> other.linkBroken(this, told));
+      signalLate(last, other.node(), linkSignalFor(other));
       return true;
     }
     return !isBuried();
@@ -234,7 +233,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   @Override
   final void fireLate(Watch watch) {
     if (!watch.firesFirst() && sequencer() instanceof Sequencer last) {
-      signalLate(last, nodeOf(watch), told -> watch.fire(this, told));
+      signalLate(last, nodeOf(watch), watch);
     } else {
       super.fireLate(watch);
     }
@@ -395,28 +394,29 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   private void signalAfterLastSends(
       Sequencer last, @Nullable Object linked, @Nullable Watch watchers, Reason reason) {
-    Map<NodeId, List<Consumer<Reason>>> byNode = new LinkedHashMap<>();
-    Function<NodeId, List<Consumer<Reason>>> signalsFor =
+    Map<NodeId, List<Watch>> byNode = new LinkedHashMap<>();
+    Function<NodeId, List<Watch>> signalsFor =
         node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>());
-    Links.forEach(
-        linked, other -> signalsFor.apply(other.node()).add(told -> other.linkBroken(this, told)));
+    Links.forEach(linked, other -> signalsFor.apply(other.node()).add(linkSignalFor(other)));
     for (Watch first = watchers; first != null; ) {
       Watch watch = first;
       first = watch.removeFrom(watch);
       if (watch.firesFirst()) {
         watch.fire(this, reason); // A cache tells no process.
       } else {
-        signalsFor.apply(nodeOf(watch)).add(told -> watch.fire(this, told));
+        signalsFor.apply(nodeOf(watch)).add(watch);
       }
     }
-    byNode.forEach(
-        (node, signals) ->
-            last.afterSendsTo(node, reason, told -> signals.forEach(each -> each.accept(told))));
+    byNode.forEach((node, signals) -> last.signalEnd(node, reason, signals));
+  }
+
+  private Watch linkSignalFor(AnyPid<?> other) {
+    return new LinkSignal(other.number(), told -> other.linkBroken(this, told));
   }
 
   /** As a task, since the caller may hold a lock that the sequencer's deliveries take. */
-  private void signalLate(Sequencer last, NodeId node, Consumer<Reason> signal) {
-    engine.execute(() -> last.afterSendsTo(node, Reason.NO_PROCESS, signal));
+  private void signalLate(Sequencer last, NodeId node, Watch signal) {
+    engine.execute(() -> last.signalEnd(node, Reason.NO_PROCESS, List.of(signal)));
   }
 
   private NodeId nodeOf(Watch watch) {

@@ -33,6 +33,7 @@ final class Process<M> extends Mortal<M> {
   private boolean started;
   private boolean changedBehavior;
   private boolean slow;
+  private boolean inStopHook;
 
   /** Wraps around; only differences mean anything. */
   private int handled;
@@ -131,6 +132,11 @@ final class Process<M> extends Mortal<M> {
   /** From any thread, which may get an old value. */
   boolean isFinishing() {
     return agenda instanceof Agenda held && held.isFinishing();
+  }
+
+  /** From any thread, which may get an old value. */
+  boolean isInStopHook() {
+    return inStopHook;
   }
 
   boolean isInIdleWork() {
@@ -333,6 +339,7 @@ final class Process<M> extends Mortal<M> {
   private Reason stop(Turn mine, ProcessContext<M> self, Reason reason) {
     mine.handling = null;
     stoppingInOrder = reason.isOrderly();
+    inStopHook = true;
     Reason end = reason;
     try {
       if (started) {

@@ -52,6 +52,11 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
   }
 
   @Override
+  public long owner() {
+    return watcher.number;
+  }
+
+  @Override
   public boolean cancel() {
     Headroom.require();
     if ((int) STATE.getAndSet(this, CANCELLED) != ACTIVE) {

@@ -2,7 +2,7 @@ package dev.troupe.process.runtime;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
-import java.util.function.Consumer;
+import java.util.List;
 
 /**
  * Keeps the sends of one process or thread in order while an earlier one is still looking for its
@@ -30,15 +30,15 @@ public interface Sequencer extends Attachment {
 
   /**
    * The process has died after its last handler. Returns true if sends of it are still waiting.
-   * They then go on, and the news of its death must pass through {@link #afterSendsTo}.
+   * They then go on, and the news of its death must pass through {@link #signalEnd}.
    */
   boolean takesEnd();
 
   /**
-   * Gives {@code reason} to {@code signals}, on a worker, once no waiting send may be for a process
-   * of that node. If that takes too long, they get {@link Reason#NO_CONNECTION} instead.
+   * Fires the watches of one node, on a worker, in such a way that none overtakes a waiting send to
+   * its own watcher. See {@link LastWords}.
    */
-  void afterSendsTo(NodeId node, Reason reason, Consumer<Reason> signals);
+  void signalEnd(NodeId node, Reason reason, List<Watch> watches);
 
   /** Runs {@code then} on a worker, once nothing is waiting. */
   void afterAllSends(Runnable then);

@@ -30,6 +30,14 @@ public abstract class Watch {
     return true;
   }
 
+  /**
+   * The number of the local process or call that is told, and that sees the signal in order with
+   * its messages. It is 0 if there is none.
+   */
+  public long owner() {
+    return 0;
+  }
+
   /** The other node whose processes this stands for, or null if it is this node's own. */
   protected @Nullable NodeId remoteNode() {
     return null;

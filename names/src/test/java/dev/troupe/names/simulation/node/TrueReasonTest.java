@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.protocol.NamesProtocol;
@@ -49,7 +48,6 @@ class TrueReasonTest {
   }
 
   @Test
-  @KnownBug("N2")
   void soItDoesIfTheNamesOfTheSendersNodeLagForASecond() {
     startArchiveOn(2);
     assertBystanderOutlives(
@@ -57,7 +55,6 @@ class TrueReasonTest {
   }
 
   @Test
-  @KnownBug("N2")
   void soItDoesIfTheReceiverIsInItsStopHookOnTheBystandersNode() {
     startArchiveOn(1);
     stopHook = ofSeconds(2);
@@ -69,7 +66,6 @@ class TrueReasonTest {
   }
 
   @Test
-  @KnownBug("N2")
   void aTransientChildThatHasEndedNormallyIsNotRunAgain() {
     startArchiveOn(0);
     stopHook = ofMillis(4_500);

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
 import dev.troupe.names.Name;
@@ -15,6 +16,7 @@ import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,34 +131,100 @@ class UnfoundHolderTest {
 
   @ParameterizedTest
   @EnumSource
-  void aNodeThatIsSlowToSayWhetherItHasTheHolderIsSignalledInTimeAndLosesNothing(Tie tie) {
+  void aHolderWhoseNodeIsSlowToSaySoGetsTheLastWordsAndThenTheTrueReason(Tie tie) {
+    sayLastWordsAsTheHoldersNamesStall(tie, ofMillis(1200));
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesOneThatWatchesOnlyAfterTheEnd(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> {});
+    cluster.node(1).simulated().holdUp(NamesProtocol.NAME, ofMillis(1200));
+    holderPid.send(new Watch(tie, sender));
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWatchLongAfterTheEndHasItsOwnTime(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> {});
+    cluster.simulation().runFor(ofMillis(3500));
+    holdUpTheSendersNames(ofMillis(800));
+    holderPid.send(new Watch(tie, sender));
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+  }
+
+  /** The sender's node holds no name here, so it loses nothing by the stall. */
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatIsNotFoundInTimeIsSignalledInTimeAndLosesNothing(Tie tie) {
     sayLastWords(
         sender -> {
           holderPid.send(new Watch(tie, sender));
-          cluster.simulation().after(ofMillis(990), this::holdUpTheHoldersNames);
+          bystanderPid.send(new Watch(tie, sender));
+          cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(ofMillis(4400)));
         });
-    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(bystander.heard).containsExactly(Reason.NORMAL);
+    cluster.simulation().runFor(ofSeconds(4));
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
 
-    cut.heal();
-    cluster.simulation().runFor(ofSeconds(3));
+    cluster.simulation().runFor(ofSeconds(1));
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
   }
 
-  /** Such a watch may have spent most of its 5 s on the way. */
+  /** The news spends two of its 5 s on the way. */
   @ParameterizedTest
   @EnumSource
-  void aWatchAfterTheEndWaitsLessThanHalfASecondForSuchANode(Tie tie) {
-    Pid<Object> sender = sayLastWords(_ -> {});
-    holdUpTheHoldersNames();
-    holderPid.send(new Watch(tie, sender));
-    cluster.simulation().runFor(ofMillis(500));
+  void theTimeOfSuchASignalRunsFromTheDeath(Tie tie) {
+    sayLastWords(
+        sender -> {
+          holderPid.send(new Watch(tie, sender));
+          cluster.simulation().after(ofMillis(990), this::holdUpTheSendersNamesAndStallItsLink);
+        });
+    cluster.simulation().runFor(ofMillis(4500));
 
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
-  private void holdUpTheHoldersNames() {
-    cluster.node(1).simulated().holdUp(NamesProtocol.NAME, ofMillis(1200));
+  /** So does this watch. */
+  @ParameterizedTest
+  @EnumSource
+  void orFromTheWatchIfThatCameLater(Tie tie) {
+    Pid<Object> sender = sayLastWords(_ -> {});
+    holdUpTheSendersNamesAndStallItsLink();
+    var there = (RemoteProcesses) cluster.node(1).cluster();
+    there
+        .pidOf(holderPid.node(), holderPid.number())
+        .send(new Watch(tie, there.pidOf(sender.node(), sender.number())));
+    cluster.simulation().runFor(ofMillis(4500));
+
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  private void holdUpTheSendersNamesAndStallItsLink() {
+    holdUpTheSendersNames(ofSeconds(6));
+    List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+    cluster.simulation().after(ofSeconds(2), cluster.simulation().network().cut(sides)::heal);
+  }
+
+  private void holdUpTheSendersNames(Duration time) {
+    cluster.node(0).simulated().holdUp(NamesProtocol.NAME, time);
+  }
+
+  private void sayLastWordsAsTheHoldersNamesStall(Tie tie, Duration time) {
+    Runnable stall = () -> cluster.node(1).simulated().holdUp(NamesProtocol.NAME, time);
+    sayLastWords(
+        sender -> {
+          holderPid.send(new Watch(tie, sender));
+          cluster.simulation().after(ofMillis(990), stall);
+        });
   }
 
   /** Runs a process on n0 that sends to the holder's name and ends. Returns its pid. */

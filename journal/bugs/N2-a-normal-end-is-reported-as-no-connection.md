@@ -1,0 +1,23 @@
+# N2. A process that ends normally can kill those that are linked to it, or be run again
+
+**How it showed.** A process sent by name and ended. If the names of its node lagged for 1.1 s, or the receiver was in a stop hook, a linked bystander died of `NO_CONNECTION`, and a supervisor ran a finished transient job again. There was no fault.
+
+**Cause.** `DeathSignals` held back the signals of a whole node until that node had denied having the holder, and after 1 s gave them all `NO_CONNECTION`. But the order matters only to the process that gets the message.
+
+**Fix.** The watcher's node decides, for each watcher (`LastWords`).
+- The dead process's node sends the true reason at once, after a frame with the names and pids for which sends are waiting. It reports each of those when its last send has gone.
+- The watching node knows whose each watch is, and which names that process has. That takes no round trip and no thread of the names. All others are signalled at once.
+- A receiver waits for its messages until 4 s after the death, or after its watch if that came later. If they have not come by then, it alone gets `NO_CONNECTION`, unless it is in its stop hook.
+
+The old 1 s was what P2 leaves if a stream takes its full 4 s over the signal. Now the time that the news spent on its way is taken off instead. The stream has a bound for that (`Stream.lag`): a frame that lies beyond those which the peer
+announced when it answered a ping was queued after that ping left. On a quick link the bound is about half a second.
+
+**Test.** `TrueReasonTest` and `TrueReasonOfASenderTest`. Two stories of `UnfoundHolderTest` demanded `NO_CONNECTION` after a stall of 1.2 s, which was this bug. They now demand the message and then the true reason, and three new ones
+demand the signal within 5 s when the message is later still, also when the news or the watch is stalled on its way.
+
+**What failed on the way.** Nothing that was built.
+
+**What is left.** A receiver that watches the sender, and whose message cannot be placed for 3 to 4 s although its node is in reach, gets `NO_CONNECTION`, and the message may follow. P1 and P2 together leave no other answer.
+
+**Cost.** Two more frames to each watching node for such a death, and the protocol has changed. Eight bytes for each link and each watched process across nodes. A receiver's signal can now take 4 s where it took 1 s.
+A watching node that has the holder is asked for up to 5 s, not 1 s, but less often. Not measured.
