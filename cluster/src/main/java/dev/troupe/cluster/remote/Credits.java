@@ -1,11 +1,11 @@
 package dev.troupe.cluster.remote;
 
-import dev.troupe.process.schedule.Wait;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
+import dev.troupe.process.schedule.GatedLock;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much may still be offered to each process on the other node. Thread-safe.
@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * the receiver last granted. A warning from a full mailbox would come too late, since more than
  * fills it can be under way. So the sender asks ahead, in line with its messages, and the receiving
  * node keeps no state.
+ *
+ * <p>Any number of processes may poll this, and the network's thread brings the answers. So offers
+ * take the lock in turn, and one to a receiver that is known to be full takes none.
  */
 final class Credits {
   private static final long REVIEW_NANOS = 250_000_000;
@@ -28,16 +31,17 @@ final class Credits {
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
     long bytes = 1;
-    Control.Room granted = new Control.Room(0, 2, 2);
+    volatile Control.Room granted = new Control.Room(0, 2, 2);
     long messagesSinceAsking;
     long bytesSinceAsking;
-    boolean asking;
+    volatile boolean asking;
     boolean overdue;
     boolean used;
-    final List<Wait> waiting = new ArrayList<>(0);
+    @Nullable Crowd waiting;
 
     boolean isFull() {
-      return granted.messages() == 0 || granted.bytes() == 0;
+      Control.Room room = granted;
+      return room.messages() == 0 || room.bytes() == 0;
     }
 
     boolean isLow() {
@@ -56,24 +60,36 @@ final class Credits {
       return true;
     }
 
-    void wake() {
-      waiting.forEach(Wait::open);
-      waiting.clear();
+    void wake(Executor workers) {
+      if (waiting != null) {
+        waiting.release(workers);
+        waiting = null;
+      }
     }
+  }
+
+  /** What one attempt to spend has come to. */
+  private sealed interface Attempt {
+    record Decided(boolean spent) implements Attempt {}
+
+    record Waiting(Account account, Crowd crowd) implements Attempt {}
   }
 
   private final Consumer<Control> out;
   private final Later later;
-  private final Map<Long, Account> accounts = new HashMap<>();
-  private boolean closed;
+  private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
+  private final Executor workers;
+  private final GatedLock lock = new GatedLock();
+  private volatile boolean closed;
 
-  Credits(Consumer<Control> out, Later later) {
+  Credits(Consumer<Control> out, Later later, Executor workers) {
+    this.workers = workers;
     this.out = out;
     this.later = later;
   }
 
   /** Whether the receiver's last word was that it has no room. */
-  synchronized boolean isFull(long receiver) {
+  boolean isFull(long receiver) {
     Account account = accounts.get(receiver);
     return account != null && account.isFull();
   }
@@ -84,59 +100,77 @@ final class Credits {
    */
   boolean spend(long receiver, int weight) {
     for (int waits = 0; ; waits++) {
-      Account account;
-      Control.Room before;
-      Wait answer;
-      synchronized (this) {
-        account = open(receiver);
-        if (closed || account.spend(1, weight)) {
-          return true;
-        }
-        if (account.isFull() || account.overdue || waits == MAX_WAITS) {
-          return false;
-        }
-        before = account.granted;
-        answer = new Wait();
-        account.waiting.add(answer);
+      if (accounts.get(receiver) instanceof Account known && known.asking && known.isFull()) {
+        return closed;
       }
-      answer.await(ANSWER_NANOS);
-      synchronized (this) {
-        if (account.granted == before) {
-          account.overdue = true;
-          account.wake();
+      boolean mayWait = waits < MAX_WAITS;
+      switch (lock.getInTurn(() -> attempt(receiver, weight, mayWait))) {
+        case Attempt.Decided(boolean spent) -> {
+          return spent;
+        }
+        case Attempt.Waiting(Account account, Crowd crowd) -> {
+          if (!crowd.await(ANSWER_NANOS)) {
+            lock.runInTurn(() -> onUnanswered(account, crowd));
+          }
         }
       }
     }
   }
 
   /** Takes credit for one message from each of so many nodes, if there is some now. */
-  synchronized boolean spendShare(long receiver, int weight, int nodes) {
-    return closed || open(receiver).spend(nodes, (long) weight * nodes);
+  boolean spendShare(long receiver, int weight, int nodes) {
+    return lock.get(() -> closed || open(receiver).spend(nodes, (long) weight * nodes));
   }
 
-  synchronized void onRoom(Control.Room room) {
-    Account account = accounts.get(room.from());
-    if (account != null) {
-      account.granted = room;
-      account.messages = room.messages() - account.messagesSinceAsking;
-      account.bytes = room.bytes() - account.bytesSinceAsking;
-      account.asking = false;
-      account.overdue = false;
-      account.wake();
-    }
+  void onRoom(Control.Room room) {
+    lock.run(
+        () -> {
+          if (accounts.get(room.from()) instanceof Account account) {
+            account.granted = room;
+            account.messages = room.messages() - account.messagesSinceAsking;
+            account.bytes = room.bytes() - account.bytesSinceAsking;
+            account.asking = false;
+            account.overdue = false;
+            account.wake(workers);
+          }
+        });
   }
 
   /** Without a stream an offer succeeds and does nothing, like one to a dead process. */
-  synchronized void close() {
-    closed = true;
-    accounts.values().forEach(Account::wake);
+  void close() {
+    lock.run(
+        () -> {
+          closed = true;
+          accounts.values().forEach(account -> account.wake(workers));
+        });
+  }
+
+  private Attempt attempt(long receiver, int weight, boolean mayWait) {
+    Account account = open(receiver);
+    if (closed || account.spend(1, weight)) {
+      return new Attempt.Decided(true);
+    }
+    if (account.isFull() || account.overdue || !mayWait) {
+      return new Attempt.Decided(false);
+    }
+    if (account.waiting == null) {
+      account.waiting = new Crowd();
+    }
+    return new Attempt.Waiting(account, account.waiting);
+  }
+
+  private void onUnanswered(Account account, Crowd crowd) {
+    if (account.waiting == crowd) {
+      account.overdue = true;
+      account.wake(workers);
+    }
   }
 
   private Account open(long receiver) {
     Account account = accounts.get(receiver);
     if (account == null) {
       if (accounts.isEmpty()) {
-        later.run(REVIEW_NANOS, this::review);
+        reviewLater();
       }
       account = new Account();
       accounts.put(receiver, account);
@@ -155,7 +189,7 @@ final class Credits {
   }
 
   /** Forgets idle accounts, but keeps up with full receivers, which must get no offer on trust. */
-  private synchronized void review() {
+  private void review() {
     accounts.values().removeIf(account -> !account.used && !account.asking && !account.isFull());
     accounts.forEach(
         (receiver, account) -> {
@@ -165,7 +199,11 @@ final class Credits {
           }
         });
     if (!accounts.isEmpty()) {
-      later.run(REVIEW_NANOS, this::review);
+      reviewLater();
     }
+  }
+
+  private void reviewLater() {
+    later.run(REVIEW_NANOS, () -> lock.run(this::review));
   }
 }

@@ -11,6 +11,7 @@ import dev.troupe.process.message.Opaque;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.schedule.GatedLock;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -60,6 +61,7 @@ final class NodeEvents {
   }
 
   private final Engine engine;
+  private final GatedLock lock = new GatedLock();
   private final Set<Subscription<?>> subscriptions = ConcurrentHashMap.newKeySet();
   private final Map<String, Member> byName = new TreeMap<>();
   private final List<Consumer<NodeId>> overdueListeners = new CopyOnWriteArrayList<>();
@@ -69,16 +71,22 @@ final class NodeEvents {
     this.engine = engine;
   }
 
-  synchronized <M> Monitor subscribe(
-      AnyPid<M> subscriber, Function<NodeEvent, ? extends M> asMessage) {
+  <M> Monitor subscribe(AnyPid<M> subscriber, Function<NodeEvent, ? extends M> asMessage) {
     Subscription<M> subscription = new Subscription<>(subscriber, asMessage);
-    subscriptions.add(subscription);
+    lock.runInTurn(
+        () -> {
+          subscriptions.add(subscription);
+          reachable.forEach(node -> subscription.tell(new NodeEvent.Up(node)));
+        });
     subscriber.watch(subscription);
-    reachable.forEach(node -> subscription.tell(new NodeEvent.Up(node)));
     return subscription;
   }
 
-  synchronized void publish(NodeEvent event) {
+  void publish(NodeEvent event) {
+    lock.run(() -> publishInOrder(event));
+  }
+
+  private void publishInOrder(NodeEvent event) {
     switch (event) {
       case NodeEvent.Up(Member node) -> byName.put(node.name(), node);
       case NodeEvent.Down(Member node, _) -> byName.remove(node.name());

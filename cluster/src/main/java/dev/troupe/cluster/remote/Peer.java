@@ -4,7 +4,9 @@ import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.schedule.GatedLock;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its lock guards the tables of its session, and the change from one session to the next. A
  * process's lock may be taken inside it, but no watch is fired there, since that can lead to
- * another peer. Messages take no lock here.
+ * another peer. Messages take no lock here. The network's thread takes it, so processes do so in
+ * turn.
  */
 final class Peer {
   final Peers peers;
@@ -24,11 +27,15 @@ final class Peer {
   final int index;
 
   final PendingSignals signals;
+  final GatedLock lock = new GatedLock();
 
   /** Watches that found no session and are firing now. The next session must not overtake them. */
   final AtomicInteger refusals = new AtomicInteger();
 
   private volatile @Nullable Session session;
+
+  /** The same until its signals are queued, which a worker may do a moment after detaching it. */
+  private final AtomicReference<@Nullable Session> unended = new AtomicReference<>();
 
   /** Whether the other node is known to have opened its end of the session's stream. */
   private boolean established;
@@ -64,22 +71,19 @@ final class Peer {
    * network's thread only.
    */
   Session open(Stream stream) {
-    if (session instanceof Session ending) {
+    if (unended.get() instanceof Session ending) {
       ending.finishEnding();
     }
     signals.finish();
     Session opened = new Session(this, stream);
-    synchronized (this) {
-      session = opened;
-    }
+    unended.set(opened);
+    lock.run(() -> session = opened);
     return opened;
   }
 
   /** From now on links and monitors hold. The network's thread only, before the first frame. */
   void establish(Member member) {
-    synchronized (this) {
-      established = true;
-    }
+    lock.run(() -> established = true);
     while (refusals.get() > 0) {
       Thread.yield(); // A watch's firing is brief, like holding the lock.
     }
@@ -87,10 +91,18 @@ final class Peer {
   }
 
   /** From now on nothing is added to the session's tables. Returns whether it was established. */
-  synchronized boolean detach() {
-    boolean wasEstablished = established;
-    session = null;
-    established = false;
-    return wasEstablished;
+  boolean detach() {
+    return lock.get(
+        () -> {
+          boolean wasEstablished = established;
+          session = null;
+          established = false;
+          return wasEstablished;
+        });
+  }
+
+  /** All signals of the session are queued, so the next has no need to wait for it. */
+  void onEnded(Session ended) {
+    unended.compareAndSet(ended, null);
   }
 }

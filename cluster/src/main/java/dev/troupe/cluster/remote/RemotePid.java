@@ -124,6 +124,14 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public void awaitRoom() {
+    Session session = session();
+    if (session != null) {
+      session.throttle.awaitRoom();
+    }
+  }
+
+  @Override
   public void pace() {
     Session session = session();
     if (session != null) {
@@ -163,13 +171,8 @@ sealed class RemotePid<M> extends AnyPid<M> {
     if (likely != null && likely.watched.join(this, watch)) {
       return;
     }
-    synchronized (peer) {
-      Session session = peer.establishedWith(node);
-      if (session != null) {
-        session.watched.add(this, watch);
-        return;
-      }
-      peer.refusals.incrementAndGet();
+    if (peer.lock.getInTurn(() -> addOrRefuse(watch))) {
+      return;
     }
     try {
       watch.fire(this, Reason.NO_CONNECTION);
@@ -178,45 +181,58 @@ sealed class RemotePid<M> extends AnyPid<M> {
     }
   }
 
+  private boolean addOrRefuse(Watch watch) {
+    Session session = peer.establishedWith(node);
+    if (session != null) {
+      session.watched.add(this, watch);
+    } else {
+      peer.refusals.incrementAndGet();
+    }
+    return session != null;
+  }
+
   @Override
   public void unwatch(Watch watch) {
     Session session = session();
     if (session != null && session.watched.leave(this, watch)) {
-      session.whileOpen(() -> session.watched.lingerIfUnused(this));
+      session.watched.lingerIfUnused(this);
     }
   }
 
   @Override
   public boolean linkFrom(AnyPid<?> local) {
-    synchronized (peer) {
-      Session session = peer.establishedWith(node);
-      if (session != null) {
-        session.links.link(local, this);
-      } else {
-        local.linkBroken(this, Reason.NO_CONNECTION);
-      }
-    }
+    peer.lock.runInTurn(
+        () -> {
+          Session session = peer.establishedWith(node);
+          if (session != null) {
+            session.links.link(local, this);
+          } else {
+            local.linkBroken(this, Reason.NO_CONNECTION);
+          }
+        });
     return true;
   }
 
   @Override
   public void unlinkFrom(AnyPid<?> local) {
-    synchronized (peer) {
-      Session session = session();
-      if (session != null) {
-        session.links.unlink(local.number(), number);
-      }
-    }
+    peer.lock.runInTurn(
+        () -> {
+          Session session = session();
+          if (session != null) {
+            session.links.unlink(local.number(), number);
+          }
+        });
   }
 
   @Override
   public void linkBroken(AnyPid<?> local, Reason reason) {
-    synchronized (peer) {
-      Session session = session();
-      if (session != null) {
-        session.links.ended(local.number(), number, reason);
-      }
-    }
+    peer.lock.runInTurn(
+        () -> {
+          Session session = session();
+          if (session != null) {
+            session.links.ended(local.number(), number, reason);
+          }
+        });
   }
 
   @Override

@@ -62,12 +62,12 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.links = new LinkTable(this::send, peers.engine::nanoTime);
     this.watched = new WatchedTable(this::send, this::later, peers.engine::nanoTime);
     this.watchers = new WatcherTable(node, this::send);
-    this.credits = new Credits(this::send, this::later);
+    this.credits = new Credits(this::send, this::later, peers.engine);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new Arrivals(this::send);
     this.lastWords = new LastWordsTable(peers.engine, this::send);
-    this.throttle = new Throttle(stream);
+    this.throttle = new Throttle(stream, peers.engine);
   }
 
   void send(Control control) {
@@ -133,7 +133,11 @@ final class Session implements Receiver, HeldFrames.Owner {
   public void onEnded(Ending ending) {
     credits.close();
     peers.engine.execute(arrivals::close);
-    held.close(() -> fireAll(ending));
+    held.close(
+        () -> {
+          fireAll(ending);
+          peer.onEnded(this);
+        });
   }
 
   /** Another stream to the same node is about to open, and must come after this one's signals. */
@@ -318,14 +322,12 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   /** Takes signals from the tables under the peer's lock, and makes them outside it. */
   private void signal(Supplier<List<Runnable>> take) {
-    List<Runnable> signals;
-    synchronized (peer) {
-      if (peer.session() != this) {
-        return; // The end of the stream signals everything.
-      }
-      signals = take.get();
-    }
-    peer.signals.add(List.of(signals.iterator()));
+    peer.signals.add(List.of(takeWhileOpen(take).iterator()));
+  }
+
+  /** Once the stream has ended, its end signals everything. */
+  private List<Runnable> takeWhileOpen(Supplier<List<Runnable>> signals) {
+    return peer.lock.get(() -> peer.session() == this ? signals.get() : List.of());
   }
 
   @Override
@@ -340,16 +342,14 @@ final class Session implements Receiver, HeldFrames.Owner {
    * upgrade.
    */
   private void signalLoss(long local, long remote) {
-    List<Runnable> signals;
-    synchronized (peer) {
-      if (peer.session() != this) {
-        return; // The end of the stream signals everything.
-      }
-      links.sever(local, remote);
-      signals = new ArrayList<>(watched.onLoss(local, remote(remote)));
-      signals.addAll(lastWords.onLoss(local, remote));
-    }
-    signals.forEach(Runnable::run);
+    takeWhileOpen(
+            () -> {
+              links.sever(local, remote);
+              List<Runnable> signals = new ArrayList<>(watched.onLoss(local, remote(remote)));
+              signals.addAll(lastWords.onLoss(local, remote));
+              return signals;
+            })
+        .forEach(Runnable::run);
   }
 
   /** Every node may be asking, so each gets a share. */
@@ -365,12 +365,13 @@ final class Session implements Receiver, HeldFrames.Owner {
   }
 
   /** Runs a step under the peer's lock, unless the session has ended. */
-  void whileOpen(Runnable step) {
-    synchronized (peer) {
-      if (peer.session() == this) {
-        step.run();
-      }
-    }
+  private void whileOpen(Runnable step) {
+    peer.lock.run(
+        () -> {
+          if (peer.session() == this) {
+            step.run();
+          }
+        });
   }
 
   private void later(long nanos, Runnable step) {

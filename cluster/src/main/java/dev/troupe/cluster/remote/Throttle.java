@@ -4,9 +4,11 @@ import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the other node is behind with decoding, a sender pauses briefly after each allowance. It
  * does not wait for that node to catch up, since one stuck constructor could then stop it for ever.
+ *
+ * <p>The network's thread ends each spell, and shares no lock with the senders for that.
  */
 final class Throttle {
   private static final long ALLOWANCE_BYTES = 256 << 10;
@@ -27,16 +31,37 @@ final class Throttle {
   private static final long PAUSE_NANOS = 5_000_000;
   private static final int MAX_SENDERS_COUNTED = 100_000;
 
+  /** One spell of congestion, from the first frame that is sent in it until the stream clears. */
+  private static final class Spell {
+    final Map<Long, Long> drawn = new ConcurrentHashMap<>();
+    final AtomicLong drawnByAll = new AtomicLong();
+
+    /** It does not count against the others, or one huge message would make everybody wait. */
+    final AtomicLong largestFrame = new AtomicLong();
+
+    final Crowd waiting = new Crowd();
+
+    void draw(long sender, long bytes) {
+      drawn.merge(sender, bytes, Long::sum);
+      largestFrame.accumulateAndGet(bytes, Math::max);
+      drawnByAll.addAndGet(bytes);
+    }
+
+    boolean isOverdrawn(long sender) {
+      return drawnByAll.get() - largestFrame.get() >= ALL_ALLOWANCES_BYTES
+          || drawn.getOrDefault(sender, 0L) >= ALLOWANCE_BYTES;
+    }
+  }
+
   private final Stream stream;
+  private final Executor workers;
+  private final AtomicReference<@Nullable Spell> spell = new AtomicReference<>();
 
   /** What each sender has sent since its last pause; null unless the other node is behind. */
   private volatile @Nullable Map<Long, Long> sentSincePause;
 
-  // Guarded by this.
-  private Map<Long, Long> drawn = new HashMap<>();
-  private long drawnByAll;
-
-  Throttle(Stream stream) {
+  Throttle(Stream stream, Executor workers) {
+    this.workers = workers;
     this.stream = stream;
   }
 
@@ -46,8 +71,8 @@ final class Throttle {
 
   /** The calling thread has sent a frame. */
   void count(int bytes) {
-    if (isCongested() && draw(sender(), Math.min(bytes, ALLOWANCE_BYTES))) {
-      stream.whenClear(Lane.LIVE, this::forgive);
+    if (isCongested()) {
+      currentSpell().draw(sender(), bytes);
     }
     if (sentSincePause instanceof Map<Long, Long> sent) {
       sent.merge(sender(), (long) bytes, Long::sum);
@@ -59,15 +84,25 @@ final class Throttle {
 
   /** Whether the stream is congested, and the calling thread has used up its allowance. */
   boolean holdsCallerBack() {
-    return isCongested() && isOverdrawn(sender());
+    return spellThatHoldsCaller() != null;
+  }
+
+  /**
+   * Before a send: blocks the calling thread until it may add to the stream. If senders waited only
+   * afterwards, each of a crowd would add its message, whatever the backlog. All are woken
+   * together, so each must look again. Every spell lets the first of them through, or ends with the
+   * stream.
+   */
+  void awaitRoom() {
+    while (spellThatHoldsCaller() instanceof Spell current
+        && OwnThreads.mayHoldCaller()
+        && current.waiting.await(LONGEST_WAIT_NANOS)) {}
   }
 
   /** Blocks the calling thread while the stream is congested, if it has used up its allowance. */
   void holdBack() {
-    if (holdsCallerBack() && OwnThreads.mayHoldCaller()) {
-      Wait wait = new Wait();
-      stream.whenClear(Lane.LIVE, wait::open);
-      wait.await(LONGEST_WAIT_NANOS);
+    if (spellThatHoldsCaller() instanceof Spell current && OwnThreads.mayHoldCaller()) {
+      current.waiting.await(LONGEST_WAIT_NANOS);
     }
     if (sentSincePause instanceof Map<Long, Long> sent
         && sent.getOrDefault(sender(), 0L) >= ALLOWANCE_BYTES
@@ -81,20 +116,27 @@ final class Throttle {
     sentSincePause = behind ? new ConcurrentHashMap<>() : null;
   }
 
-  /** Returns whether this begins a spell. */
-  private synchronized boolean draw(long sender, long bytes) {
-    drawn.merge(sender, bytes, Long::sum);
-    drawnByAll += bytes;
-    return drawnByAll == bytes;
+  private @Nullable Spell spellThatHoldsCaller() {
+    return spell.get() instanceof Spell current && isCongested() && current.isOverdrawn(sender())
+        ? current
+        : null;
   }
 
-  private synchronized boolean isOverdrawn(long sender) {
-    return drawnByAll >= ALL_ALLOWANCES_BYTES || drawn.getOrDefault(sender, 0L) >= ALLOWANCE_BYTES;
-  }
-
-  private synchronized void forgive() {
-    drawn = new HashMap<>();
-    drawnByAll = 0;
+  private Spell currentSpell() {
+    if (spell.get() instanceof Spell current) {
+      return current;
+    }
+    var begun = new Spell();
+    if (spell.compareAndExchange(null, begun) instanceof Spell rival) {
+      return rival;
+    }
+    stream.whenClear(
+        Lane.LIVE,
+        () -> {
+          spell.set(null);
+          begun.waiting.release(workers);
+        });
+    return begun;
   }
 
   private static long sender() {

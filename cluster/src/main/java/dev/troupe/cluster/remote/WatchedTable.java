@@ -3,12 +3,16 @@ package dev.troupe.cluster.remote;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Watch;
+import dev.troupe.process.schedule.BriefLock;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * watches its target, and would otherwise cost two more frames and one more packet.
  *
  * <p>Entries come and go under the peer's lock. Each has a lock of its own for its watches, which
- * is all that {@link #join} and {@link #leave} need, so calls to different processes do not meet.
+ * is all that {@link #join}, {@link #leave} and {@link #lingerIfUnused} need, so calls to different
+ * processes do not meet. That lock has no queue in which the network's thread could stand behind a
+ * crowd.
  */
 final class WatchedTable {
   private static final long LINGER_NANOS = 1_000_000_000;
@@ -34,6 +40,7 @@ final class WatchedTable {
   private static final class Entry {
     final Pid<?> pid;
     final long madeAt;
+    final BriefLock lock = new BriefLock();
     @Nullable Watch first;
     boolean lingering;
     boolean closed;
@@ -43,27 +50,42 @@ final class WatchedTable {
       this.madeAt = madeAt;
     }
 
-    synchronized boolean add(Watch watch) {
-      if (!closed) {
-        first = watch.addTo(first);
+    boolean add(Watch watch) {
+      lock.lock();
+      try {
+        if (!closed) {
+          first = watch.addTo(first);
+        }
+        return !closed;
+      } finally {
+        lock.unlock();
       }
-      return !closed;
     }
 
     /** Returns whether it must begin to linger. */
-    synchronized boolean remove(Watch watch) {
-      if (!closed) {
-        first = watch.removeFrom(first);
+    boolean remove(Watch watch) {
+      lock.lock();
+      try {
+        if (!closed) {
+          first = watch.removeFrom(first);
+        }
+        return !closed && first == null && !lingering;
+      } finally {
+        lock.unlock();
       }
-      return !closed && first == null && !lingering;
     }
 
     /** Takes the next watch out. When none is left, it is closed. */
-    synchronized @Nullable Watch take() {
-      Watch watch = first;
-      closed = watch == null;
-      first = watch == null ? null : watch.removeFrom(watch);
-      return watch;
+    @Nullable Watch take() {
+      lock.lock();
+      try {
+        Watch watch = first;
+        closed = watch == null;
+        first = watch == null ? null : watch.removeFrom(watch);
+        return watch;
+      } finally {
+        lock.unlock();
+      }
     }
 
     @Nullable Runnable takeSignal(Reason reason) {
@@ -75,18 +97,28 @@ final class WatchedTable {
       return () -> watch.fire(pid, reason);
     }
 
-    synchronized boolean beginLingering() {
-      boolean begins = first == null && !lingering;
-      lingering |= begins;
-      return begins;
+    boolean beginLingering() {
+      lock.lock();
+      try {
+        boolean begins = first == null && !lingering;
+        lingering |= begins;
+        return begins;
+      } finally {
+        lock.unlock();
+      }
     }
 
     /** Returns whether it has now closed, for want of watches. */
-    synchronized boolean endLingering() {
-      boolean closes = first == null && !closed;
-      lingering = false;
-      closed |= closes;
-      return closes;
+    boolean endLingering() {
+      lock.lock();
+      try {
+        boolean closes = first == null && !closed;
+        lingering = false;
+        closed |= closes;
+        return closes;
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
@@ -94,7 +126,8 @@ final class WatchedTable {
   private final Later later;
   private final LongSupplier clock;
   private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
-  private List<Entry> lingering = new ArrayList<>();
+  private final Queue<Entry> lingering = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDropDue = new AtomicBoolean();
 
   WatchedTable(Consumer<Control> out, Later later, LongSupplier clock) {
     this.clock = clock;
@@ -127,10 +160,10 @@ final class WatchedTable {
   void lingerIfUnused(Pid<?> target) {
     Entry entry = entries.get(target);
     if (entry != null && entry.beginLingering()) {
-      if (lingering.isEmpty()) {
+      lingering.add(entry);
+      if (!isDropDue.getAndSet(true)) {
         later.run(LINGER_NANOS, this::dropUnused);
       }
-      lingering.add(entry);
     }
   }
 
@@ -151,13 +184,14 @@ final class WatchedTable {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.get(target);
     if (entry != null) {
-      synchronized (entry) {
-        for (Watch watch : Watch.listOf(entry.first)) {
-          if (local == 0 || watch.mayBeFor(local)) {
-            signals.add(entry.takeSignal(watch, Reason.NO_CONNECTION));
-          }
-        }
-      }
+      entry.lock.run(
+          () -> {
+            for (Watch watch : Watch.listOf(entry.first)) {
+              if (local == 0 || watch.mayBeFor(local)) {
+                signals.add(entry.takeSignal(watch, Reason.NO_CONNECTION));
+              }
+            }
+          });
       lingerIfUnused(target);
     }
     return signals;
@@ -194,12 +228,13 @@ final class WatchedTable {
   }
 
   private void dropUnused() {
-    for (Entry entry : lingering) {
+    isDropDue.set(false);
+    for (int left = lingering.size(); left > 0; left--) {
+      Entry entry = lingering.remove();
       if (entry.endLingering()) {
         entries.remove(entry.pid, entry);
         out.accept(new Control.Unwatch(entry.pid.number()));
       }
     }
-    lingering = new ArrayList<>();
   }
 }

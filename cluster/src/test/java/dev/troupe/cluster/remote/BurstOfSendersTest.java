@@ -3,10 +3,11 @@ package dev.troupe.cluster.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.stream.StreamSettings;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Script;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,19 +28,33 @@ class BurstOfSendersTest extends TwoNodes {
   }
 
   @Test
-  @KnownBug("C10")
   void manySendersStayWithinTheStreamsBudget() {
     sendFrom(MESSAGES);
   }
 
+  @Test
+  void soDoManySendersOfLargeMessages() {
+    sendFrom(160, 160, Bytes.copyOf(new byte[1 << 20]), Pid::send);
+  }
+
+  @Test
+  void soDoManyFanOuts() {
+    sendFrom(MESSAGES, MESSAGES, PIECE, (to, piece) -> a.engine.sendAll(List.of(to), piece));
+  }
+
   private void sendFrom(int senders) {
+    sendFrom(senders, MESSAGES, PIECE, Pid::send);
+  }
+
+  private void sendFrom(
+      int senders, int messages, Bytes piece, BiConsumer<Pid<Object>, Bytes> send) {
     Pid<Object> receiver = ann.see(bob);
     wire.near().setCongested(true);
 
     Script<Object> sender =
         _ -> {
-          for (int sent = 0; sent < MESSAGES / senders; sent++) {
-            receiver.send(PIECE);
+          for (int sent = 0; sent < messages / senders; sent++) {
+            send.accept(receiver, piece);
           }
         };
     for (int started = 0; started < senders; started++) {
@@ -47,7 +62,7 @@ class BurstOfSendersTest extends TwoNodes {
     }
     network.rest();
 
-    assertThat((long) wire.near().framesSent() * PIECE.length())
+    assertThat((long) wire.near().framesSent() * piece.length())
         .as("the bytes that wait on the stream")
         .isLessThan(StreamSettings.of("test", a.self()).peerBudgetBytes());
   }

@@ -14,8 +14,9 @@ import java.util.function.Consumer;
  * Tells a name's holder that a process's message to it was dropped before the holder was found. The
  * sender's lock guards this.
  *
- * <p>Only a holder that watches the sender needs to know. So the nodes that watch the sender are
- * asked whether they have the holder, which takes neither a view nor the name's replicas.
+ * <p>That matters only if one of the two watches the other. So the nodes that watch the sender, and
+ * those that it watches, are asked whether they have the holder, which takes neither a view nor the
+ * name's replicas.
  *
  * <p>Invariant: a dropped send keeps its place in the {@link SendOrder} until each of those nodes
  * has answered or has lost its stream. So the holder gets the signal before any later message.
@@ -61,7 +62,7 @@ final class LossSignals {
   }
 
   private void ask(Pid<?> author, Round round) {
-    List<NodeId> nodes = sender.nodesWatching(author);
+    List<NodeId> nodes = sender.nodesTiedTo(author);
     round.covers = sender.newestSend();
     round.unanswered = nodes.size();
     for (NodeId node : nodes) {

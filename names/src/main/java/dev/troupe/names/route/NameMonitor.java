@@ -62,6 +62,11 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   }
 
   @Override
+  public @Nullable AnyPid<?> boundPid() {
+    return holder;
+  }
+
+  @Override
   public long deadline() {
     return deadline;
   }

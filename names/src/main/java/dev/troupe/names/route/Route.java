@@ -66,6 +66,13 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   @Override
+  public final void awaitRoom() {
+    if (binding() instanceof Binding binding) {
+      binding.holder.awaitRoom();
+    }
+  }
+
+  @Override
   public final void pace() {
     Binding binding = binding();
     if (binding != null) {

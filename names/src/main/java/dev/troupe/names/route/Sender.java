@@ -208,11 +208,11 @@ final class Sender implements Sequencer {
     }
   }
 
-  /** The other nodes that watch its process, and may not have signalled its end. Hold the lock. */
-  List<NodeId> nodesWatching(Pid<?> process) {
+  /** The other nodes where a watch on or by its process may have yet to fire. Hold the lock. */
+  List<NodeId> nodesTiedTo(Pid<?> process) {
     return deathSignals != null
         ? deathSignals.otherNodesWaiting()
-        : router.engine.nodesWatching(process);
+        : router.engine.nodesTiedTo(process);
   }
 
   /** Whether later sends may yet be delivered. Hold the lock. */

@@ -27,6 +27,11 @@ abstract class SingleUse<M> extends Destination<M> {
   }
 
   @Override
+  public final void awaitRoom() {
+    route.awaitRoom();
+  }
+
+  @Override
   public final void pace() {
     route.pace();
   }

@@ -6,6 +6,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Labelled;
 import jdk.jfr.FlightRecorder;
+import org.jspecify.annotations.Nullable;
 
 /** What ties a process to a name: it is checked before all that the process does. */
 abstract class Tenure implements Attachment, Labelled, Occupant {
@@ -46,8 +47,8 @@ abstract class Tenure implements Attachment, Labelled, Occupant {
   }
 
   @Override
-  public final String clusterName() {
-    return name;
+  public final @Nullable String clusterName() {
+    return hasWon() ? name : null;
   }
 
   @Override

@@ -46,6 +46,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     return this;
   }
 
+  @Override
+  public final AnyPid<?> boundPid() {
+    return this;
+  }
+
   /** Like {@link #deliver}, on behalf of the local process of this number, or of a thread if 0. */
   public void deliverFrom(long sender, M message, int bytes) {
     deliver(message, bytes);

@@ -7,6 +7,7 @@ import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a whole {@link Recipient} out of a way to deliver and a way to watch.
@@ -46,6 +47,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return this;
   }
 
+  /** For what {@link #bind} has returned: the process that it stands for, if that is known. */
+  public @Nullable AnyPid<?> boundPid() {
+    return null;
+  }
+
   /** Like {@link #bind}, for one watch and then one message, which must meet the same process. */
   public Destination<M> bindForCall() {
     return bind();
@@ -79,6 +85,9 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   public boolean admitShare(int bytes, int nodes) {
     return !isCongested();
   }
+
+  /** Runs on the sender's thread before {@link #deliver}, and may block until a stream has room. */
+  public void awaitRoom() {}
 
   /** Runs on the sender's thread after {@link #deliver}, and may block to hold it back. */
   public void pace() {}

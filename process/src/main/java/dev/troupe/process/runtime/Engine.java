@@ -31,7 +31,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's processes, and the ways in for the modules that extend them. Thread-safe. */
@@ -221,12 +220,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
 
   @Override
   public CompletableFuture<Reason> whenDown(Recipient<?> target) {
-    var watch = new FutureWatch(this);
-    Destination<?> bound = Destination.of(target).bind();
-    Turn.ofCaller().act(() -> bound.watch(watch));
-    // A future that is cancelled or times out must not leave its watch behind.
-    watch.down.whenComplete((_, _) -> bound.unwatch(watch));
-    return watch.down;
+    return new FutureWatch(this, Destination.of(target).bind()).start();
   }
 
   @Override
@@ -404,18 +398,9 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return process != null ? process.links() : List.of();
   }
 
-  /** The other nodes from which a local process is monitored, called or linked to. */
-  public List<NodeId> nodesWatching(Pid<?> local) {
-    Process<?> process = process(local);
-    if (process == null) {
-      return List.of();
-    }
-    return Stream.concat(
-            process.watchers().stream().map(Watch::remoteNode),
-            process.links().stream().map(Pid::node))
-        .filter(node -> node != null && !node.equals(id()))
-        .distinct()
-        .toList();
+  /** The other nodes with which a local process has a link or a monitor, in either direction. */
+  public List<NodeId> nodesTiedTo(Pid<?> local) {
+    return process(local) instanceof Process<?> process ? process.otherNodesTied() : List.of();
   }
 
   /** The names that a local process goes by. */

@@ -14,9 +14,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -195,6 +197,20 @@ abstract class Mortal<M> extends Mailbox<M> {
     List<Pid<?>> copy = new ArrayList<>();
     Links.forEach(links, copy::add);
     return copy;
+  }
+
+  /** The other nodes that watch this process or are linked to it, and those that it watches. */
+  final synchronized List<NodeId> otherNodesTied() {
+    Set<NodeId> nodes = new LinkedHashSet<>();
+    if (!isBuried()) {
+      watchers().forEach(watch -> nodes.add(nodeOf(watch)));
+      Links.forEach(links, other -> nodes.add(other.node()));
+      for (Tie tie = ties; tie != null; tie = tie.nextTie) {
+        nodes.add(tie.watched() instanceof AnyPid<?> target ? target.node() : node());
+      }
+    }
+    nodes.remove(node());
+    return List.copyOf(nodes);
   }
 
   /** The process's own request. */

@@ -8,6 +8,7 @@ import dev.troupe.process.message.Opaque;
 import dev.troupe.process.schedule.Fields;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /** A monitor: one object, in the target's list of watches and in the watcher's list of ties. */
 final class ProcessMonitor extends Tie implements Monitor, Opaque {
@@ -65,6 +66,11 @@ final class ProcessMonitor extends Tie implements Monitor, Opaque {
     watcher.untie(this);
     target.unwatch(this);
     return true;
+  }
+
+  @Override
+  @Nullable AnyPid<?> watched() {
+    return target.boundPid();
   }
 
   @Override

@@ -19,6 +19,11 @@ abstract class Tie extends Watch {
   @Override
   public void fire(Pid<?> pid, Reason reason) {}
 
+  /** The process that this watches, if there is one and it is known. */
+  @Nullable AnyPid<?> watched() {
+    return null;
+  }
+
   /** The owner has died. */
   void cut() {}
 }

@@ -153,6 +153,7 @@ final class Turn {
   }
 
   <M> void send(Destination<M> target, M message) {
+    target.awaitRoom();
     Sequencer sequencer = sequencer(target);
     deliver(target, message, sequencer);
     if (sequencer != null) {
@@ -197,6 +198,9 @@ final class Turn {
     }
     if (process != null) {
       effort += all.length;
+    }
+    if (remote != null) {
+      remote.forEach(Destination::awaitRoom);
     }
     Sequencer sequencer = all.length == 0 ? null : sequencer((AnyPid<?>) all[0]);
     enter();

@@ -1,0 +1,26 @@
+# C11. A crowd that offers or links to a process on another node blocks the network's thread
+
+**How it showed.** 30,000 processes offered to one slow process on another node, or kept linking to it. The network's thread was `BLOCKED` for seconds, and the node lost its streams to all nodes.
+
+**Cause.** That thread shared monitors with the crowd. A monitor wakes its waiters one by one, and each virtual thread among them must first be scheduled.
+
+**Fix.** `GatedLock`: processes queue at a gate, and only the first goes on to a lock without a queue, which the network's thread takes directly. Each lock of that thread was then gone through:
+
+| lock | who else takes it | now |
+| --- | --- | --- |
+| the peer's | each link, unlink and first monitor | gated. The end of a monitor or call no longer takes it |
+| `Credits` | each poll of each offer | gated. An offer to a receiver that is known to be full takes no lock |
+| `Throttle` | each send to a congested stream | no lock is shared |
+| an entry of `WatchedTable` | each call and monitor of one remote process | a `BriefLock`, with nothing inside it that can wait |
+| `NodeEvents` | each subscriber | gated |
+| `Outbox`, shedding | each send | a `BriefLock`, as before |
+| `HeldFrames`, `PendingSignals`, `LastWords`, `UnreadableMessages`, the statistics | the workers that decode or signal, and timers | monitors, as before: no crowd comes there, and their holders skip the gates |
+| a local process's own | each local call, monitor and link of that process | a monitor, as before: see below |
+
+The network's thread also woke every sender that waited for credit or for a stream. It now wakes 64, and leaves the rest to a worker (`Crowd`).
+
+**Test.** `CrowdOfOffersTest`, on three real nodes.
+
+**What failed on the way.** An earlier trial put a plain `BriefLock` into `Credits`, and was worse.
+
+**Cost.** A second lock for each link, unlink, first monitor and offer across nodes, and one small object for each watched remote process. Not measured.
