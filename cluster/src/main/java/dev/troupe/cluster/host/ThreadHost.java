@@ -206,6 +206,11 @@ final class ThreadHost<M> implements Host<M> {
   }
 
   @Override
+  public void bindTo(long founding) {
+    streams.bindTo(founding);
+  }
+
+  @Override
   public Scheduled schedule(Duration delay, Runnable task) {
     return thread.schedule(delay, task);
   }

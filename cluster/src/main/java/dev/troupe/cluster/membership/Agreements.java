@@ -11,11 +11,14 @@ import dev.troupe.cluster.protocol.Host;
 final class Agreements {
   private final Archive archive;
   private final Runnable onChange;
+  private final Host<?> host;
+  private boolean bound;
   private Agreement known = Agreement.NONE;
   private Agreement released = Agreement.NONE;
 
   /** Calls {@code onChange} as a later step, whenever more is known, released or saved. */
   Agreements(Host<?> host, Disk disk, Runnable onChange) {
+    this.host = host;
     this.onChange = () -> host.execute(onChange);
     archive = new Archive(host, disk, this::changed);
   }
@@ -24,6 +27,7 @@ final class Agreements {
     archive.load(
         found -> {
           known = found;
+          bindStreams();
           loaded.run();
         });
   }
@@ -86,7 +90,15 @@ final class Agreements {
     return archive.isFailing();
   }
 
+  private void bindStreams() {
+    if (!bound && cluster() != 0) {
+      bound = true;
+      host.bindTo(cluster());
+    }
+  }
+
   private void changed() {
+    bindStreams();
     archive.save(known);
     onChange.run();
   }

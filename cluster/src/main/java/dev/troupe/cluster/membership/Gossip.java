@@ -70,6 +70,10 @@ final class Gossip {
     for (String name : audience) {
       peers.named(name).ifPresentOrElse(reached::add, () -> missed.add(name));
     }
+    // A node under a voter's name may be a stray twin, which keeps the voter's stream from opening.
+    reached.stream()
+        .filter(peer -> !agreements.known().view().holds(peer.id()))
+        .forEach(peer -> missed.add(peer.name()));
     reached.forEach(peer -> peers.send(peer.id(), new Tell(report)));
     if (!missed.isEmpty()) {
       // A node is not dead just because one link is.

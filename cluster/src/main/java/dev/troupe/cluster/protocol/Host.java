@@ -52,6 +52,9 @@ public interface Host<M> {
    */
   void dial(Address address);
 
+  /** For membership: this node belongs, for good, to the cluster that was founded with this id. */
+  default void bindTo(long founding) {}
+
   /** Runs a task as a step of the protocol, after a delay. */
   Scheduled schedule(Duration delay, Runnable task);
 

@@ -31,6 +31,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
   private boolean closed;
   private boolean refused;
   private @Nullable Member peer;
+  private long peersFounding;
   private @Nullable OpenStream stream;
 
   Carrier(Connection connection, Reception reception, boolean dialed, long now) {
@@ -92,6 +93,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
       }
       case Control.Hello hello when peer == null -> {
         peer = hello.member();
+        peersFounding = hello.founding();
         reception.onHello(this, hello);
       }
       case Control.Ready _ when peer != null && stream == null -> reception.onReady(this, peer);
@@ -169,6 +171,21 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
 
   boolean isDialed() {
     return dialed;
+  }
+
+  /** Who has said hello on it. */
+  @Nullable Member peer() {
+    return peer;
+  }
+
+  /** See {@link Control.Hello}. It is 0 before the hello too. */
+  long peersFounding() {
+    return peersFounding;
+  }
+
+  /** See {@link Connection#resolved}. */
+  String resolved() {
+    return connection.resolved();
   }
 
   boolean isGreeted() {

@@ -31,4 +31,9 @@ public interface Connection {
 
   /** The other end's address, for the log. */
   String remote();
+
+  /** Like {@link #remote}, but it differs between the addresses that one host name stands for. */
+  default String resolved() {
+    return remote();
+  }
 }

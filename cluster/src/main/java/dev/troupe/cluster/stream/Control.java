@@ -10,9 +10,18 @@ import dev.troupe.cluster.view.Member;
  * current and which connection carries it, whoever dialed and however many connections race.
  */
 sealed interface Control {
-  /** Who the sender is, and the range of the protocol's versions that it speaks. */
-  record Hello(int oldestVersion, int newestVersion, String cluster, Member member)
-      implements Control {}
+  /**
+   * Who the sender is, and the range of the protocol's versions that it speaks.
+   *
+   * @param founding the id that its cluster drew when it was founded, or 0 while it has none. Two
+   *     clusters may have one name
+   */
+  record Hello(int oldestVersion, int newestVersion, String cluster, Member member, long founding)
+      implements Control {
+    Hello(int oldestVersion, int newestVersion, String cluster, Member member) {
+      this(oldestVersion, newestVersion, cluster, member, 0);
+    }
+  }
 
   /** The follower accepts the leader's hello. */
   record Ready() implements Control {}

@@ -1,11 +1,13 @@
 package dev.troupe.cluster.stream;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.cluster.view.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Paces the attempts to reach each address, however often it is asked to dial. */
 final class Dialer {
@@ -24,9 +26,17 @@ final class Dialer {
 
   private final Network network;
   private final Function<Connection, Carrier> newCarrier;
+  private final Predicate<Member> isReached;
   private final Map<Address, Target> targets = new HashMap<>();
 
-  Dialer(Network network, Function<Connection, Carrier> newCarrier) {
+  /**
+   * Who was found at a resolved address, for as long as that node is reached. A seed may stand for
+   * all nodes, and each dial of it would otherwise cost a handshake with each.
+   */
+  private final Map<String, Member> found = new HashMap<>();
+
+  Dialer(Network network, Function<Connection, Carrier> newCarrier, Predicate<Member> isReached) {
+    this.isReached = isReached;
     this.network = network;
     this.newCarrier = newCarrier;
   }
@@ -52,7 +62,10 @@ final class Dialer {
           Carrier carrier = newCarrier.apply(connection);
           target.attempts.add(carrier);
           latest.add(carrier);
-          carrier.whenConnected(() -> dropUnconnected(target));
+          carrier.whenConnected(() -> dropUnconnected(target, latest));
+          if (found.get(carrier.resolved()) instanceof Member there && isReached.test(there)) {
+            carrier.close();
+          }
           return carrier;
         });
   }
@@ -65,9 +78,15 @@ final class Dialer {
         && target.latest.stream().allMatch(Carrier::wasRefused);
   }
 
-  /** After a cut each of them would get through at its next SYN, and cost a handshake. */
-  private static void dropUnconnected(Target target) {
-    target.attempts.stream().filter(each -> !each.isConnected()).toList().forEach(Carrier::close);
+  /**
+   * After a cut each of them would get through at its next SYN, and cost a handshake. Those of the
+   * same dial stay, since they are to other addresses.
+   */
+  private static void dropUnconnected(Target target, List<Carrier> sameDial) {
+    target.attempts.stream()
+        .filter(each -> !each.isConnected() && !sameDial.contains(each))
+        .toList()
+        .forEach(Carrier::close);
   }
 
   /** Gives up the attempts to which the other end cannot have moved a stream yet. */
@@ -79,7 +98,15 @@ final class Dialer {
   }
 
   void forgetFinished(long now) {
-    targets.values().forEach(target -> target.attempts.removeIf(each -> !each.isPending()));
+    for (Target target : targets.values()) {
+      for (Carrier attempt : target.attempts) {
+        if (attempt.peer() instanceof Member there) {
+          found.put(attempt.resolved(), there);
+        }
+      }
+      target.attempts.removeIf(each -> !each.isPending());
+    }
+    found.values().removeIf(isReached.negate());
     targets
         .values()
         .removeIf(

@@ -31,6 +31,9 @@ final class Handshakes implements Carrier.Reception {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
+  private static final String FOREIGN =
+      "the data folders of the two are from different clusters of one name; check the seeds and"
+          + " addresses, and give each cluster a name of its own";
   private static final int MAX_PENDING = 4_096;
   private static final int REMEMBERED_LEADERS = 16_384;
 
@@ -38,7 +41,7 @@ final class Handshakes implements Carrier.Reception {
   private final Network network;
   private final OpenStreams openStreams;
   private final Roster roster;
-  private final Control.Hello hello;
+  private Control.Hello hello;
   private final Complaints complaints = new Complaints(LOG);
   private final List<Carrier> pending = new ArrayList<>();
   private final SequencedMap<NodeId, Long> newestSerials = new LinkedHashMap<>();
@@ -55,6 +58,31 @@ final class Handshakes implements Carrier.Reception {
         new Control.Hello(
             WireFormat.VERSION, WireFormat.VERSION, settings.cluster(), settings.self());
     WireFormat.encode(hello); // A name that is too long fails at start, not at the first dial.
+  }
+
+  /** See {@link Streams#bindTo}. Until now this node took any cluster's nodes. */
+  void bindTo(long founding) {
+    hello =
+        new Control.Hello(
+            hello.oldestVersion(),
+            hello.newestVersion(),
+            hello.cluster(),
+            hello.member(),
+            founding);
+    for (Carrier carrier : pending) {
+      if (carrier.isPending() && isForeign(carrier.peersFounding())) {
+        turnAway(carrier, FOREIGN);
+      }
+    }
+    for (OpenStream stream : openStreams.all()) {
+      if (isForeign(stream.peersFounding())) {
+        stream.end(FOREIGN);
+      }
+    }
+  }
+
+  private boolean isForeign(long founding) {
+    return founding != 0 && hello.founding() != 0 && founding != hello.founding();
   }
 
   Carrier begin(Connection connection, boolean dialed) {
@@ -89,6 +117,8 @@ final class Handshakes implements Carrier.Reception {
           carrier,
           "it belongs to cluster '%s', not to '%s'"
               .formatted(theirs.cluster(), settings.cluster()));
+    } else if (isForeign(theirs.founding())) {
+      turnAway(carrier, FOREIGN);
     } else if (peer.id().equals(settings.self().id())) {
       carrier.close(); // A node may be among its own seeds.
     } else if (peer.name().equals(settings.self().name())) {
@@ -218,13 +248,16 @@ final class Handshakes implements Carrier.Reception {
 
   /**
    * A member that was replaced while it was cut off gets no stream, and so no view that could tell
-   * it. But views form one history, so the number of a later one with its namesake is proof enough.
+   * it. But the views of one cluster form one history, so the number of a later one with its
+   * namesake is proof enough.
    */
   @Override
   public void onRefused(Carrier carrier, Control.Refuse refusal) {
     complaints.add(
         network.nanoTime(), "This node was turned away by " + carrier.describe(), refusal.reason());
-    if (roster.viewNumber() > 0 && refusal.namesakeView() > roster.viewNumber()) {
+    if (carrier.peersFounding() == hello.founding()
+        && roster.viewNumber() > 0
+        && refusal.namesakeView() > roster.viewNumber()) {
       roster.onReplaced(
           "%s was replaced by a node of the same name while it was out of reach, says %s"
               .formatted(settings.self().id(), carrier.describe()));

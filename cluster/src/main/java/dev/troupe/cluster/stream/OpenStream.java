@@ -436,6 +436,11 @@ final class OpenStream implements Stream {
     return carrier.isClosed();
   }
 
+  /** See {@link Control.Hello}. */
+  long peersFounding() {
+    return carrier.peersFounding();
+  }
+
   boolean wasDialedFromHere() {
     return carrier.isDialed();
   }

@@ -23,6 +23,13 @@ public interface Streams {
   void dial(Address address);
 
   /**
+   * From now on has no stream to a node that is bound to another cluster, whatever its name.
+   *
+   * @param founding the id that this node's cluster drew when it was founded
+   */
+  default void bindTo(long founding) {}
+
+  /**
    * From now on dials the members of that view, and no others, whenever there is no stream to them.
    */
   void keepOpen(long view, Collection<Member> members);

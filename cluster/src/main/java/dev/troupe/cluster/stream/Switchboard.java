@@ -43,7 +43,7 @@ public final class Switchboard implements Streams {
     openStreams = new OpenStreams(settings, network);
     warnings = new Warnings(network.nanoTime());
     handshakes = new Handshakes(settings, network, openStreams, new KeptMembers());
-    dialer = new Dialer(network, connection -> begin(connection, true));
+    dialer = new Dialer(network, connection -> begin(connection, true), this::isReached);
   }
 
   @Override
@@ -94,6 +94,18 @@ public final class Switchboard implements Streams {
             dialer.dial(address, Timing.REDIAL, network.nanoTime());
           }
         });
+  }
+
+  private boolean isReached(Member node) {
+    return node.id().equals(self().id())
+        || (openStreams.get(node.name()) instanceof OpenStream stream
+            && stream.peer().id().equals(node.id())
+            && stream.isHealthy(network.nanoTime()));
+  }
+
+  @Override
+  public void bindTo(long founding) {
+    network.execute(() -> handshakes.bindTo(founding));
   }
 
   @Override

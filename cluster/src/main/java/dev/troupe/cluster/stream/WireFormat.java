@@ -91,12 +91,13 @@ final class WireFormat {
   private static byte[] encodeHello(Control.Hello hello) {
     Member member = hello.member();
     byte[] texts = texts(hello.cluster(), member.name(), member.zone(), member.address().host());
-    return record(HELLO, 3 * Integer.BYTES + Long.BYTES + texts.length, 0)
+    return record(HELLO, 3 * Integer.BYTES + 2 * Long.BYTES + texts.length, 0)
         .putInt(hello.oldestVersion())
         .putInt(hello.newestVersion())
         .putLong(member.id().incarnation())
         .putInt(member.address().port())
         .put(texts)
+        .putLong(hello.founding())
         .array();
   }
 
@@ -109,7 +110,8 @@ final class WireFormat {
     var id = new NodeId(getText(in), incarnation);
     String zone = getText(in);
     var address = new Address(getText(in), port);
-    return new Control.Hello(oldest, newest, cluster, new Member(id, address, zone));
+    long founding = in.hasRemaining() ? in.getLong() : 0;
+    return new Control.Hello(oldest, newest, cluster, new Member(id, address, zone), founding);
   }
 
   /** A record that begins with a reason, and has room for {@code more} bytes after it. */

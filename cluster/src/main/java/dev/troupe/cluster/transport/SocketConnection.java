@@ -29,6 +29,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private final SocketNetwork network;
   private final Channel channel;
   private final String remote;
+  private final String resolved;
   private final List<ByteBuffer> unflushed = new ArrayList<>();
   private int unflushedBytes;
   private @Nullable Listener listener;
@@ -38,6 +39,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     this.network = network;
     this.channel = channel;
     this.remote = remote.getHostString() + ":" + remote.getPort();
+    this.resolved = remote.toString();
   }
 
   void start(Function<Connection, Listener> listeners) {
@@ -85,6 +87,11 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   @Override
   public String remote() {
     return remote;
+  }
+
+  @Override
+  public String resolved() {
+    return resolved;
   }
 
   @Override

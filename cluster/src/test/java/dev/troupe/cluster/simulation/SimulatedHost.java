@@ -131,6 +131,11 @@ final class SimulatedHost<M> implements Host<M> {
   }
 
   @Override
+  public void bindTo(long founding) {
+    node.tcp.switchboard.bindTo(founding);
+  }
+
+  @Override
   public Scheduled schedule(Duration delay, Runnable task) {
     var timer = new Timer(task);
     node.clock.at(nanoTime() + delay.toNanos(), () -> thread.execute(timer));
