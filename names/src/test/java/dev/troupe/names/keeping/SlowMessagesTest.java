@@ -99,7 +99,7 @@ class SlowMessagesTest {
     cluster.run(3, _ -> user().send(new Say("again", 0)));
     cluster.simulation().runFor(ofSeconds(30));
 
-    assertThat(heard).containsExactly("again");
+    assertThat(heard).containsExactly("join", "again");
   }
 
   private void leaveMoveAndJoin(int seconds) {
