@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Classes, fields and enum constants are known by their names, so each may be added, removed or
  * reordered, but not renamed. A field that the reader lacks is skipped. One that the writer lacks
- * reads as zero, false, an empty string, {@code Bytes}, collection or {@code Optional}, or else
- * null. Those defaults are not written, so a new field changes no bytes until it is used.
+ * reads as zero or false, also in a box, an empty string, {@code Bytes}, collection or {@code
+ * Optional}, or else null. Those defaults are not written, so a new field changes no bytes until it
+ * is used.
  */
 public final class Codec {
   /** The most bytes that one value may take. */

@@ -19,14 +19,23 @@ import org.jspecify.annotations.Nullable;
 record Expected(Class<?> type, List<Expected> arguments) {
   static final Expected ANYTHING = new Expected(Object.class, List.of());
 
+  /** A box has the default of its primitive, so that a field may change from one to the other. */
   private static final Map<Class<?>, Object> EMPTY =
-      Map.of(
-          String.class, "",
-          Bytes.class, Bytes.EMPTY,
-          Optional.class, Optional.empty(),
-          List.class, List.of(),
-          Set.class, Set.of(),
-          Map.class, Map.of());
+      Map.ofEntries(
+          Map.entry(Boolean.class, false),
+          Map.entry(Byte.class, (byte) 0),
+          Map.entry(Short.class, (short) 0),
+          Map.entry(Character.class, (char) 0),
+          Map.entry(Integer.class, 0),
+          Map.entry(Long.class, 0L),
+          Map.entry(Float.class, 0f),
+          Map.entry(Double.class, 0d),
+          Map.entry(String.class, ""),
+          Map.entry(Bytes.class, Bytes.EMPTY),
+          Map.entry(Optional.class, Optional.empty()),
+          Map.entry(List.class, List.of()),
+          Map.entry(Set.class, Set.of()),
+          Map.entry(Map.class, Map.of()));
 
   static Expected of(Type type) {
     return switch (type) {
@@ -54,6 +63,20 @@ record Expected(Class<?> type, List<Expected> arguments) {
     return new DecodeException(
         "Expected a %s but found %s"
             .formatted(type.getName(), found == null ? "null" : "a " + found.getClass().getName()));
+  }
+
+  /** A whole number in the box that is expected, if it fits. */
+  Object whole(long value) {
+    if (type == Long.class) {
+      return value;
+    } else if (type == Integer.class && value == (int) value) {
+      return (int) value;
+    } else if (type == Short.class && value == (short) value) {
+      return (short) value;
+    } else if (type == Byte.class && value == (byte) value) {
+      return (byte) value;
+    }
+    throw new DecodeException("Expected a %s but found %d".formatted(type.getName(), value));
   }
 
   Expected argument(int index) {

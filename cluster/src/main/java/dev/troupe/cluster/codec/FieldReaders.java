@@ -100,7 +100,11 @@ final class FieldReaders {
   }
 
   private static char charField(Field field, Input in, Codec codec, int depth) {
-    return (char) whole(field, in, depth, Character.MIN_VALUE, Character.MAX_VALUE);
+    return switch (field.seek(in, depth)) {
+      case Kind.CHARACTER -> (char) in.readSigned();
+      case ABSENT -> 0;
+      default -> throw field.changed();
+    };
   }
 
   private static int intField(Field field, Input in, Codec codec, int depth) {
@@ -117,7 +121,7 @@ final class FieldReaders {
     if (kind == ABSENT) {
       return 0;
     }
-    if (kind >= Kind.BYTE && kind <= Kind.LONG) {
+    if (kind == Kind.WHOLE || (kind >= Kind.BYTE && kind <= Kind.LONG && kind != Kind.CHARACTER)) {
       long value = in.readSigned();
       if (value >= least && value <= most) {
         return value;

@@ -23,11 +23,13 @@ final class FieldWriters {
 
   private static final Map<Class<?>, Integer> WHOLE_NUMBERS =
       Map.of(
-          byte.class, Kind.BYTE,
-          short.class, Kind.SHORT,
+          byte.class, Kind.WHOLE,
+          short.class, Kind.WHOLE,
           char.class, Kind.CHARACTER,
-          int.class, Kind.INTEGER,
-          long.class, Kind.LONG);
+          int.class, Kind.WHOLE,
+          long.class, Kind.WHOLE);
+  private static final Set<Class<?>> BOXED_WHOLE_NUMBERS =
+      Set.of(Byte.class, Short.class, Integer.class, Long.class);
   private static final Set<Class<?>> DECODED_COLLECTIONS =
       Set.of(Collection.class, List.class, Set.class, Map.class);
 
@@ -56,6 +58,9 @@ final class FieldWriters {
     if (kind != null) {
       return MethodHandles.insertArguments(find("whole", field, long.class, int.class), 2, kind);
     }
+    if (BOXED_WHOLE_NUMBERS.contains(type)) {
+      return find("boxed", field, Number.class);
+    }
     if (type.isPrimitive() || type == String.class) {
       return find("write", field, type);
     }
@@ -78,6 +83,14 @@ final class FieldWriters {
   private static void whole(Field field, Output out, long value, int kind) {
     if (value != 0) {
       out.writeInt(field.tag << Byte.SIZE | kind).writeSigned(value);
+    }
+  }
+
+  private static void boxed(Field field, Output out, @Nullable Number value) {
+    if (value == null) {
+      out.writeInt(field.tag << Byte.SIZE | Kind.NULL);
+    } else {
+      whole(field, out, value.longValue(), Kind.WHOLE);
     }
   }
 

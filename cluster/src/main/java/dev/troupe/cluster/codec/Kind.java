@@ -48,6 +48,12 @@ final class Kind {
   /** The pid for a call's reply: the caller's number (8 bytes), and then as for {@link #PID}. */
   static final int REPLY_PID = 17;
 
+  /**
+   * A signed varint, in a field that is declared as a whole number of any width, boxed or not. So
+   * the same number has the same bytes after the field has been widened.
+   */
+  static final int WHOLE = 18;
+
   /** From here on a length follows, then that many bytes, so an old node can skip a new kind. */
   static final int FIRST_SIZED = 32;
 

@@ -22,6 +22,7 @@ final class Readers {
       case Kind.LIST -> Containers.readList(in, expected, codec, deeper(depth));
       case Kind.SET -> Containers.readSet(in, expected, codec, deeper(depth));
       case Kind.MAP -> Containers.readMap(in, expected, codec, deeper(depth));
+      case Kind.WHOLE -> expected.whole(in.readSigned());
       default -> Scalars.read(kind, in);
     };
   }

@@ -8,7 +8,8 @@ final class Skipper {
   static void skip(int kind, Input in, int depth) {
     switch (kind) {
       case Kind.NULL, Kind.FALSE, Kind.TRUE -> {}
-      case Kind.BYTE, Kind.SHORT, Kind.CHARACTER, Kind.INTEGER, Kind.LONG -> in.readVarint();
+      case Kind.BYTE, Kind.SHORT, Kind.CHARACTER, Kind.INTEGER, Kind.LONG, Kind.WHOLE ->
+          in.readVarint();
       case Kind.FLOAT -> in.readInt();
       case Kind.DOUBLE, Kind.ENUM -> in.readLong();
       case Kind.RECORD -> {

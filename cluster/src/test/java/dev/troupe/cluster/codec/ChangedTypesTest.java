@@ -19,21 +19,42 @@ class ChangedTypesTest {
   }
 
   @Test
-  @KnownBug("C8")
   void zeroDoesNotBecomeNull() throws Exception {
     assertUnreadableOrSame("int", "Integer", "0");
   }
 
   @Test
-  @KnownBug("C8")
   void nullDoesNotBecomeZero() throws Exception {
     assertUnreadableOrSame("Integer", "int", "null");
   }
 
   @Test
-  @KnownBug("C8")
   void aNumberDoesNotBecomeALetter() throws Exception {
     assertUnreadableOrSame("int", "char", "65");
+  }
+
+  @Test
+  void aLetterDoesNotBecomeANumber() throws Exception {
+    assertUnreadableOrSame("char", "int", "'A'");
+  }
+
+  @Test
+  void aNumberHasTheSameBytesInAFieldOfAnyWidth() throws Exception {
+    String members = "record Limit(%s value) implements Chat {} List<Chat> SAMPLES = List.of(%s);";
+    Version narrow =
+        EvolutionTest.compile(folder.resolve("old"), members.formatted("int", "new Limit(7)"));
+    Version wide =
+        EvolutionTest.compile(folder.resolve("new"), members.formatted("Long", "new Limit(7L)"));
+
+    assertThat(wide.write(0)).isEqualTo(narrow.write(0));
+    assertThat(wide.read(narrow.write(0))).isEqualTo("Limit[value=7]");
+  }
+
+  /** A default is not written, so it cannot be told from a field that its writer lacked. */
+  @Test
+  @KnownBug("C8")
+  void zeroDoesNotBecomeAnEmptyText() throws Exception {
+    assertUnreadableOrSame("int", "String", "0");
   }
 
   private void assertUnreadableOrSame(String before, String after, String value) throws Exception {

@@ -50,7 +50,11 @@ class CodecTest {
     Object value = new Box<>(List.of(new Post(300, "hi", List.of(), null), Mood.CALM));
     assertThat(HexFormat.of().formatHex(codec.encode(value)))
         .isEqualTo(
-            "0bc0669d002f75330e020b1b4f0f43170d6607d8045319e120026869ff0a5e0dd259311dbab1ff");
+            "0bc0669d002f75330e020b1b4f0f43170d6612d8045319e120026869ff0a5e0dd259311dbab1ff");
+    // A field once had the kind of its own width.
+    String earlier =
+        "0bc0669d002f75330e020b1b4f0f43170d6607d8045319e120026869ff0a5e0dd259311dbab1ff";
+    assertThat(codec.decode(HexFormat.of().parseHex(earlier), Object.class)).isEqualTo(value);
   }
 
   @Test

@@ -58,6 +58,12 @@ public final class Places {
     return place.startsWith(scope);
   }
 
+  /** The place that lies within {@code to} as {@code place} does within {@code from}. */
+  public static Bytes moved(Bytes place, Bytes from, Bytes to) {
+    byte[] rest = Arrays.copyOfRange(place.toArray(), from.length(), place.length());
+    return new ByteSink().write(to).write(rest).toBytes();
+  }
+
   /** The least position after everything within a place other than the empty one. */
   public static Bytes after(Bytes place) {
     return Bytes.copyOf(after(place.toArray()));

@@ -107,13 +107,18 @@ public final class Gateway {
   public Write write(Mutation mutation) {
     // A presence entry belongs to its process, so no successor writes the same one.
     return mutation.isPresence()
-        ? write(mutation, null)
+        ? write(mutation, (Author) null)
         : processes.asCaller(by -> write(mutation, by));
   }
 
-  Write write(Mutation mutation, @Nullable Author author) {
+  /** The same for a write that takes away more than it can name. */
+  public Write write(Mutation mutation, Leftovers leftovers) {
+    return processes.asCaller(by -> leftovers.removeAfter(this, mutation, by));
+  }
+
+  PendingWrite write(Mutation mutation, @Nullable Author author) {
     if (mutation.bytes() > State.MAX_WRITE_BYTES) {
-      return tooLarge(mutation, "a write", mutation.bytes(), State.MAX_WRITE_BYTES);
+      return refuse(mutation, "a write", mutation.bytes(), State.MAX_WRITE_BYTES);
     }
     var write = new PendingWrite(this, author);
     int weight = mutation.weight();
@@ -157,6 +162,10 @@ public final class Gateway {
 
   /** A write that is refused for its size, now and at every retry. */
   public Write tooLarge(Mutation mutation, String what, int bytes, int limit) {
+    return refuse(mutation, what, bytes, limit);
+  }
+
+  private PendingWrite refuse(Mutation mutation, String what, int bytes, int limit) {
     String detail =
         "%s to '%s' takes %d bytes, and the limit is %d. Split it up"
             .formatted(what, mutation.key(), bytes, limit);

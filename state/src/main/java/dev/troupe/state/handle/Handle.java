@@ -9,7 +9,6 @@ import dev.troupe.state.Shared;
 import dev.troupe.state.Subscription;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Transition;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +51,11 @@ abstract class Handle<V, C> implements Shared<V, C> {
     return differences;
   }
 
+  /** Whether its elements or keys may have several {@linkplain Spellings spellings}. */
+  boolean mayRespellChildren() {
+    return false;
+  }
+
   /** The class of the messages that tell a subscriber of changes. */
   WorkClass classOfChanges() {
     return WorkClass.LIVE;
@@ -62,18 +66,14 @@ abstract class Handle<V, C> implements Shared<V, C> {
 
   @Override
   public final CompletableFuture<V> read() {
-    return location
-        .gateway()
-        .read(
-            Scan.all(location.key(), location.readable()),
-            location.replica(),
-            slice -> value(slice.rows()));
+    return location.read(Integer.MAX_VALUE, this::value);
   }
 
   @Override
   public final CompletableFuture<Agreed<V>> readAgreed() {
-    Scan all = Scan.all(location.key(), location.readable());
-    return new AgreedRead<>(location.gateway(), all, slice -> value(slice.rows())).start();
+    var _ = location.readable();
+    return location.readInOneScan(
+        this::value, (all, toValue) -> new AgreedRead<>(location.gateway(), all, toValue).start());
   }
 
   @Override

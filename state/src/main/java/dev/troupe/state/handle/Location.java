@@ -10,25 +10,41 @@ import dev.troupe.state.fact.Attendee;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.gateway.Leftovers;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
+import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a handle's value lives.
  *
  * @param replica the only node to read from, if any
+ * @param stem the part of the place above its first segment that another version may {@linkplain
+ *     Spellings spell} in another way, if it has such a segment
  */
-record Location(Gateway gateway, Codec codec, @Nullable String replica, String key, Bytes place) {
+record Location(
+    Gateway gateway,
+    Codec codec,
+    Spellings spellings,
+    @Nullable String replica,
+    String key,
+    Bytes place,
+    @Nullable Bytes stem) {
   /** The location of a set's element or a map's entry. */
   Location child(Object segment) {
-    return at(Places.child(place, codec.encode(segment)));
+    Bytes below = Places.child(place, codec.encode(segment));
+    Bytes above = stem == null && Spellings.mayDiffer(segment.getClass()) ? place : stem;
+    return new Location(gateway, codec, spellings, replica, key, below, above);
   }
 
   Subject subject() {
@@ -46,7 +62,7 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
   }
 
   Location at(Bytes other) {
-    return new Location(gateway, codec, replica, key, other);
+    return new Location(gateway, codec, spellings, replica, key, other, stem);
   }
 
   /** The element or map key that a place below this one lies under. */
@@ -92,32 +108,123 @@ record Location(Gateway gateway, Codec codec, @Nullable String replica, String k
   }
 
   private Write write(Mutation mutation, int placeBytes) {
-    return placeBytes > State.MAX_ELEMENT_BYTES
-        ? gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES)
+    if (placeBytes > State.MAX_ELEMENT_BYTES) {
+      return gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES);
+    }
+    boolean replaces = mutation instanceof Mutation.Replace;
+    return stem != null && (replaces || mutation instanceof Mutation.Remove)
+        ? gateway.write(mutation, new Leftovers(() -> otherSpellings(null), replaces))
         : gateway.write(mutation);
+  }
+
+  /** The other places at which this value is stored; on the node {@code at}, if one is given. */
+  CompletableFuture<List<Bytes>> otherSpellings(@Nullable String at) {
+    return stem == null
+        ? CompletableFuture.completedFuture(List.of())
+        : spellings.othersOf(readable(), new Subject(key, stem, at));
+  }
+
+  /** Reads up to {@code limit} rows from here, and as many from each other spelling. */
+  <T> CompletableFuture<T> read(int limit, Function<List<Row>, T> toValue) {
+    if (stem == null) {
+      return readAt(readable(), limit, toValue);
+    }
+    CompletableFuture<Stream<Row>> own = readAt(readable(), limit, List::stream);
+    return otherSpellings(replica)
+        .thenCompose(
+            others -> {
+              CompletableFuture<Stream<Row>> all = own;
+              for (Bytes other : others) {
+                all = all.thenCombine(readAt(other, limit, r -> moved(r, other)), Stream::concat);
+              }
+              return all;
+            })
+        .thenApply(rows -> toValue.apply(rows.toList()));
+  }
+
+  private <T> CompletableFuture<T> readAt(Bytes at, int limit, Function<List<Row>, T> toValue) {
+    var scan = new Scan(key, at, Bytes.EMPTY, limit);
+    return gateway.read(scan, replica, slice -> toValue.apply(slice.rows()));
+  }
+
+  /** Has {@code reader} read all rows of this value in one scan, however they are spelt. */
+  <T, R> CompletableFuture<R> readInOneScan(
+      Function<List<Row>, T> toValue,
+      BiFunction<Scan, Function<Slice, T>, CompletableFuture<R>> reader) {
+    return otherSpellings(null)
+        .thenCompose(
+            others ->
+                stem == null || others.isEmpty()
+                    ? reader.apply(Scan.all(key, readable()), slice -> toValue.apply(slice.rows()))
+                    : reader.apply(
+                        Scan.all(key, stem),
+                        slice ->
+                            toValue.apply(
+                                Stream.concat(Stream.of(place), others.stream())
+                                    .flatMap(spelling -> moved(slice.rows(), spelling))
+                                    .toList())));
+  }
+
+  /** Those of some rows that lie within another spelling of this place, as if they lay here. */
+  Stream<Row> moved(List<Row> rows, Bytes spelling) {
+    return rows.stream()
+        .filter(row -> Places.isWithin(row.place(), spelling))
+        .map(
+            row ->
+                new Row(
+                    row.key(),
+                    Places.moved(row.place(), spelling, place),
+                    row.writer(),
+                    row.counter(),
+                    row.value(),
+                    row.stamp()));
+  }
+
+  /** A child's place as this version spells it. */
+  Bytes respell(Bytes child) {
+    return spellings.respell(child, place.length());
   }
 
   /** Whether there is any row here. */
   CompletableFuture<Boolean> exists() {
-    return gateway.read(
-        new Scan(key, readable(), Bytes.EMPTY, 1), replica, s -> !s.rows().isEmpty());
+    return read(1, rows -> !rows.isEmpty());
   }
 
   /** The segments of the first children; of those that follow {@code after}, if it is given. */
   <T> CompletableFuture<Page<T>> page(Class<T> type, @Nullable T after, int limit) {
     requirePositive(limit);
     Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
-    return gateway.read(
-        new Scan(key, readable(), from, limit),
-        replica,
-        slice ->
-            new Page<>(
-                slice.rows().stream()
-                    .map(row -> Places.childToward(row.place(), place.length()))
-                    .distinct()
-                    .map(child -> segment(child, type))
-                    .toList(),
-                slice.hasMore()));
+    var scan = new Scan(key, readable(), from, limit);
+    return otherSpellings(replica)
+        .thenCompose(
+            others ->
+                others.isEmpty()
+                    ? gateway.read(scan, replica, slice -> page(type, slice, after == null))
+                    : CompletableFuture.failedFuture(hasOtherSpellings("read in pages")));
+  }
+
+  /** The next page starts after this version's bytes, which says nothing about any others. */
+  private <T> Page<T> page(Class<T> type, Slice slice, boolean isFirst) {
+    List<Bytes> children =
+        slice.rows().stream()
+            .map(row -> Places.childToward(row.place(), place.length()))
+            .distinct()
+            .toList();
+    List<T> segments = children.stream().map(child -> segment(child, type)).toList();
+    if (!Spellings.mayDiffer(type)
+        || children.stream().allMatch(child -> respell(child).equals(child))) {
+      return new Page<>(segments, slice.hasMore());
+    } else if (isFirst && !slice.hasMore()) {
+      return new Page<>(segments.stream().distinct().toList(), false);
+    }
+    throw hasOtherSpellings("read in pages");
+  }
+
+  IllegalStateException hasOtherSpellings(String cannotBe) {
+    return new IllegalStateException(
+        ("This part of '%s' cannot be %s, as a version whose record has other fields has stored"
+                + " some of it. Read it whole, and remove and write those elements or entries again")
+            .formatted(key, cannotBe));
   }
 
   static void requirePositive(int limit) {

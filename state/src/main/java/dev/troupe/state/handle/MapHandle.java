@@ -12,6 +12,7 @@ import dev.troupe.state.Write;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,15 +61,38 @@ final class MapHandle<K, H, V> extends Handle<Map<K, V>, SharedMap.Change<K, V>>
 
   @Override
   Map<K, V> value(List<Row> rows) {
+    Map<Bytes, List<Row>> children =
+        rows.stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> Places.childToward(row.place(), location.place().length())));
+    Map<K, V> value = entries(children);
+    return value.size() == children.size() ? value : entries(inOneSpelling(children));
+  }
+
+  private Map<K, V> entries(Map<Bytes, List<Row>> children) {
     var entries = new ArrayList<Map.Entry<K, V>>();
-    rows.stream()
-        .collect(
-            Collectors.groupingBy(
-                row -> Places.childToward(row.place(), location.place().length())))
-        .forEach(
-            (child, own) ->
-                entries.add(Map.entry(location.segment(child, keyType), valueAt(child, own))));
+    children.forEach(
+        (child, own) ->
+            entries.add(Map.entry(location.segment(child, keyType), valueAt(child, own))));
     return IndexedMap.copyOf(entries);
+  }
+
+  /** The values under all {@linkplain Spellings spellings} of a key merge like concurrent ones. */
+  private Map<Bytes, List<Row>> inOneSpelling(Map<Bytes, List<Row>> children) {
+    var merged = new HashMap<Bytes, List<Row>>();
+    children.forEach(
+        (child, rows) -> {
+          Location own = location.at(location.respell(child));
+          own.moved(rows, child)
+              .forEach(merged.computeIfAbsent(own.place(), _ -> new ArrayList<>())::add);
+        });
+    return merged;
+  }
+
+  @Override
+  boolean mayRespellChildren() {
+    return Spellings.mayDiffer(keyType);
   }
 
   @Override

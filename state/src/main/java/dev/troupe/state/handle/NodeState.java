@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeState implements State {
   private final Gateway gateway;
   private final Codec codec;
+  private final Spellings spellings;
   private final @Nullable String replica;
   private final boolean isTroupesOwn;
   private final Map<Location, Audience<?>> audiences;
@@ -32,17 +33,19 @@ public final class NodeState implements State {
 
   /** Values are encoded by {@code codec}, with which their classes are registered on first use. */
   public NodeState(Gateway gateway, Codec codec) {
-    this(gateway, codec, null, false, new ConcurrentHashMap<>());
+    this(gateway, codec, new Spellings(gateway, codec), null, false, new ConcurrentHashMap<>());
   }
 
   private NodeState(
       Gateway gateway,
       Codec codec,
+      Spellings spellings,
       @Nullable String replica,
       boolean isTroupesOwn,
       Map<Location, Audience<?>> audiences) {
     this.gateway = gateway;
     this.codec = codec;
+    this.spellings = spellings;
     this.replica = replica;
     this.isTroupesOwn = isTroupesOwn;
     this.audiences = audiences;
@@ -50,7 +53,7 @@ public final class NodeState implements State {
 
   /** This state, in which the {@linkplain #RESERVED_PREFIX reserved} keys may be used too. */
   public State withReservedKeys() {
-    return new NodeState(gateway, codec, replica, true, audiences);
+    return new NodeState(gateway, codec, spellings, replica, true, audiences);
   }
 
   @Override
@@ -95,7 +98,7 @@ public final class NodeState implements State {
 
   @Override
   public State replica(String name) {
-    return new NodeState(gateway, codec, name, isTroupesOwn, audiences);
+    return new NodeState(gateway, codec, spellings, name, isTroupesOwn, audiences);
   }
 
   @Override
@@ -114,7 +117,7 @@ public final class NodeState implements State {
   }
 
   private Location location(String key, Bytes root) {
-    return new Location(gateway, codec, replica, usable(key), root);
+    return new Location(gateway, codec, spellings, replica, usable(key), root, null);
   }
 
   private String type(Kind<?, ?> kind) {

@@ -55,6 +55,11 @@ final class SetHandle<E> extends ElementsHandle<E> implements SharedSet<E> {
   }
 
   @Override
+  boolean mayRespellChildren() {
+    return Spellings.mayDiffer(type);
+  }
+
+  @Override
   E element(Row row) {
     return location.segment(row.place(), type);
   }

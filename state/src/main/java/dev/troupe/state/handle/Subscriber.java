@@ -11,6 +11,7 @@ import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
+  private static final Duration BEFORE_CHECKING_AGAIN = Duration.ofMillis(500);
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Handle<?, C> handle;
@@ -43,6 +45,9 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private @Nullable Runnable unwatch;
   private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
+
+  /** Only if they are records. It belongs to the worker that is sending. */
+  private @Nullable Children children;
 
   /** Each decodes and sends one change. It is null unless a worker is running them. */
   private @Nullable Queue<Runnable> waiting;
@@ -77,6 +82,11 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   }
 
   private synchronized Subscription start() {
+    boolean mustCheck = handle.location.stem() != null;
+    if (mustCheck) {
+      // As if a worker were sending, so that nothing is sent until the check has ended.
+      waiting = new ArrayDeque<>(2);
+    }
     try {
       handle.location.gateway().follow(this);
     } catch (IllegalStateException tooMany) {
@@ -86,7 +96,34 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
     if (!closed) {
       unwatch = processes().watch(process, this);
     }
+    if (mustCheck) {
+      checkSpellings();
+    }
     return this;
+  }
+
+  /** It follows one place, so it would tell only part of a value that also lies at another. */
+  private void checkSpellings() {
+    Location location = handle.location;
+    var _ =
+        location
+            .otherSpellings(location.replica())
+            .whenComplete(
+                (others, failure) -> {
+                  if (failure == null && others.isEmpty()) {
+                    processes().execute(this::sendWaiting);
+                  } else if (failure == null) {
+                    end(location.hasOtherSpellings("subscribed to by itself"));
+                  } else if (!closed) {
+                    location.gateway().after(BEFORE_CHECKING_AGAIN, this::checkSpellingsAgain);
+                  }
+                });
+  }
+
+  private void checkSpellingsAgain() {
+    if (!handle.location.gateway().isClosed()) {
+      guard(this::checkSpellings);
+    }
   }
 
   @Override
@@ -96,7 +133,18 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> onWorker(() -> madeIn.run(() -> convertAndSend(handle.snapshot(rows)))));
+    guard(() -> onWorker(() -> madeIn.run(() -> sendSnapshot(rows))));
+  }
+
+  private void sendSnapshot(List<Row> rows) {
+    children = handle.mayRespellChildren() ? new Children(handle.location, rows) : null;
+    convertAndSend(handle.snapshot(rows));
+  }
+
+  private void sendChange(List<Difference> differences) {
+    handle
+        .change(children == null ? differences : children.inOneSpelling(differences))
+        .ifPresent(this::convertAndSend);
   }
 
   @Override
@@ -104,11 +152,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
     guard(
         () -> {
           List<Difference> differences = handle.differences(transition);
-          onWorker(
-              () ->
-                  handle
-                      .classOfChanges()
-                      .run(() -> handle.change(differences).ifPresent(this::convertAndSend)));
+          onWorker(() -> handle.classOfChanges().run(() -> sendChange(differences)));
         });
   }
 

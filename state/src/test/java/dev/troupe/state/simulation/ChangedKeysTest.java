@@ -3,6 +3,7 @@ package dev.troupe.state.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
@@ -15,15 +16,22 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
  * A record is used as an element and as a map's key, and a deploy then widens its {@code int} to a
- * {@code long}, which docs/messages.md calls fine.
+ * {@code long}, which docs/messages.md calls fine. Another loses a field.
  */
 class ChangedKeysTest {
+  private static final IntFunction<Object> OLD_MEMBERS = new Version1();
+
   private final Simulation simulation = new Simulation(1);
   private final StateCluster cluster =
       new StateCluster(simulation, Group.HOMES) {
@@ -34,8 +42,15 @@ class ChangedKeysTest {
       };
 
   /** Before the deploy. */
-  public static final class Version1 implements Supplier<Object> {
+  public static final class Version1 implements Supplier<Object>, IntFunction<Object> {
     record UserId(int number) {}
+
+    record Member(int number, String nick) {}
+
+    @Override
+    public Object apply(int number) {
+      return new Member(number, "ada");
+    }
 
     @Override
     public Object get() {
@@ -44,8 +59,15 @@ class ChangedKeysTest {
   }
 
   /** After it. These classes are loaded under the names of the others. */
-  public static final class Version2 implements Supplier<Object> {
+  public static final class Version2 implements Supplier<Object>, IntFunction<Object> {
     record UserId(long number) {}
+
+    record Member(int number) {}
+
+    @Override
+    public Object apply(int number) {
+      return new Member(number);
+    }
 
     @Override
     public Object get() {
@@ -55,7 +77,6 @@ class ChangedKeysTest {
 
   /** S11. */
   @Test
-  @KnownBug("S11")
   void anElementThatWasReadCanBeRemoved() throws Exception {
     Object before = new Version1().get();
     Object after = upgraded();
@@ -72,7 +93,6 @@ class ChangedKeysTest {
 
   /** S11. The map has two entries under equal keys, and a read shows one of them. */
   @Test
-  @KnownBug("S11")
   void incrementsFromBeforeAndAfterBothCount() throws Exception {
     Object before = new Version1().get();
     Object after = upgraded();
@@ -84,6 +104,127 @@ class ChangedKeysTest {
     await(credit.at(after).add(5));
 
     assertThat(await(credit.read())).containsEntry(after, 105L);
+  }
+
+  /** S11. The set is too large to be read through for each call. */
+  @Test
+  void anElementIsFoundAndRemovedUnreadAfterItHasLostAField() throws Exception {
+    IntFunction<?> after = upgradedMembers();
+    start();
+    var old = state().set("members", typeOf(OLD_MEMBERS.apply(0)));
+    await(old.addAll(IntStream.range(0, 1_000).mapToObj(OLD_MEMBERS).toList()));
+    deploy();
+    var members = state().set("members", typeOf(after.apply(0)));
+    await(members.add(after.apply(998)));
+
+    assertThat(await(members.contains(after.apply(999)))).isTrue();
+    await(members.remove(after.apply(998)));
+    await(members.remove(after.apply(999)));
+
+    assertThat(await(members.contains(after.apply(999)))).isFalse();
+    assertThat(await(members.read())).hasSize(998);
+    assertThatThrownBy(() -> await(members.page(10))).hasMessageContaining("in pages");
+  }
+
+  /** S11. */
+  @Test
+  void theEntriesUnderAKeyThatHasLostAFieldAreOne() throws Exception {
+    Object before = OLD_MEMBERS.apply(7);
+    Object after = upgradedMembers().apply(7);
+    start();
+    await(state().map("credit", typeOf(before), Kind.counter()).at(before).add(100));
+    await(state().map("mood", typeOf(before), Kind.register(String.class)).at(before).set("calm"));
+    deploy();
+    var credit = state().map("credit", typeOf(after), Kind.counter());
+    var mood = state().map("mood", typeOf(after), Kind.register(String.class));
+
+    await(credit.at(after).add(5));
+    await(mood.at(after).set("loud"));
+
+    assertThat(await(credit.read())).containsEntry(after, 105L);
+    assertThat(await(credit.at(after).read())).isEqualTo(105);
+    assertThat(await(credit.at(after).readAgreed()).value()).isEqualTo(105);
+    assertThat(await(mood.read())).containsEntry(after, Set.of("loud"));
+    await(credit.at(after).reset());
+    assertThat(await(credit.read())).isEmpty();
+  }
+
+  /** S11. */
+  @Test
+  void aSubscriberIsToldOfTheWholeEntryUnderAKeyThatHasLostAField() throws Exception {
+    Object before = OLD_MEMBERS.apply(7);
+    Object after = upgradedMembers().apply(7);
+    start();
+    await(state().map("credit", typeOf(before), Kind.counter()).at(before).add(100));
+    deploy();
+    var credit = state().map("credit", typeOf(after), Kind.counter());
+    var told = new HashMap<Object, Long>();
+    var toldOfEntry = new AtomicLong();
+    credit.subscribe(change -> told.putAll(change.updated()));
+    var ofEntry = credit.at(after).subscribe(toldOfEntry::set);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    await(credit.at(after).add(5));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(told).containsEntry(after, 105L);
+    assertThat(toldOfEntry).hasValue(0);
+    assertThatThrownBy(() -> await(ofEntry.ended())).hasMessageContaining("has other fields");
+  }
+
+  /** S11. The subscription follows one spelling, and the other comes after it has begun. */
+  @Test
+  @KnownBug("S11")
+  void aSubscriberOfOneEntryIsToldOfWhatAnotherVersionWritesThereLater() throws Exception {
+    Object before = OLD_MEMBERS.apply(7);
+    Object after = upgradedMembers().apply(7);
+    start();
+    var told = new AtomicLong();
+    var entry = state().map("credit", typeOf(after), Kind.counter()).at(after);
+    var ended = entry.subscribe(told::set).ended();
+    await(entry.add(5));
+    simulation.runFor(Duration.ofSeconds(1));
+    State ofOldVersion = StateCluster.state(simulation.machine(1).node());
+
+    await(ofOldVersion.map("credit", typeOf(before), Kind.counter()).at(before).add(100));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(told.get() == 105 || ended.isCompletedExceptionally()).isTrue();
+  }
+
+  /** S11. What was found in a large set is used again for a while. */
+  @Test
+  @KnownBug("S11")
+  void whatAnotherVersionHasJustAddedToALargeSetCanBeRemoved() throws Exception {
+    IntFunction<?> after = upgradedMembers();
+    start();
+    var members = state().set("members", typeOf(after.apply(0)));
+    await(members.addAll(IntStream.range(1, 5_000).mapToObj(after).toList()));
+    await(members.remove(after.apply(1)));
+    State ofOldVersion = StateCluster.state(simulation.machine(1).node());
+    await(ofOldVersion.set("members", typeOf(OLD_MEMBERS.apply(0))).add(OLD_MEMBERS.apply(0)));
+
+    await(members.remove(after.apply(0)));
+
+    assertThat(await(members.read()).contains(after.apply(0))).isFalse();
+  }
+
+  @Test
+  void anEntryUnderARecordCanBeSubscribedTo() {
+    Object key = OLD_MEMBERS.apply(7);
+    start();
+    var told = new AtomicLong();
+    var entry = state().map("credit", typeOf(key), Kind.counter()).at(key);
+    entry.subscribe(told::set);
+
+    await(entry.add(5));
+
+    simulation.runUntil(Duration.ofSeconds(1), () -> told.get() == 5);
+  }
+
+  private static IntFunction<?> upgradedMembers() throws ReflectiveOperationException {
+    Class<?> type = new Upgrade().loadClass(Version1.class.getName());
+    return (IntFunction<?>) type.getConstructor().newInstance();
   }
 
   private void start() {

@@ -1,0 +1,19 @@
+# S11. After a record has changed, elements cannot be removed and map entries split in two (partly fixed)
+
+**How it showed.** After an `int` was widened to a `long`, or a field was removed, the remove of an element that had just been read was acknowledged, and it stayed. A counter with 100 got 5 more, and its map read 100.
+
+**Cause.** An element or a map's key is known by its bytes. A field was written with the kind of its declared width, and a value that has lost a field encodes without it. So one value had several *spellings*, each at a place of its own.
+
+**Fix.** Widening changes no bytes any more: every field that is a whole number has the one kind `WHOLE`. For all other changes, `Spellings` finds the other places of a value by reading its collection through, and decoding and encoding each element. That is done only for values that may hold a record.
+
+- A remove, a reset and a `set` also remove the other spellings, before they are acknowledged (`Leftovers`). A `set` does without if no home answers.
+- `contains`, the read of a map, and the reads of one of its entries merge all spellings. So does a subscription to a set or map (`Children`).
+- A page, and a subscription to one entry, fail with an explanation where they would be wrong.
+
+**Test.** `ChangedKeysTest`, `ChangedElementsTest` on a real node, and `ChangedTypesTest#aNumberHasTheSameBytesInAFieldOfAnyWidth`.
+
+**What failed on the way.** To look only when a remove has found nothing misses an element that is there in both spellings. No index by value is possible, since the homes neither decode nor know what a later version will drop.
+
+**Still open.** Two cases remain while both versions are running, and each has a test in `ChangedKeysTest` that is expected to fail. What was found in a collection of over 256 rows is used again for 1 ms a row, or until the next view, so an element that the other version has added since is missed by a remove, by `contains` and by the read of an entry. And a subscription to one entry is not told of what the other version writes there later.
+
+**Cost.** Format and protocol: the new kind, which earlier builds cannot read; their bytes are still read. Where elements or keys are records, a remove, a `set`, a `contains` and the read of an entry take one more read, of up to 256 rows or at times of the whole collection, and a subscriber keeps an entry for each element. An old version's remove or `set` now also takes away what differs only in a field that it does not know. Not measured.

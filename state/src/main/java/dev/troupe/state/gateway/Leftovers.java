@@ -1,0 +1,74 @@
+package dev.troupe.state.gateway;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.author.Author;
+import dev.troupe.state.write.Ending;
+import dev.troupe.state.write.Mutation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a write must remove besides: the same element or entry, where another version of the
+ * application has stored it under other bytes. This node never writes there, so those removals need
+ * no place in the order of its writes, and follow the write itself.
+ *
+ * @param places finds them
+ * @param isOptional whether the write stands if they cannot be found, as a {@code set} does that
+ *     can observe nothing
+ */
+public record Leftovers(Supplier<CompletableFuture<List<Bytes>>> places, boolean isOptional) {
+  /** A little early, since the outcome has yet to reach its caller. */
+  private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
+
+  /** Makes a write, which is acknowledged only when the leftovers are gone too. */
+  PendingWrite removeAfter(Gateway gateway, Mutation mutation, @Nullable Author author) {
+    long deadline = gateway.nanoTime() + TO_END.toNanos();
+    var ending = new CompletableFuture<Ending>();
+    var whole = new PendingWrite(gateway, author, this);
+    var _ = ending.thenAccept(whole::end);
+    PendingWrite first = gateway.write(mutation, author);
+    CompletableFuture<List<Bytes>> found = places.get();
+    first.whenEnded(
+        own -> {
+          if (!(own.outcome() instanceof WriteOutcome.Acknowledged)) {
+            ending.complete(own);
+            return;
+          }
+          Runnable giveUp =
+              () -> {
+                boolean areKnown = found.isDone() && !found.isCompletedExceptionally();
+                ending.complete(isOptional && !areKnown ? own : unfinished(mutation.key()));
+              };
+          var _ =
+              found
+                  .thenCompose(all -> remove(gateway, mutation.key(), all, author))
+                  .thenRun(() -> ending.complete(own))
+                  .whenComplete((_, _) -> giveUp.run());
+          if (!ending.isDone()) {
+            gateway.after(Duration.ofNanos(Math.max(0, deadline - gateway.nanoTime())), giveUp);
+          }
+        });
+    return whole;
+  }
+
+  private static CompletableFuture<Void> remove(
+      Gateway gateway, String key, List<Bytes> places, @Nullable Author author) {
+    return CompletableFuture.allOf(
+        places.stream()
+            .map(place -> gateway.write(new Mutation.Remove(key, place, false), author))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** The write itself must not be made twice, so a retry adds nothing and goes on from there. */
+  private static Ending unfinished(String key) {
+    String detail =
+        "what another version of the application may have stored of it in '%s' is not removed yet";
+    return new Ending(
+        new WriteOutcome.Unknown(detail.formatted(key)), new Mutation.Add(key, List.of()));
+  }
+}
