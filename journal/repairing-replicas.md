@@ -24,6 +24,7 @@ and 2.90 s, which leaves little slack.
 then takes 550 KB and 21 ms to prepare. With 13 shards a node that is 76 MB of heap. With 240,000, which is 1,000 such deploys, a ledger
 loaded as at a start took 79 MB, its outline 5.5 MB and 114 ms, and the answer to that 302 ms (on busy cores). Retiring ids is not built, and a long-lived
 large cluster needs it. Holders of hints were at first sent the whole outline too; now they get [only their own writers' part](healing-under-load.md).
+A pull now has [a digest](bugs/S8-old-writers-make-heals-slow.md) in place of most of such an outline.
 
 ## What the simulator found
 

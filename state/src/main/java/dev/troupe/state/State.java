@@ -107,8 +107,8 @@ public interface State {
   boolean isConverging();
 
   /**
-   * Whether a cut has healed in the last 3 s, and this node is still fetching what it has missed.
-   * That has a deadline, so work that can wait should.
+   * Whether a cut has healed in the last 15 s, and this node is still fetching what it has missed.
+   * That is due after 3 s, so work that can wait should, and all the more if it is late.
    */
   boolean isRepairing();
 

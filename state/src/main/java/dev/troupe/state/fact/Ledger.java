@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * The causal context of one shard at one replica: the dots that it has seen, and those among them
@@ -78,6 +79,35 @@ public final class Ledger {
     for (int i = 0; i < facts.writerCount(); i++) {
       hash += facts.countersAt(i).hash(Runs.mix(facts.writerAt(i) ^ salt));
     }
+  }
+
+  /** The {@link #hash} in parts, one for each {@linkplain Digest bucket} of writers. */
+  long[] hashesOfBuckets(int buckets) {
+    long[] hashes = new long[buckets];
+    count(seen, 0, hashes);
+    count(removed, REMOVED_SALT, hashes);
+    return hashes;
+  }
+
+  private static void count(Dots facts, long salt, long[] buckets) {
+    for (int i = 0; i < facts.writerCount(); i++) {
+      long writer = facts.writerAt(i);
+      buckets[Digest.bucket(writer, buckets.length)] +=
+          facts.countersAt(i).hash(Runs.mix(writer ^ salt));
+    }
+  }
+
+  /** What it has of some writers. That is only to be compared, and only until this one changes. */
+  public Ledger only(LongPredicate writers) {
+    var part = new Ledger();
+    for (int i = 0; i < seen.writerCount(); i++) {
+      long writer = seen.writerAt(i);
+      if (writers.test(writer)) {
+        part.seen.take(writer, seen.countersAt(i));
+        part.removed.take(writer, removed.of(writer));
+      }
+    }
+    return part;
   }
 
   /** Those of {@code dots} that are known to be removed. */

@@ -79,8 +79,13 @@ public sealed interface StateMessage {
 
   /** Asks for the facts that the sender lacks. */
   record Pull(List<Want> wants) implements StateMessage {
-    /** A shard, with the sender's outline of it. */
-    public record Want(int shard, Bytes outline) {}
+    /** A shard, with the sender's outline of it, and a digest unless that is empty. */
+    public record Want(int shard, Bytes outline, Bytes digest) {
+      /** Its size, without framing. */
+      public int bytes() {
+        return Integer.BYTES + outline.length() + digest.length();
+      }
+    }
   }
 
   /**

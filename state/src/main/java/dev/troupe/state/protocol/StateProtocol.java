@@ -138,7 +138,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     sweeper = new Sweeper(host, peers, queue);
     settler = new Settler(host, queue);
     offerer = new Offerer(host, peers, queue, traffic, copies);
-    puller = new Puller(host, peers, queue, traffic, catchUp);
+    puller = new Puller(host, peers, reach, queue, traffic, catchUp);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
     disturbances = new Disturbances(host);
     reader = new Reader(host, peers, disturbances);
@@ -291,7 +291,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
   public boolean isRepairing() {
-    return reach.hasJustHealed() && puller.isPulling();
+    return puller.isRepairing();
   }
 
   /** Thread-safe. */

@@ -1,6 +1,7 @@
 package dev.troupe.state.repair;
 
 import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Digest;
 import dev.troupe.state.fact.Outline;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Census;
@@ -75,7 +76,11 @@ public final class Donor {
     var supplies = new ArrayList<Supply>();
     for (int i = 0, room = WEIGHT_PER_ANSWER; i < wants.size() && room > 0; i++) {
       Pull.Want want = wants.get(i);
-      supplies.add(store.supply(want.shard(), Outline.decode(want.outline()), room));
+      Outline outline = Outline.decode(want.outline());
+      supplies.add(
+          want.digest().length() == 0
+              ? store.supply(want.shard(), outline, room)
+              : store.supply(want.shard(), outline, Digest.decode(want.digest()), room));
       room -= supplies.getLast().facts().weight();
     }
     return List.copyOf(supplies);

@@ -1,9 +1,7 @@
 package dev.troupe.state.repair;
 
 import dev.troupe.cluster.protocol.Host;
-import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Holdings;
@@ -11,6 +9,7 @@ import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.message.StateMessage.Pull;
 import dev.troupe.state.message.StateMessage.Supplies;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.Reach;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
 import dev.troupe.state.store.Supply;
@@ -42,7 +41,6 @@ public final class Puller {
   private static final int MAX_PULLS_IN_SERVICE = 64;
 
   private static final int SHARDS_PER_PULL = 32;
-  private static final int OUTLINE_BYTES_PER_PULL = 256 << 10;
 
   /** After this long an unanswered pull no longer keeps its shards from being pulled elsewhere. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
@@ -54,21 +52,27 @@ public final class Puller {
 
   private final Host<?> host;
   private final Peers peers;
+  private final Reach reach;
   private final StoreQueue queue;
   private final Traffic traffic;
   private final CatchUp catchUp;
+  private final Outliner outliner;
   private final Map<NodeId, Source> sources = new LinkedHashMap<>();
   private final List<Source> active = new ArrayList<>();
   private boolean isChoiceDue;
   private volatile boolean pulling;
+  private volatile boolean pullingWhatWasMissed;
 
   /** It tells {@code catchUp} what it has absorbed. */
-  public Puller(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, CatchUp catchUp) {
+  public Puller(
+      Host<?> host, Peers peers, Reach reach, StoreQueue queue, Traffic traffic, CatchUp catchUp) {
     this.host = host;
     this.peers = peers;
+    this.reach = reach;
     this.queue = queue;
     this.traffic = traffic;
     this.catchUp = catchUp;
+    outliner = new Outliner(peers);
   }
 
   /** Confirms the offers that this node has already, and pulls the others. */
@@ -96,6 +100,7 @@ public final class Puller {
     }
     source.answered = true;
     traffic.noteSupplies(answer.supplies());
+    answer.supplies().forEach(outliner::onSupply);
     long view = peers.view().number();
     queue
         .repair()
@@ -119,9 +124,9 @@ public final class Puller {
     return new Merged(merged, newBytes);
   }
 
-  /** Whether this node still lacks something that it has been offered. Thread-safe. */
-  public boolean isPulling() {
-    return pulling;
+  /** See {@link dev.troupe.state.State#isRepairing}. Thread-safe. */
+  public boolean isRepairing() {
+    return reach.hasJustHealed() ? pulling : pullingWhatWasMissed && reach.isConverging();
   }
 
   /** What was wanted from it is offered again when it is back. */
@@ -155,6 +160,9 @@ public final class Puller {
     if (!holdings.isEmpty() && peers.isInReach(from)) {
       Source source = sources.computeIfAbsent(from, _ -> new Source(from, nextFreeTurn()));
       holdings.forEach(holding -> source.wanted.put(holding.shard(), holding));
+      if (reach.hasJustHealed()) {
+        holdings.forEach(holding -> source.missedInCut.add(holding.shard()));
+      }
       startPulls();
     } else if (!sources.containsKey(from)) {
       catchUp.onCensusDone(from);
@@ -176,6 +184,8 @@ public final class Puller {
     choose(idle, (_, _) -> true);
     idle.stream().filter(source -> !source.pulling.isEmpty()).forEach(this::pull);
     pulling = !sources.isEmpty();
+    pullingWhatWasMissed =
+        sources.values().stream().anyMatch(source -> !source.missedInCut.isEmpty());
   }
 
   private boolean isOfUse(NodeId peer, int shard) {
@@ -202,6 +212,7 @@ public final class Puller {
     for (Source source : List.copyOf(sources.values())) {
       if (source.pulling.isEmpty()) {
         source.wanted.keySet().removeIf(shard -> !peers.isHome(shard));
+        source.missedInCut.retainAll(source.wanted.keySet());
         if (source.wanted.isEmpty()) {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
@@ -266,11 +277,7 @@ public final class Puller {
     sources.put(source.peer, source);
     queue
         .repair()
-        .run(
-            shards.size(),
-            store -> outline(store, shards),
-            p -> send(source, p),
-            () -> giveUp(source));
+        .run(shards.size(), outliner.pull(shards), p -> send(source, p), () -> giveUp(source));
   }
 
   private boolean isBeingPulled(Holding holding) {
@@ -280,19 +287,6 @@ public final class Puller {
       }
     }
     return false;
-  }
-
-  private static Pull outline(Store store, List<Holding> shards) {
-    var wants = new ArrayList<Pull.Want>();
-    for (int i = 0, bytes = 0; i < shards.size() && bytes < OUTLINE_BYTES_PER_PULL; i++) {
-      Holding theirs = shards.get(i);
-      Ledger ledger = store.ledger(theirs.shard());
-      Bytes outline =
-          theirs.writers().isEmpty() ? ledger.outline() : ledger.outline(theirs.writers());
-      wants.add(new Pull.Want(theirs.shard(), outline));
-      bytes += wants.getLast().outline().length();
-    }
-    return new Pull(List.copyOf(wants));
   }
 
   private void send(Source source, Pull pull) {
@@ -319,6 +313,7 @@ public final class Puller {
         // With all writers: the rows of one that was left out would come again and again.
         source.wanted.put(shard, new Holding(shard, supply.hash(), false));
       } else if (peers.isHome(shard)) {
+        source.missedInCut.remove(shard);
         complete.add(new Holding(shard, supply.hash(), answer.caughtUp().contains(shard)));
       }
     }

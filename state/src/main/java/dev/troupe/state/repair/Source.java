@@ -4,8 +4,10 @@ import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** A node that may have facts which this one lacks, and the pull from it that is under way. */
 final class Source {
@@ -15,6 +17,12 @@ final class Source {
   final Map<Integer, Holding> wanted = new LinkedHashMap<>();
 
   final Map<Integer, Holding> pulling = new HashMap<>();
+
+  /**
+   * The wanted shards that it has offered just after a heal, and has not supplied in full since.
+   */
+  final Set<Integer> missedInCut = new HashSet<>();
+
   long pulls;
   boolean answered;
   int storeFailures;

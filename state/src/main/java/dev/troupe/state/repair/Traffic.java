@@ -49,7 +49,8 @@ public final class Traffic {
 
   /** An answer that could not hold all that was asked for means that a replica is far behind. */
   void noteSupplies(List<Supply> supplies) {
-    if (!supplies.stream().allMatch(Supply::complete)) {
+    if (supplies.stream()
+        .anyMatch(supply -> !supply.complete() && supply.toOutline().length() == 0)) {
       busyUntil = host.nanoTime() + BUSY_FOR;
     }
   }
@@ -75,10 +76,12 @@ public final class Traffic {
       case Holdings(var _, var holdings) -> bytes(holdings);
       case Covered(var _, var holdings) -> bytes(holdings);
       case Census(var shards) -> shards.size() * Integer.BYTES;
-      case Pull(var wants) ->
-          wants.stream().mapToInt(want -> Integer.BYTES + want.outline().length()).sum();
+      case Pull(var wants) -> wants.stream().mapToInt(Pull.Want::bytes).sum();
       case Supplies(var _, var supplies, var _) ->
-          supplies.stream().mapToInt(supply -> HOLDING_BYTES + supply.facts().bytes()).sum();
+          supplies.stream()
+              .mapToInt(
+                  supply -> HOLDING_BYTES + supply.facts().bytes() + supply.toOutline().length())
+              .sum();
       default -> throw new IllegalArgumentException("Repair does not send " + message);
     };
   }

@@ -3,6 +3,7 @@ package dev.troupe.state.store;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Digest;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Mint;
@@ -10,6 +11,7 @@ import dev.troupe.state.fact.Outline;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.memory.Cells;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -191,18 +193,34 @@ public final class Store {
    * what it removes, or losing this node in between would lose both.
    */
   public Supply supply(int number, Outline other, int weight) {
+    return supply(number, ledger(number), other, weight);
+  }
+
+  /** The same for a replica that has outlined only some of its writers. */
+  public Supply supply(int number, Outline other, Digest digest, int weight) {
+    Ledger ledger = ledger(number);
+    Supply some = supply(number, ledger.only(digest::isOutlined), other, weight);
+    BitSet toOutline = digest.toOutlineFor(ledger);
+    if (toOutline.isEmpty()) {
+      return some;
+    }
+    var rows = new Delta(number, some.facts().rows(), Bytes.EMPTY);
+    return new Supply(rows, false, ledger.hash(), Bytes.copyOf(toOutline.toByteArray()));
+  }
+
+  private Supply supply(int number, Ledger compared, Outline other, int weight) {
     Shard shard = shard(number);
     Ledger ledger = shard.ledger();
     var missing = new ArrayList<Row>();
     int bytes = 0;
-    for (var dots = ledger.rowsMissingFrom(other).cursor(); dots.advance(); ) {
+    for (var dots = compared.rowsMissingFrom(other).cursor(); dots.advance(); ) {
       if (!missing.isEmpty() && Delta.weight(missing.size(), bytes) >= weight) {
         return new Supply(new Delta(number, missing, Bytes.EMPTY), false, ledger.hash());
       }
       missing.add(shard.row(dots.writer(), dots.counter()));
       bytes += missing.getLast().bytes();
     }
-    Bytes removed = ledger.removalsMissingFrom(other).encode();
+    Bytes removed = compared.removalsMissingFrom(other).encode();
     return new Supply(new Delta(number, missing, removed), true, ledger.hash());
   }
 

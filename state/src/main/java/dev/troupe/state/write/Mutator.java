@@ -226,19 +226,25 @@ public final class Mutator {
         : doubt;
   }
 
-  /** Only the first increment of a share observes anything, and only to check the key's type. */
+  /**
+   * Only an increment with no open share observes: to check the type, and to find a dormant one.
+   */
   private void increment(int shard, Increment increment, Attempt attempt) {
     if (tallies.isOpen(increment)) {
       addToShare(shard, increment, attempt);
     } else {
-      var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, 1);
+      int rows = tallies.mayBeDormant(shard) ? Integer.MAX_VALUE : 1;
+      var scan = new Scan(increment.key(), increment.place(), Bytes.EMPTY, rows);
       observe(
           increment,
           scan,
           Bytes.EMPTY,
           Bytes.EMPTY,
           attempt,
-          _ -> addToShare(shard, increment, attempt));
+          seen -> {
+            tallies.wake(shard, increment, seen.slice().rows());
+            addToShare(shard, increment, attempt);
+          });
     }
   }
 

@@ -26,6 +26,7 @@ import java.util.List;
  * resets there have been. So an increment need not know of them, and any delta may be repeated.
  *
  * <p>A share is closed by forgetting it. It stays as it is, and the next increment opens another.
+ * One that merely has to make room lies {@linkplain DormantShares dormant}.
  */
 final class Tallies {
   private static final int REMEMBERED = 100_000;
@@ -34,13 +35,20 @@ final class Tallies {
   private static final Duration BEFORE_ANSWERING = Duration.ofSeconds(1);
 
   private static final class Tally {
+    final int shard;
     final Share share;
     long total;
+
+    /** The counter in the dot of its newest row. */
+    int newest;
+
+    boolean isNewestAcknowledged;
 
     /** Rows of the share, and their traces, that are not yet known to be removed on three disks. */
     final Dots standing = new Dots();
 
-    Tally(Share share) {
+    Tally(int shard, Share share) {
+      this.shard = shard;
       this.share = share;
     }
   }
@@ -50,6 +58,7 @@ final class Tallies {
   private final Mint mint;
   private final Traces traces;
   private final LinkedHashMap<Spot, Tally> open = new LinkedHashMap<>(16, 0.75f, true);
+  private final DormantShares dormant = new DormantShares();
 
   Tallies(Host<StateMessage> host, Peers peers, Mint mint, Traces traces) {
     this.host = host;
@@ -63,18 +72,42 @@ final class Tallies {
     return open.containsKey(counter(increment));
   }
 
+  /** Whether all of a counter's rows must be observed, as one may be that of a dormant share. */
+  boolean mayBeDormant(int shard) {
+    return dormant.hasAnyIn(shard);
+  }
+
+  /** Goes on with this node's share of a counter, if it is dormant and its row was observed. */
+  void wake(int shard, Mutation.Increment increment, List<Row> observed) {
+    if (!isOpen(increment) && dormant.wake(shard, observed).orElse(null) instanceof Row row) {
+      var tally = new Tally(shard, Share.of(row));
+      tally.total = Share.total(row);
+      tally.standing.add(row.writer(), row.counter());
+      remember(increment, tally);
+    }
+  }
+
+  private void remember(Mutation.Increment increment, Tally tally) {
+    open.put(counter(increment), tally);
+    if (open.size() > REMEMBERED) {
+      Tally oldest = open.pollFirstEntry().getValue();
+      if (oldest.isNewestAcknowledged) {
+        dormant.add(oldest.shard, oldest.share, oldest.newest);
+      }
+    }
+  }
+
   /** The delta that adds to this node's share. */
   Delta add(int shard, Mutation.Increment increment) {
     long serial = mint.next(shard);
     Tally tally = open.get(counter(increment));
     if (tally == null || tally.share.writer() != mint.writer(serial)) {
       Bytes place = Places.withNumber(increment.place(), serial);
-      tally = new Tally(new Share(increment.key(), place, mint.writer(serial)));
-      open.put(counter(increment), tally);
-      if (open.size() > REMEMBERED) {
-        open.pollFirstEntry();
-      }
+      tally = new Tally(shard, new Share(increment.key(), place, mint.writer(serial)));
+      remember(increment, tally);
     }
+    tally.newest = Mint.counter(serial);
+    tally.isNewestAcknowledged = false;
     tally.total += increment.amount();
     Bytes value = Share.value(tally.total, peers.self().name());
     Row row = mint.row(increment.key(), tally.share.place(), serial, value);
@@ -92,6 +125,9 @@ final class Tallies {
     Tally tally = open.get(counter(increment));
     if (tally != null) {
       tally.standing.removeAll(Dots.decode(delta.removed()));
+      Row row = delta.rows().getFirst();
+      tally.isNewestAcknowledged |=
+          row.writer() == tally.share.writer() && row.counter() == tally.newest;
     }
   }
 
@@ -116,6 +152,7 @@ final class Tallies {
         new Spot(share.key(), share.counterPlace()),
         (_, tally) -> tally.share.equals(share) ? null : tally);
     int shard = peers.view().shardOf(share.key());
+    dormant.forget(shard, share, observed);
     Dots later = mint.dotsFrom(shard, share.writer(), observed);
     return new SharesClosed.Entry(shard, share, later.encode());
   }

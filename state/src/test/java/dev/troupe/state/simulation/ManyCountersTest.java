@@ -3,7 +3,6 @@ package dev.troupe.state.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.State;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,6 @@ class ManyCountersTest {
 
   /** S14. A node remembers 100,000 shares, and opens a new one for any other counter. */
   @Test
-  @KnownBug("S14")
   void incrementsAddNoRowsHoweverManyCountersANodeUses() {
     assertThat(rowsAfterTwoRounds(101_000)).isEqualTo(101_000);
   }
@@ -41,6 +39,19 @@ class ManyCountersTest {
       all.join();
     }
     simulation.runFor(Duration.ofSeconds(30));
-    return state.metrics().rows();
+    assertThat(await(state.counter("unread/0").read())).isEqualTo(2);
+    long rows = state.metrics().rows();
+
+    // This share has just had to make room, if any had. A reset closes it all the same.
+    await(state.counter("unread/1").reset());
+    simulation.runFor(Duration.ofSeconds(5));
+    await(state.counter("unread/1").increment());
+    assertThat(await(state.counter("unread/1").read())).isEqualTo(1);
+    return rows;
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.runUntil(Duration.ofSeconds(10), future::isDone);
+    return future.join();
   }
 }

@@ -1,0 +1,13 @@
+# L4. On a machine that is a third slower, replicas take 5 s to agree after a heal (not shown to be fixed)
+
+**How it showed.** In one of three runs of `partition.json`, subscribers lacked writes for up to 5 s after the heal, while the nodes were short of CPU and the chat was recovering.
+
+**Cause.** Not traced. One part of it is that `State.isRepairing` ended after 3 s whether or not repair had, so the recovery stopped giving way just when repair was late.
+
+**Fix.** `isRepairing` now lasts until the shards that were offered in those 3 s have been supplied in full, for at most 15 s. That can shorten a late heal, but not make it timely. The workload was not run with it.
+
+**Test.** `LateRepairTest#aNodeIsRepairingUntilItHasWhatItMissed`.
+
+**Still open.** A machine that is slow enough still misses the 3 s. `LateRepairTest#aSlowHomeHasWhatItMissedWithinThreeSeconds` shows that with a slow disk, and is expected to fail.
+
+**Cost.** While repair is late, the searches for names that waited through the cut wait for up to 15 s, and not 3 s. Not measured.

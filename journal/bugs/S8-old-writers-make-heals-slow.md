@@ -1,0 +1,15 @@
+# S8. After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed)
+
+**How it showed.** Five real nodes had their ledgers filled as 1,000 deploys would. After a cut of 5 s with 2,000 adds, replicas agreed in 7.3 s, repair sent 258 MB, and each node had 327 MB of heap.
+
+**Cause.** Each start adds two writers to each shard for ever, and every pull outlined all of them.
+
+**Fix.** Once a shard has more than 16 writers for each member, a pull has a `Digest`: a hash for each of some hundreds of buckets of writers. The donor names the buckets that differ, and the next pulls in that view outline only those (`Outliner`). Removals are supplied only when all that differs is outlined. The same program then agreed in 2.5 and 1.4 s on 4 cores, with 5.2 and 3.7 MB.
+
+**Test.** `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo`.
+
+**What failed on the way.** Retiring writers was not tried. It needs all disks, even those that are away for long, to agree that a writer has ended.
+
+**Still open.** The heap is still 327 MB after those 1,000 deploys, and still grows with every start. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` is expected to fail. A pull grows with the square root of the writers, and hashing them is linear.
+
+**Cost.** Protocol: a field more in `Pull.Want` and in `Supply`. With a digest, a pull takes a second round trip whenever a new writer differs.

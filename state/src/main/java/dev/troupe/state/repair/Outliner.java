@@ -1,0 +1,90 @@
+package dev.troupe.state.repair;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Digest;
+import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.message.Holding;
+import dev.troupe.state.message.StateMessage.Pull;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.store.Store;
+import dev.troupe.state.store.Supply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Says in a pull what this node has. Each start of a node leaves its writers in the ledgers for
+ * ever. Once those are most of a shard's, a pull has a {@link Digest}, and outlines only the
+ * buckets that donors have asked for in this view: those of the writers that are still at work.
+ */
+final class Outliner {
+  private static final int BYTES_PER_PULL = 256 << 10;
+
+  /** A running node has two. With few more than that, a digest is not worth a second round trip. */
+  private static final int FEW_WRITERS_PER_MEMBER = 16;
+
+  private final Peers peers;
+
+  /** By shard. A set is replaced and never changed, since the store's thread reads it. */
+  private final Map<Integer, BitSet> askedFor = new HashMap<>();
+
+  private long view;
+
+  Outliner(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** The store's work that makes a pull for the first few of these shards. */
+  Function<Store, Pull> pull(List<Holding> shards) {
+    forgetOlderViews();
+    int members = Math.max(1, peers.view().members().size());
+    List<BitSet> buckets = shards.stream().map(theirs -> askedFor(theirs.shard())).toList();
+    return store -> {
+      var wants = new ArrayList<Pull.Want>();
+      for (int i = 0, bytes = 0; i < shards.size() && bytes < BYTES_PER_PULL; i++) {
+        Holding theirs = shards.get(i);
+        wants.add(want(store.ledger(theirs.shard()), theirs, members, buckets.get(i)));
+        bytes += wants.getLast().bytes();
+      }
+      return new Pull(List.copyOf(wants));
+    };
+  }
+
+  /** Notes the buckets that a donor asks for. */
+  void onSupply(Supply supply) {
+    if (supply.toOutline().length() > 0) {
+      forgetOlderViews();
+      BitSet buckets = BitSet.valueOf(supply.toOutline().toArray());
+      buckets.or(askedFor(supply.facts().shard()));
+      askedFor.put(supply.facts().shard(), buckets);
+    }
+  }
+
+  private static Pull.Want want(Ledger ledger, Holding theirs, int members, BitSet outlined) {
+    if (!theirs.writers().isEmpty()) {
+      return new Pull.Want(theirs.shard(), ledger.outline(theirs.writers()), Bytes.EMPTY);
+    }
+    if (ledger.writerCount() <= FEW_WRITERS_PER_MEMBER * members) {
+      return new Pull.Want(theirs.shard(), ledger.outline(), Bytes.EMPTY);
+    }
+    // With so many, the hashes take about as much room as the buckets of the running writers.
+    int buckets = Integer.highestOneBit((int) Math.sqrt(4.0 * members * ledger.writerCount()));
+    Digest digest = Digest.of(ledger, buckets, outlined);
+    return new Pull.Want(
+        theirs.shard(), ledger.only(digest::isOutlined).outline(), digest.encode());
+  }
+
+  private BitSet askedFor(int shard) {
+    return askedFor.getOrDefault(shard, new BitSet(0));
+  }
+
+  private void forgetOlderViews() {
+    if (view != peers.view().number()) {
+      view = peers.view().number();
+      askedFor.clear();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.troupe.state.simulation;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.State;
+import dev.troupe.state.simulation.TimedCluster.Costs;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A home that is slow comes back from a cut in which much was written. */
+class LateRepairTest {
+  private static final int ELEMENTS = 40_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final TimedCluster cluster = new TimedCluster(simulation, 1);
+
+  /** L4. The work that gives way to repair came back just when repair was late. */
+  @Test
+  void aNodeIsRepairingUntilItHasWhatItMissed() {
+    State slow = healWithASlowHome();
+
+    simulation.runFor(ofSeconds(5));
+    assertThat(slow.metrics().rows()).isLessThan(ELEMENTS);
+    assertThat(slow.isRepairing()).isTrue();
+
+    simulation.runUntil(ofSeconds(9), () -> !slow.isRepairing());
+    simulation.runFor(ofSeconds(2));
+    assertThat(slow.metrics().rows()).isEqualTo(ELEMENTS);
+  }
+
+  /** L4. Repair goes no faster than the machine, so one that is slow enough misses the 3 s. */
+  @Test
+  @KnownBug("L4")
+  void aSlowHomeHasWhatItMissedWithinThreeSeconds() {
+    State slow = healWithASlowHome();
+
+    simulation.runFor(ofSeconds(3));
+
+    assertThat(slow.isRepairing()).isFalse();
+  }
+
+  private State healWithASlowHome() {
+    cluster.start(5);
+    var homes = StateCluster.state(simulation.machine(0).node()).homes("set");
+    Machine slow = simulation.machine(homes.getFirst());
+    var set =
+        StateCluster.state(simulation.machine(homes.getLast()).node()).set("set", Integer.class);
+    var cut = simulation.network().isolate(slow);
+    simulation.runFor(ofSeconds(4));
+    for (int first = 0; first < ELEMENTS; first += 4_000) {
+      var write = set.addAll(IntStream.range(first, first + 4_000).boxed().toList());
+      simulation.runUntil(ofSeconds(5), write::isDone);
+      write.join();
+    }
+    cluster.costs.put(slow.name(), new Costs(ZERO, ofMillis(500), ZERO));
+    cut.heal();
+    return StateCluster.state(slow.node());
+  }
+}

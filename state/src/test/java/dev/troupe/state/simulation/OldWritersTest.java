@@ -1,0 +1,80 @@
+package dev.troupe.state.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.State;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.memory.Cells;
+import dev.troupe.state.store.Store;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A cluster has been through a thousand deploys, each start of which has left two writers. */
+class OldWritersTest {
+  private static final int WRITERS = 10_000;
+
+  private final Story story = new Story(1, 5, 1);
+
+  /** S8. An outline of all writers takes 230 KB, and there was one in each pull. */
+  @Test
+  void aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo() {
+    restartWithOldWriters();
+    Machine away = story.homes("set").getFirst();
+    State writer = story.on(story.others("set").getFirst());
+    var set = writer.set("set", Integer.class);
+    story.await(set.add(1));
+    var cut = story.isolate(List.of(away));
+    story.pass(4_000);
+    story.await(set.add(2));
+    story.await(set.remove(1));
+    story.pass(3_000);
+    long before = repairBytes();
+
+    cut.heal();
+    story.pass(3_000);
+
+    assertThat(story.await(writer.replica(away.name()).set("set", Integer.class).read()))
+        .containsExactly(2);
+    assertThat(repairBytes() - before).isLessThan(50_000);
+  }
+
+  /** S8. Each takes about 300 bytes of heap on the homes of every shard that it wrote to. */
+  @Test
+  @KnownBug("S8")
+  void writersThatHaveEndedAndLeftNoRowAreForgotten() {
+    restartWithOldWriters();
+
+    story.pass(120_000);
+
+    assertThat(storeOf(story.homes("set").getFirst()).ledger(0).writerCount()).isLessThan(WRITERS);
+  }
+
+  private void restartWithOldWriters() {
+    var old = new Dots();
+    new Random(1).longs(WRITERS).sorted().forEach(id -> old.addAll(Dots.range(id, 0, 50)));
+    List<Machine> homes = story.homes("set");
+    homes.forEach(Machine::kill);
+    for (Machine home : homes) {
+      Store store = storeOf(home);
+      store.merge(new Delta(0, List.of(), old.encode()));
+      store.commit();
+    }
+    homes.forEach(Machine::start);
+    story.awaitRest();
+  }
+
+  private static Store storeOf(Machine machine) {
+    SimulatedStorage storage = SimulatedStorage.of(machine);
+    return new Store(storage, new Cells(storage.memoryBytes()), machine.index());
+  }
+
+  private long repairBytes() {
+    return story.simulation.machines().stream()
+        .mapToLong(machine -> story.on(machine).metrics().repairBytes())
+        .sum();
+  }
+}
