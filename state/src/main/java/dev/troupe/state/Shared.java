@@ -23,6 +23,9 @@ public interface Shared<V, C> {
    * The whole value, once the key's homes agree on it. Use it where acting on a replica that is
    * behind would do harm. It costs a read of each home, and suits keys that are seldom written.
    *
+   * <p>Other nodes may have taken a write in place of the homes. It asks them too, and waits until
+   * the homes have what they hold of this value.
+   *
    * <p>Homes that are out of reach are left out, and so is one that is slow if the other two agree.
    * But for 3 s after a heal it takes all three, and while they may be {@linkplain
    * State#isConverging converging} it takes all in reach.

@@ -2,6 +2,7 @@ package dev.troupe.state.gateway;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Intake;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.index.Index;
@@ -14,10 +15,12 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.disk.Storage;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Scan;
@@ -27,6 +30,7 @@ import dev.troupe.state.write.Mutation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -210,6 +214,42 @@ public final class Gateway {
       undecodedBytes.addAndGet(-bytes);
       return toValue.apply(checked(scan, replica, answer).withRows(shown));
     };
+  }
+
+  /** Like {@link #read}, but the result is empty if the home has not seen some encoded dots. */
+  public <T> CompletableFuture<Optional<T>> readIfSeen(
+      Scan scan, String home, Bytes expected, Function<Slice, T> toValue) {
+    return request(
+        result ->
+            scan.read(
+                protocol.reader(),
+                home,
+                expected,
+                answer -> {
+                  List<Row> shown = protocol.shown(answer.slice().rows());
+                  result.accept(
+                      () ->
+                          Optional.of(checked(scan, home, answer).withRows(shown))
+                              .filter(_ -> answer.hasSeenAll())
+                              .map(toValue));
+                }));
+  }
+
+  /** Finds out who may hold writes to a key that are on no home. */
+  public CompletableFuture<Roll> callRoll(String key) {
+    return request(result -> protocol.holders().callRoll(key, roll -> result.accept(() -> roll)));
+  }
+
+  /** See {@link Scan#canvass}. */
+  public CompletableFuture<Answer> canvass(Scan scan, Roll roll, boolean waitsForSlow, Dots probe) {
+    return request(
+        result ->
+            scan.canvass(
+                protocol.reader(),
+                roll,
+                waitsForSlow,
+                probe,
+                answer -> result.accept(() -> answer)));
   }
 
   private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {

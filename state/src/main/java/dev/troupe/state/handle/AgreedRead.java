@@ -1,9 +1,13 @@
 package dev.troupe.state.handle;
 
 import dev.troupe.cluster.view.View;
+import dev.troupe.process.Bytes;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.StateUnavailableException;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.peer.Holders;
+import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
@@ -12,15 +16,22 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@link dev.troupe.state.Shared#readAgreed}. It reads each home, and does so again while they
- * differ. Making them agree is left to repair.
+ * One {@link dev.troupe.state.Shared#readAgreed}. It calls the roll of the {@linkplain Holders
+ * holders}, reads each home, and does so again while they differ. Making them agree is left to
+ * repair.
+ *
+ * <p>If there are holders, it then asks them which rows they have, and whether they have removed
+ * any that the homes showed. Last it reads the homes once more, since a holder may have handed over
+ * in between. They must have seen the holders' rows, and show none that was not asked about.
  *
  * <p>Invariant: a home has at most one read open, so a slow one is given no more work.
  */
@@ -28,14 +39,36 @@ final class AgreedRead<V> {
   private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(200);
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
 
+  /** A home has at least this long, however much time the holders have taken. */
+  private static final long LEAST_WAIT = Duration.ofMillis(50).toNanos();
+
+  private record Reading<V>(V value, Dots dots) {}
+
+  /**
+   * What the holders have said. They have removed none of the rows that they were asked about.
+   *
+   * @param held the encoded dots of their rows
+   * @param isEnough whether enough of them have answered
+   */
+  private record Hints(Dots askedAbout, Bytes held, boolean isEnough) {}
+
+  /** What is known of the holders. A home's answer counts only if it was asked for after that. */
+  private record Stage(int number, Roll roll, @Nullable Hints hints, long since) {}
+
   private final Gateway gateway;
   private final Reach reach;
   private final Scan scan;
   private final Function<Slice, V> toValue;
   private final long began;
   private final CompletableFuture<Agreed<V>> result = new CompletableFuture<>();
-  private final Map<String, V> answers = new HashMap<>();
+
+  /** Empty for a home that lacks a row of a holder. */
+  private final Map<String, Optional<Reading<V>>> answers = new HashMap<>();
+
   private final Set<String> awaited = new HashSet<>();
+  private @Nullable Stage stage;
+  private int stages;
+  private boolean isAskingHolders;
 
   AgreedRead(Gateway gateway, Scan scan, Function<Slice, V> toValue) {
     this.gateway = gateway;
@@ -51,7 +84,7 @@ final class AgreedRead<V> {
   }
 
   private void nextRound() {
-    completeIfAgreed();
+    conclusion().run();
     if (gateway.isClosed() || gateway.nanoTime() - began > PATIENCE) {
       result.completeExceptionally(
           new StateUnavailableException(
@@ -59,57 +92,141 @@ final class AgreedRead<V> {
                   .formatted(scan.key())));
     }
     if (!result.isDone()) {
-      homesToAsk().forEach(this::ask);
+      questions().run();
       gateway.after(BETWEEN_ROUNDS, this::nextRound);
     }
   }
 
-  private synchronized List<String> homesToAsk() {
-    return homes().stream().filter(reach::includes).filter(awaited::add).toList();
+  /** Like {@link #conclusion}, it returns what is to be done outside the lock. */
+  private synchronized Runnable questions() {
+    if (result.isDone() || isAskingHolders) {
+      return () -> {};
+    }
+    Stage current = stage;
+    if (current == null) {
+      isAskingHolders = true;
+      return () -> afterHolders(gateway.callRoll(scan.key()), roll -> enter(roll, null));
+    }
+    List<String> homes = homes().stream().filter(reach::includes).filter(awaited::add).toList();
+    return () -> homes.forEach(home -> ask(home, current));
   }
 
-  private void ask(String home) {
+  /** {@code take} tells whether to go on at once. Otherwise the next round does. */
+  private <T> void afterHolders(CompletableFuture<T> answer, Predicate<T> take) {
+    var _ =
+        answer.whenComplete(
+            (value, failure) -> {
+              boolean goesOn;
+              synchronized (this) {
+                isAskingHolders = false;
+                goesOn = failure == null && take.test(value);
+              }
+              if (goesOn) {
+                questions().run();
+              }
+            });
+  }
+
+  private boolean enter(Roll roll, @Nullable Hints hints) {
+    stage = new Stage(++stages, roll, hints, gateway.nanoTime());
+    answers.clear();
+    return true;
+  }
+
+  private void ask(String home, Stage at) {
+    Bytes expected = at.hints == null ? Bytes.EMPTY : at.hints.held;
     var _ =
         gateway
-            .read(scan, home, toValue)
-            .whenComplete((value, failure) -> onAnswer(home, value, failure));
+            .readIfSeen(
+                scan,
+                home,
+                expected,
+                slice -> new Reading<>(toValue.apply(slice), Dots.of(slice.rows())))
+            .whenComplete((reading, failure) -> onAnswer(home, at, reading, failure));
   }
 
-  private void onAnswer(String home, V value, @Nullable Throwable failure) {
+  private void onAnswer(
+      String home, Stage at, Optional<Reading<V>> reading, @Nullable Throwable failure) {
+    boolean isCurrent;
     synchronized (this) {
       awaited.remove(home);
-      if (failure == null) {
-        answers.put(home, value);
+      isCurrent = at.number == stages;
+      if (failure == null && isCurrent) {
+        answers.put(home, reading);
       }
     }
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (cause == null) {
-      completeIfAgreed();
+      (isCurrent ? conclusion() : questions()).run();
     } else if (!(cause instanceof StateUnavailableException)) {
       result.completeExceptionally(cause);
     }
   }
 
-  private void completeIfAgreed() {
-    if (agreement() instanceof Agreed<V> agreed) {
-      result.complete(agreed);
+  private synchronized Runnable conclusion() {
+    Stage current = stage;
+    if (current == null || isAskingHolders || !(agreement(current) instanceof Agreed<V> agreed)) {
+      return () -> {};
     }
+    Roll roll = current.roll;
+    Hints hints = current.hints;
+    if (!roll.holders().isEmpty()) {
+      var shown = new Dots();
+      answers.values().forEach(answer -> answer.ifPresent(it -> shown.addAll(it.dots)));
+      if (hints == null || !hints.askedAbout.containsAll(shown)) {
+        isAskingHolders = true;
+        return () -> canvass(roll, shown);
+      }
+    }
+    boolean lacksHolders = hints != null && !hints.isEnough;
+    if (roll.isConclusive(0) && !lacksHolders) {
+      return () -> result.complete(agreed);
+    }
+    if (reach.hasJustHealed() || (lacksHolders && reach.isConverging())) {
+      stage = null; // The next round finds out who has come back since.
+      return () -> {};
+    }
+    return () -> result.complete(new Agreed<>(agreed.value(), false));
   }
 
-  private synchronized @Nullable Agreed<V> agreement() {
+  private void canvass(Roll roll, Dots shown) {
+    afterHolders(
+        gateway.canvass(scan, roll, reach.isConverging(), shown),
+        answer -> {
+          if (answer.removed().length() > 0) {
+            enter(roll, null);
+            return false;
+          }
+          Bytes held = Dots.of(answer.slice().rows()).encode();
+          return enter(roll, new Hints(shown, held, answer.caughtUp()));
+        });
+  }
+
+  private @Nullable Agreed<V> agreement(Stage current) {
     List<String> homes = homes();
-    List<V> values = homes.stream().filter(answers::containsKey).map(answers::get).toList();
-    if (values.isEmpty() || !values.stream().allMatch(values.getFirst()::equals)) {
+    List<Optional<V>> values =
+        homes.stream()
+            .filter(answers::containsKey)
+            .map(answers::get)
+            .map(answer -> answer.map(Reading::value))
+            .toList();
+    if (values.isEmpty()
+        || values.getFirst().isEmpty()
+        || !values.stream().allMatch(values.getFirst()::equals)) {
       return null;
     }
+    V value = values.getFirst().orElseThrow();
     if (values.size() == homes.size()) {
-      return new Agreed<>(values.getFirst(), true);
+      return new Agreed<>(value, true);
     }
+    long now = gateway.nanoTime();
     boolean allInReach = homes.stream().filter(reach::includes).allMatch(answers::containsKey);
     boolean allButASlowOne =
-        2 * values.size() > homes.size() && gateway.nanoTime() - began >= BETWEEN_ROUNDS.toNanos();
+        2 * values.size() > homes.size()
+            && now - began >= BETWEEN_ROUNDS.toNanos()
+            && now - current.since >= LEAST_WAIT;
     return (allInReach && !reach.hasJustHealed()) || (allButASlowOne && !reach.isConverging())
-        ? new Agreed<>(values.getFirst(), false)
+        ? new Agreed<>(value, false)
         : null;
   }
 

@@ -67,6 +67,11 @@ public record Answer(
         standing == Standing.DECLINED ? other.unseen : unseenByBoth(other));
   }
 
+  /** The same, worth more or less. */
+  public Answer withStanding(Standing other) {
+    return new Answer(id, other, slice, traces, removed, unseen);
+  }
+
   /** Its traces and some more, each once. */
   public List<Row> withTraces(List<Row> more) {
     return traces.equals(more)

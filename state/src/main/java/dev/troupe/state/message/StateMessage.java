@@ -12,8 +12,14 @@ import java.util.List;
 public sealed interface StateMessage {
   /** Asks for writes to be synced. */
   record Put(long batch, List<Entry> entries, Urgency urgency) implements StateMessage {
-    /** If {@code checked}, the delta is declined when its key holds another type. */
-    public record Entry(Delta delta, boolean checked) {}
+    /**
+     * One write.
+     *
+     * @param checked the delta is declined when its key holds another type
+     * @param announced a receiver that is no home must tell everybody that it has this, and only
+     *     then answer, since it may be that no home has it
+     */
+    public record Entry(Delta delta, boolean checked, boolean announced) {}
   }
 
   /** All entries of a {@link Put} are on disk, except for the clashes. */
@@ -41,6 +47,18 @@ public sealed interface StateMessage {
     /** Any row that the share got after its baseline has one of the encoded {@code laterDots}. */
     public record Entry(int shard, Share share, Bytes laterDots) {}
   }
+
+  /** Tells what the sender may have that no home has, and asks for the same. */
+  record RollCall(long call, Cleared cleared) implements StateMessage {}
+
+  /** Answers a {@link RollCall}. */
+  record Present(long call, Cleared cleared) implements StateMessage {}
+
+  /**
+   * The shards, as bits, of which the sender is no home in that view, and holds no acknowledged
+   * write that all homes may lack.
+   */
+  record Cleared(long view, Bytes shards) {}
 
   /** Asks for rows. */
   record Ask(List<Query> queries) implements StateMessage {}

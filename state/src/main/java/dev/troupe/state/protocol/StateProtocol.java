@@ -21,8 +21,10 @@ import dev.troupe.state.message.StateMessage.Keys;
 import dev.troupe.state.message.StateMessage.ListKeys;
 import dev.troupe.state.message.StateMessage.NotStored;
 import dev.troupe.state.message.StateMessage.Offers;
+import dev.troupe.state.message.StateMessage.Present;
 import dev.troupe.state.message.StateMessage.Pull;
 import dev.troupe.state.message.StateMessage.Put;
+import dev.troupe.state.message.StateMessage.RollCall;
 import dev.troupe.state.message.StateMessage.Seen;
 import dev.troupe.state.message.StateMessage.SharesClosed;
 import dev.troupe.state.message.StateMessage.Stored;
@@ -31,9 +33,9 @@ import dev.troupe.state.message.StateMessage.Survey;
 import dev.troupe.state.message.StateMessage.Surveyed;
 import dev.troupe.state.message.StateMessage.Updates;
 import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.peer.Reach;
-import dev.troupe.state.read.Disturbances;
 import dev.troupe.state.read.Lister;
 import dev.troupe.state.read.Mirrors;
 import dev.troupe.state.read.Reader;
@@ -78,6 +80,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   private final Peers peers;
   private final Reach reach;
+  private final Holders holders;
   private final StoreQueue queue;
   private final Replica replica;
   private final Feeds feeds;
@@ -92,7 +95,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Offerer offerer;
   private final Puller puller;
   private final Donor donor;
-  private final Disturbances disturbances;
+
   private final Reader reader;
   private final Lister lister;
   private final Mirrors mirrors;
@@ -129,19 +132,19 @@ public final class StateProtocol implements Protocol<StateMessage> {
       Host<StateMessage> host, Storage storage, int copies, Consumer<Pid<?>> watch) {
     peers = new Peers(host.self());
     reach = new Reach(host);
+    holders = new Holders(host, peers, copies);
     queue = new StoreQueue(host, storage, copies > 1, new StoreListener());
     traffic = new Traffic(host);
     catchUp = new CatchUp(host, peers, traffic);
-    replica = new Replica(host, peers, queue, catchUp::isCaughtUp);
+    replica = new Replica(host, peers, holders, queue, catchUp::isCaughtUp);
     feeds = new Feeds(host, peers, queue, catchUp::isCaughtUp);
     baselines = new Baselines(host, peers, queue);
     sweeper = new Sweeper(host, peers, queue);
     settler = new Settler(host, queue);
-    offerer = new Offerer(host, peers, queue, traffic, copies);
+    offerer = new Offerer(host, peers, holders, queue, traffic, copies);
     puller = new Puller(host, peers, reach, queue, traffic, catchUp);
     donor = new Donor(peers, queue, traffic, catchUp::isCaughtUp);
-    disturbances = new Disturbances(host);
-    reader = new Reader(host, peers, disturbances);
+    reader = new Reader(host, peers, holders);
     orphans = new Orphans(host, peers, queue, reader, copies);
     lister = new Lister(host, peers);
     mirrors = new Mirrors(host, peers);
@@ -185,6 +188,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return reader;
   }
 
+  /** Who may have more than the homes. Use it only in a step. */
+  public Holders holders() {
+    return holders;
+  }
+
   /** Where listings go in. Use it only in a step. */
   public Lister lister() {
     return lister;
@@ -209,6 +217,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** These removed nodes have yet to hand over. */
   public void onAwaited(List<NodeId> removed) {
     surveys.onAwaited(removed);
+    holders.onFormerMembers(removed.size());
   }
 
   /** The newest view. Thread-safe. */
@@ -266,6 +275,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case Put put -> replica.onPut(from, put);
       case Stored stored -> writer.onStored(from, stored);
       case NotStored failure -> writer.onNotStored(from, failure);
+      case RollCall call -> holders.onRollCall(from, call);
+      case Present answer -> holders.onPresent(from, answer);
       case CloseShares request -> mutator.onCloseShares(from, request);
       case SharesClosed answer -> baselines.onClosed(answer);
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
@@ -303,7 +314,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onPeerUp(Member peer) {
     peers.onUp(peer);
     reach.onUp(peer.id(), peers.view());
-    disturbances.onPeerUp();
+    holders.onPeerUp();
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
     offerer.onPeerUp(peer.id());
@@ -313,6 +324,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onPeerDown(NodeId peer) {
     peers.onDown(peer);
     reach.onDown(peer);
+    holders.onPeerDown(peer);
     feeds.onPeerDown(peer);
     baselines.onPeerDown(peer);
     catchUp.onPeerDown(peer);
@@ -326,7 +338,9 @@ public final class StateProtocol implements Protocol<StateMessage> {
   @Override
   public void onView(View view) {
     surveys.onView(view);
+    View last = peers.view();
     peers.onView(view);
+    holders.onView(last);
     reach.onView(view);
     catchUp.onView();
     feeds.endUnserved();
@@ -366,7 +380,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
             offerer.rows(),
             behind.size(),
             shortOfCopies,
-            offerer.shardsToHandOver(),
+            Math.max(offerer.shardsToHandOver(), holders.ownCount()),
             mirrors.size(),
             !queue.isFailing(),
             catchUp.awaited());

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One slice being fetched: whom it has asked, and who has yet to answer. */
-abstract sealed class Fetch permits Lookup, Observation {
+abstract sealed class Fetch permits Lookup, Observation, Canvass {
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
 
   final Peers peers;

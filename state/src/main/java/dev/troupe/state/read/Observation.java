@@ -5,6 +5,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import java.time.Duration;
@@ -15,24 +16,24 @@ import java.util.function.Consumer;
 /**
  * Finds the rows that a write replaces, by joining what several nodes have.
  *
- * <p>It asks the homes, and this node, which keeps its own writes until the homes have them. When a
- * write may be on other nodes only, because a home is missing, a cut has just healed or nobody has
- * seen an expected dot, it asks every member in reach. It waits for all who are not slow, for this
- * node however slow it is, and for anyone while an expected dot is missing.
+ * <p>It asks the homes, the {@linkplain Holders holders} of what may be on no home, and this node,
+ * which keeps its own writes until the homes have them. When a home is missing, or nobody has seen
+ * an expected dot, it asks every member in reach. It waits for all who are not slow, for this node
+ * however slow it is, and for anyone while an expected dot is missing.
  */
 final class Observation extends Fetch {
   /** A write may go ahead with what it has by then, so this must leave it time to be delivered. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private final Disturbances disturbances;
+  private final Holders holders;
   private Answer joined;
   private int homesCaughtUp;
   private List<Member> askedMembers = List.of();
+  private List<NodeId> askedHolders = List.of();
 
-  Observation(
-      Peers peers, Disturbances disturbances, Query query, Consumer<Answer> done, long now) {
+  Observation(Peers peers, Holders holders, Query query, Consumer<Answer> done, long now) {
     super(peers, query, done, now);
-    this.disturbances = disturbances;
+    this.holders = holders;
     joined = Answer.declined(query.id());
   }
 
@@ -55,6 +56,11 @@ final class Observation extends Fetch {
     }
     ask(peers.self(), now, queries);
     // This runs for every answer, and there may be a hundred members.
+    List<NodeId> holding = holders.of(peers.view().shardOf(query.key()));
+    if (!holding.equals(askedHolders)) {
+      askedHolders = holding;
+      holding.forEach(holder -> ask(holder, now, queries));
+    }
     if (mayLieElsewhere(homes) && !peers.membersInReach().equals(askedMembers)) {
       askedMembers = peers.membersInReach();
       askedMembers.forEach(member -> ask(member.id(), now, queries));
@@ -69,9 +75,7 @@ final class Observation extends Fetch {
     for (NodeId home : homes) {
       due += awaited.contains(home) && !peers.isLate(home) ? 1 : 0;
     }
-    return homesCaughtUp + due < Group.HOMES
-        || disturbances.hasJustHealed()
-        || (missesDots() && due == 0);
+    return homesCaughtUp + due < Group.HOMES || (missesDots() && due == 0);
   }
 
   private boolean waits() {

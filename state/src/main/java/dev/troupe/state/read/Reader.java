@@ -8,6 +8,7 @@ import dev.troupe.state.message.Query;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Ask;
 import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.peer.TimeoutCheck;
@@ -33,7 +34,7 @@ public final class Reader {
 
   private final Host<StateMessage> host;
   private final Peers peers;
-  private final Disturbances disturbances;
+  private final Holders holders;
   private final Outbox<Query> queries;
   private final TimeoutCheck check;
   private final Alarm nextTry;
@@ -47,10 +48,10 @@ public final class Reader {
   private long lastId;
 
   /** Callers bound the number of fetches. */
-  public Reader(Host<StateMessage> host, Peers peers, Disturbances disturbances) {
+  public Reader(Host<StateMessage> host, Peers peers, Holders holders) {
     this.host = host;
     this.peers = peers;
-    this.disturbances = disturbances;
+    this.holders = holders;
     queries = new Outbox<>(host, (to, items) -> host.send(to, Lane.LIVE, new Ask(items)));
     check = new TimeoutCheck(host, this::check);
     nextTry = new Alarm(host, BEFORE_TRYING_AGAIN, this::tryStrandedAgain);
@@ -67,11 +68,19 @@ public final class Reader {
     Query numbered = query.withId(++lastId);
     if (query.observing()) {
       // The writes in flight have a window of their own, and must not wait behind reads.
-      start(new Observation(peers, disturbances, numbered, done, host.nanoTime()));
+      start(new Observation(peers, holders, numbered, done, host.nanoTime()));
     } else {
       enqueue(new Lookup(peers, numbered, replica, done, host.nanoTime()));
       startWaiting();
     }
+    check.set(running.size());
+  }
+
+  /** Fetches one slice from holders. It may ask many, so it takes its turn as recovery does. */
+  void canvass(Query query, Holders.Roll roll, boolean waitsForSlow, Consumer<Answer> done) {
+    waitingRecovery.add(
+        new Canvass(peers, query.withId(++lastId), roll, waitsForSlow, done, host.nanoTime()));
+    startWaiting();
     check.set(running.size());
   }
 
@@ -125,7 +134,7 @@ public final class Reader {
 
   private void start(Fetch fetch) {
     running.put(fetch.query.id(), fetch);
-    lookups += fetch instanceof Lookup ? 1 : 0;
+    lookups += fetch instanceof Observation ? 0 : 1;
     runningWeight += Query.weight(fetch.query.limit());
     advance(fetch);
   }
@@ -173,7 +182,7 @@ public final class Reader {
 
   private void stop(Fetch fetch) {
     running.remove(fetch.query.id());
-    lookups -= fetch instanceof Lookup ? 1 : 0;
+    lookups -= fetch instanceof Observation ? 0 : 1;
     runningWeight -= Query.weight(fetch.query.limit());
   }
 

@@ -6,6 +6,7 @@ import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.message.Query.Purpose;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,13 +36,26 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
 
   /** Reads the rows from one home; from the node {@code replica} alone, if one is given. */
   public void read(Reader reader, @Nullable String replica, Consumer<Answer> done) {
-    new Walk(this, reader, replica, Purpose.READ, Bytes.EMPTY, Bytes.EMPTY, done).start();
+    read(reader, replica, Bytes.EMPTY, done);
+  }
+
+  /** The same, but it stops short unless the home has seen some encoded dots. */
+  public void read(Reader reader, @Nullable String replica, Bytes expected, Consumer<Answer> done) {
+    new Walk(this, from(reader, replica), Purpose.READ, Bytes.EMPTY, expected, done).start();
+  }
+
+  /** Finds the dots that some holders have there, and whether they have removed any of a probe. */
+  public void canvass(
+      Reader reader, Holders.Roll roll, boolean waitsForSlow, Dots probe, Consumer<Answer> done) {
+    Source source = (query, answered) -> reader.canvass(query, roll, waitsForSlow, answered);
+    new Walk(this, source, Purpose.ADD, probe.encode(), Bytes.EMPTY, done).start();
   }
 
   /** Learns which of some dots the home {@code replica} has removed; none, if it does not say. */
   public void probe(Reader reader, String replica, Dots dots, Consumer<Dots> done) {
     Consumer<Answer> answered = answer -> done.accept(Dots.decode(answer.removed()));
-    new Walk(this, reader, replica, Purpose.READ, dots.encode(), Bytes.EMPTY, answered).start();
+    new Walk(this, from(reader, replica), Purpose.READ, dots.encode(), Bytes.EMPTY, answered)
+        .start();
   }
 
   /**
@@ -52,13 +66,20 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
    */
   public void observe(
       Reader reader, Purpose purpose, Bytes probe, Bytes expected, Consumer<Answer> done) {
-    new Walk(this, reader, null, purpose, probe, expected, done).start();
+    new Walk(this, from(reader, null), purpose, probe, expected, done).start();
+  }
+
+  private static Source from(Reader reader, @Nullable String replica) {
+    return (query, answered) -> reader.fetch(query, replica, answered);
+  }
+
+  private interface Source {
+    void fetch(Query query, Consumer<Answer> answered);
   }
 
   private static final class Walk {
     private final Scan scan;
-    private final Reader reader;
-    private final @Nullable String replica;
+    private final Source source;
     private final Purpose purpose;
     private final Bytes probe;
     private final Bytes expected;
@@ -69,15 +90,13 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
 
     Walk(
         Scan scan,
-        Reader reader,
-        @Nullable String replica,
+        Source source,
         Purpose purpose,
         Bytes probe,
         Bytes expected,
         Consumer<Answer> done) {
       this.scan = scan;
-      this.reader = reader;
-      this.replica = replica;
+      this.source = source;
       this.purpose = purpose;
       this.probe = probe;
       this.expected = expected;
@@ -91,7 +110,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
     private void fetch(Bytes from, int slice) {
       int limit = Math.min(slice, scan.limit - rows.size());
       var query = new Query(0, scan.key, scan.scope, from, limit, purpose, probe, expected);
-      reader.fetch(query, replica, this::fetched);
+      source.fetch(query, this::fetched);
     }
 
     private void fetched(Answer answer) {

@@ -7,6 +7,7 @@ import dev.troupe.state.message.Holding;
 import dev.troupe.state.message.StateMessage.Covered;
 import dev.troupe.state.message.StateMessage.Offers;
 import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.replica.Line;
 import dev.troupe.state.replica.StoreQueue;
@@ -51,6 +52,7 @@ public final class Offerer {
   }
 
   private final Peers peers;
+  private final Holders holders;
   private final StoreQueue queue;
   private final Traffic traffic;
   private final int copies;
@@ -65,8 +67,10 @@ public final class Offerer {
   private long stockView;
 
   /** No shard is forgotten while it has fewer homes than {@code copies}. */
-  public Offerer(Host<?> host, Peers peers, StoreQueue queue, Traffic traffic, int copies) {
+  public Offerer(
+      Host<?> host, Peers peers, Holders holders, StoreQueue queue, Traffic traffic, int copies) {
     this.peers = peers;
+    this.holders = holders;
     this.queue = queue;
     this.traffic = traffic;
     this.copies = copies;
@@ -109,6 +113,7 @@ public final class Offerer {
             takingStock = false;
             stock = taken;
             stockView = view;
+            holders.onStock(taken.hashes.keySet());
             offer();
             forgetNext();
           },

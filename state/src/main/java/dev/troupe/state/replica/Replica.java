@@ -18,11 +18,13 @@ import dev.troupe.state.message.StateMessage.ListKeys;
 import dev.troupe.state.message.StateMessage.NotStored;
 import dev.troupe.state.message.StateMessage.Put;
 import dev.troupe.state.message.StateMessage.Stored;
+import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Outbox;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.store.Store;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,15 +42,22 @@ public final class Replica {
 
   private final Host<StateMessage> host;
   private final Peers peers;
+  private final Holders holders;
   private final StoreQueue queue;
   private final IntPredicate caughtUp;
   private final Backlog backlog;
   private final Outbox<Answer> answers;
 
   /** {@code caughtUp} tells the shards for which reads may be answered. */
-  public Replica(Host<StateMessage> host, Peers peers, StoreQueue queue, IntPredicate caughtUp) {
+  public Replica(
+      Host<StateMessage> host,
+      Peers peers,
+      Holders holders,
+      StoreQueue queue,
+      IntPredicate caughtUp) {
     this.host = host;
     this.peers = peers;
+    this.holders = holders;
     this.queue = queue;
     this.caughtUp = caughtUp;
     backlog = new Backlog(host, peers);
@@ -72,8 +81,22 @@ public final class Replica {
             put.urgency(),
             weight,
             store -> merge(store, put),
-            stored -> host.send(from, Lane.LIVE, stored),
+            stored -> confirm(from, put, stored),
             () -> host.send(from, Lane.LIVE, new NotStored(put.batch())));
+  }
+
+  private void confirm(NodeId to, Put put, Stored stored) {
+    var stranded = new BitSet(0);
+    for (Put.Entry entry : put.entries()) {
+      if (entry.announced() && !peers.isHome(entry.delta().shard())) {
+        stranded.set(entry.delta().shard());
+      }
+    }
+    if (stranded.isEmpty()) {
+      host.send(to, Lane.LIVE, stored);
+    } else {
+      holders.announce(stranded, () -> host.send(to, Lane.LIVE, stored));
+    }
   }
 
   private static Stored merge(Store store, Put put) {

@@ -36,6 +36,12 @@ final class Delivery {
     /** False for the copy that the writer keeps only so that it can observe its own write. */
     boolean counts = true;
 
+    /** Whether the node was a home when this was sent. */
+    boolean isAtHome;
+
+    /** Whether the node, unless it is a home, has been asked to tell everybody of this copy. */
+    boolean isAnnounced;
+
     Copy(Delivery delivery, Member node) {
       this.delivery = delivery;
       this.node = node;
@@ -53,6 +59,9 @@ final class Delivery {
   boolean checked;
   boolean ended;
   boolean isPaced;
+
+  /** Whether it may be acknowledged without a home. */
+  boolean isStranded;
 
   /** How many deliveries this node began before it. */
   long number;
@@ -97,6 +106,16 @@ final class Delivery {
       }
     }
     return dots;
+  }
+
+  /** Whether a home has stored it, or else may be expected to. */
+  boolean isAtHome(boolean orSoon) {
+    for (Copy copy : copies) {
+      if (copy.isAtHome && (orSoon ? copy.isHopeful() : copy.status == Status.STORED)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   int hopeful() {

@@ -37,6 +37,9 @@ import java.util.function.BiConsumer;
  * it. It goes to the homes of its shard, and for each that is slow or away to another node as well.
  * It is refused only if every node that it went to declined it as being of the wrong type; if just
  * some do, it is sent to them again unchecked, since repair would bring it there anyway.
+ *
+ * <p>Invariant: if no home is among the three, each of them has made itself known as a {@linkplain
+ * dev.troupe.state.peer.Holders holder}.
  */
 public final class Writer {
   private static final Duration TIMEOUT = State.WRITE_DEADLINE;
@@ -221,6 +224,9 @@ public final class Writer {
     if (delivery.ended) {
       return;
     }
+    if (delivery.count(Status.STORED) >= copies && !delivery.isAtHome(false)) {
+      announce(delivery);
+    }
     if (delivery.count(Status.STORED) >= copies) {
       end(delivery, Ending.ACKNOWLEDGED.outcome());
     } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
@@ -232,6 +238,17 @@ public final class Writer {
       overruleClashes(delivery);
       if (delivery.hopeful() < copies) {
         spread(delivery);
+      }
+    }
+  }
+
+  /** The copies that were sent while a home was still expected to answer are sent once more. */
+  private void announce(Delivery delivery) {
+    delivery.isStranded = true;
+    for (Copy copy : delivery.copies) {
+      if (copy.counts && copy.status == Status.STORED && !copy.isAnnounced) {
+        delivery.checked = false;
+        send(copy);
       }
     }
   }
@@ -261,6 +278,7 @@ public final class Writer {
     if (delivery.hopeful() >= copies) {
       return;
     }
+    delivery.isStranded |= !delivery.isAtHome(true);
     for (Optional<Member> next = Fallbacks.next(peers, delivery);
         next.isPresent() && delivery.hopeful() < copies;
         next = Fallbacks.next(peers, delivery)) {
@@ -282,6 +300,9 @@ public final class Writer {
   private void send(Copy copy) {
     copy.status = peers.isLate(copy.node.id()) ? Status.SLOW : Status.AWAITED;
     copy.sentAt = host.nanoTime();
+    copy.isAtHome = peers.isHome(copy.node.name(), copy.delivery.delta.shard());
+    // A home may have lost its seat in a view that this node has yet to get.
+    copy.isAnnounced = copy.isAtHome || copy.delivery.isStranded;
     copy.urgency = copy.delivery.urgency;
     outbox.add(copy.node.id(), copy, copy.delivery.delta.weight(), copy.urgency);
   }
@@ -295,7 +316,7 @@ public final class Writer {
     var entries = new ArrayList<Put.Entry>(batch.size());
     Urgency urgency = Urgency.LINGERING;
     for (Copy copy : batch) {
-      entries.add(new Put.Entry(copy.delivery.delta, copy.delivery.checked));
+      entries.add(new Put.Entry(copy.delivery.delta, copy.delivery.checked, copy.isAnnounced));
       urgency = copy.urgency.compareTo(urgency) < 0 ? copy.urgency : urgency;
     }
     host.send(to, Lane.LIVE, new Put(lastBatch, List.copyOf(entries), urgency));

@@ -60,7 +60,6 @@ class StrandedWritesTest {
 
   /** S17. The remover reaches every node, and all answer at once, but it asks only the homes. */
   @Test
-  @KnownBug("S17")
   void aRemoveUndoesAnAcknowledgedAddThatNodesInItsReachHave() {
     var story = new Story(1, 8);
     List<Machine> homes = story.homes(KEY);

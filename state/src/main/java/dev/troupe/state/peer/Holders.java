@@ -1,0 +1,269 @@
+package dev.troupe.state.peer;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.protocol.Lane;
+import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.StateMessage;
+import dev.troupe.state.message.StateMessage.Cleared;
+import dev.troupe.state.message.StateMessage.Present;
+import dev.troupe.state.message.StateMessage.RollCall;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Knows who may hold an acknowledged write that is on no home. Whoever must not overlook such a
+ * write asks these <em>holders</em> as well as the homes. In a calm cluster there are none.
+ *
+ * <p>Invariant: a node has <em>cleared</em> a shard only if some home has each acknowledged write
+ * that it holds of it. It takes that back when it stores a write in place of all homes, and when a
+ * home changes or restarts. It clears the shard again once it has handed all of it over.
+ *
+ * <p>Nodes trade what they have cleared in roll calls. One that has not said, on its present stream
+ * and in the present view, counts as a holder of everything. One that becomes a holder calls the
+ * roll before it confirms the write.
+ */
+public final class Holders {
+  /** Less than a writer's {@link Peers#PATIENCE}, or it would pass over a node that announces. */
+  private static final Duration PATIENCE = Duration.ofMillis(100);
+
+  private static final long BETWEEN_CALLS = Duration.ofMillis(20).toNanos();
+
+  /** To ask a node that is no holder any more only costs a query. */
+  private static final long BETWEEN_REFRESHES = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * What a roll call has shown for one shard.
+   *
+   * @param holders the members in reach that may have more than the homes
+   * @param unasked how many nodes may have more and cannot be asked: members that are out of reach,
+   *     and former ones that have not handed over
+   * @param copies on so many nodes is each acknowledged write
+   */
+  public record Roll(List<NodeId> holders, int unasked, int copies) {
+    /** Whether no write can lie only with those that were not asked and so many silent holders. */
+    public boolean isConclusive(int silent) {
+      return unasked + silent < copies;
+    }
+  }
+
+  private static final class Word {
+    long view;
+    BitSet cleared = new BitSet();
+    long answeredCall;
+  }
+
+  /** Its callers bound what waits for it. */
+  private record Call(long number, List<Runnable> waiting) {}
+
+  private final Host<StateMessage> host;
+  private final Peers peers;
+  private final int copies;
+  private final BitSet cleared = new BitSet();
+  private final Map<NodeId, Word> words = new HashMap<>();
+  private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
+  private final Deque<Call> open = new ArrayDeque<>();
+  private long lastMade;
+  private long lastMadeAt;
+  private long announcedBy;
+  private int formerMembers;
+
+  /** A write is acknowledged when it is on {@code copies} disks. */
+  public Holders(Host<StateMessage> host, Peers peers, int copies) {
+    this.host = host;
+    this.peers = peers;
+    this.copies = copies;
+    lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
+  }
+
+  /** The members in reach that are a shard's holders, as far as they have told. */
+  public List<NodeId> of(int shard) {
+    List<NodeId> holders = byShard.computeIfAbsent(shard, _ -> holders(shard, 0));
+    if (!holders.isEmpty() && host.nanoTime() - lastMadeAt > BETWEEN_REFRESHES) {
+      nextCall();
+    }
+    return holders;
+  }
+
+  /** Asks all members afresh, so it misses no write that has been acknowledged by now. */
+  public void callRoll(String key, Consumer<Roll> done) {
+    Call call = nextCall();
+    call.waiting.add(
+        () -> {
+          View view = peers.view();
+          int away = view.members().size() - peers.membersInReach().size();
+          done.accept(
+              peers.hasJoined()
+                  ? new Roll(holders(view.shardOf(key), call.number), away + formerMembers, copies)
+                  : new Roll(List.of(), copies, copies));
+        });
+  }
+
+  /**
+   * This node has stored writes to some shards that may be on no home. Runs {@code then} once the
+   * members in reach know that, except for those that are slow.
+   */
+  public void announce(BitSet shards, Runnable then) {
+    if (cleared.intersects(shards)) {
+      cleared.andNot(shards);
+      byShard.clear();
+      announcedBy = nextCall().number;
+    }
+    for (Call call : open) {
+      if (call.number == announcedBy) {
+        call.waiting.add(then);
+        return;
+      }
+    }
+    then.run();
+  }
+
+  /** Of how many shards this node is a holder. */
+  public int ownCount() {
+    int count = 0;
+    for (int shard = 0; shard < peers.view().groups().size(); shard++) {
+      count += cleared.get(shard) || peers.isHome(shard) ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** The store has facts of these shards and of no others, after all writes that it has synced. */
+  public void onStock(Set<Integer> held) {
+    for (int shard = 0; shard < peers.view().groups().size(); shard++) {
+      if (!cleared.get(shard) && !held.contains(shard) && !peers.isHome(shard)) {
+        cleared.set(shard);
+        byShard.remove(shard);
+      }
+    }
+  }
+
+  /** So many former members may still run, and have not handed over. */
+  public void onFormerMembers(int count) {
+    formerMembers = count;
+  }
+
+  /** The view has changed from {@code last}. A new start of a home may have lost its disk. */
+  public void onView(View last) {
+    View view = peers.view();
+    for (int shard = 0; shard < last.groups().size(); shard++) {
+      if (!homes(last, shard).equals(homes(view, shard))) {
+        cleared.clear(shard);
+      }
+    }
+    byShard.clear();
+    announcedBy = nextCall().number;
+  }
+
+  /** It may have stored anything while it was out of reach. */
+  public void onPeerUp() {
+    byShard.clear();
+    announcedBy = nextCall().number;
+  }
+
+  /** What it has said no longer holds, and it will not answer. */
+  public void onPeerDown(NodeId peer) {
+    words.remove(peer);
+    byShard.clear();
+    endAnsweredCalls();
+  }
+
+  /** Another node calls the roll. */
+  public void onRollCall(NodeId from, RollCall call) {
+    hear(from, call.cleared());
+    host.send(from, Lane.LIVE, new Present(call.call(), ownWord()));
+  }
+
+  /** A node answers this one's call. */
+  public void onPresent(NodeId from, Present answer) {
+    hear(from, answer.cleared()).answeredCall = answer.call();
+    endAnsweredCalls();
+  }
+
+  private Word hear(NodeId from, Cleared told) {
+    Word word = words.computeIfAbsent(from, _ -> new Word());
+    BitSet shards = BitSet.valueOf(told.shards().toArray());
+    if (word.view != told.view() || !word.cleared.equals(shards)) {
+      word.view = told.view();
+      word.cleared = shards;
+      byShard.clear();
+    }
+    return word;
+  }
+
+  private Cleared ownWord() {
+    return new Cleared(peers.view().number(), Bytes.copyOf(cleared.toByteArray()));
+  }
+
+  private List<NodeId> holders(int shard, long sinceCall) {
+    return peers.membersInReach().stream()
+        .map(Member::id)
+        .filter(node -> !peers.isHome(node.name(), shard) && !hasCleared(node, shard, sinceCall))
+        .toList();
+  }
+
+  private boolean hasCleared(NodeId node, int shard, long sinceCall) {
+    if (node.equals(peers.self())) {
+      return cleared.get(shard);
+    }
+    Word word = words.get(node);
+    return word != null
+        && word.answeredCall >= sinceCall
+        && word.view >= peers.view().number()
+        && word.cleared.get(shard);
+  }
+
+  private static List<Member> homes(View view, int shard) {
+    return view.group(shard).homes().stream().map(view.members()::get).toList();
+  }
+
+  /** The call that has yet to be made. All who ask until then share it. */
+  private Call nextCall() {
+    if (open.isEmpty() || open.getLast().number <= lastMade) {
+      var call = new Call(lastMade + 1, new ArrayList<>());
+      open.add(call);
+      long pause = Math.max(0, lastMadeAt + BETWEEN_CALLS - host.nanoTime());
+      host.schedule(Duration.ofNanos(pause), () -> make(call));
+    }
+    return open.getLast();
+  }
+
+  private void make(Call call) {
+    lastMade = call.number;
+    lastMadeAt = host.nanoTime();
+    var message = new RollCall(call.number, ownWord());
+    for (Member member : peers.membersInReach()) {
+      if (!member.id().equals(peers.self())) {
+        host.send(member.id(), Lane.LIVE, message);
+      }
+    }
+    host.schedule(PATIENCE, () -> endCallsUpTo(call.number));
+    endAnsweredCalls();
+  }
+
+  private void endAnsweredCalls() {
+    long answered = lastMade;
+    for (Member member : peers.membersInReach()) {
+      if (!member.id().equals(peers.self())) {
+        Word word = words.get(member.id());
+        answered = Math.min(answered, word == null ? 0 : word.answeredCall);
+      }
+    }
+    endCallsUpTo(answered);
+  }
+
+  private void endCallsUpTo(long number) {
+    while (!open.isEmpty() && open.getFirst().number <= number) {
+      open.remove().waiting.forEach(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.troupe.state.read;
+
+import dev.troupe.process.NodeId;
+import dev.troupe.state.message.Answer;
+import dev.troupe.state.message.Query;
+import dev.troupe.state.peer.Holders;
+import dev.troupe.state.peer.Holders.Roll;
+import dev.troupe.state.peer.Outbox;
+import dev.troupe.state.peer.Peers;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Joins what a shard's {@linkplain Holders holders} have. The result counts as {@linkplain
+ * Answer#caughtUp caught up} if all have answered, or all but too few to have a write alone.
+ */
+final class Canvass extends Fetch {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Roll roll;
+  private final boolean waitsForSlow;
+  private Answer joined;
+  private int silent;
+
+  Canvass(
+      Peers peers, Query query, Roll roll, boolean waitsForSlow, Consumer<Answer> done, long now) {
+    super(peers, query, done, now);
+    this.roll = roll;
+    this.waitsForSlow = waitsForSlow;
+    joined = Answer.declined(query.id());
+    silent = roll.holders().size();
+  }
+
+  @Override
+  void take(NodeId from, Answer answer) {
+    if (answer.standing() != Answer.Standing.DECLINED) {
+      silent--;
+      joined = joined.join(answer);
+    }
+  }
+
+  @Override
+  Optional<Answer> advance(long now, Outbox<Query> queries) {
+    for (NodeId holder : roll.holders()) {
+      if (peers.isInReach(holder)) {
+        ask(holder, now, queries);
+      }
+    }
+    boolean waits = awaitsAnyoneNotLate() || (waitsForSlow && !awaited.isEmpty() && !isEnough());
+    return waits ? Optional.empty() : Optional.of(atTimeout());
+  }
+
+  private boolean isEnough() {
+    return silent == 0 || roll.isConclusive(silent);
+  }
+
+  @Override
+  Duration timeout() {
+    return TIMEOUT;
+  }
+
+  @Override
+  Answer atTimeout() {
+    return joined.withStanding(isEnough() ? Answer.Standing.CAUGHT_UP : Answer.Standing.PARTIAL);
+  }
+}
