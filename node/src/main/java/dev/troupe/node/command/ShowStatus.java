@@ -53,6 +53,16 @@ final class ShowStatus extends Operation {
                     Collectors.mapping(Status.Pair::from, Collectors.toList())));
     missedBy.forEach(
         (node, others) -> say("%s is out of reach of %s", node, String.join(", ", others)));
+    List<String> handingOver =
+        status.members().stream()
+            .filter(row -> row.vitals() instanceof Vitals vitals && vitals.handingOver() > 0)
+            .map(Status.Row::name)
+            .toList();
+    if (!handingOver.isEmpty()) {
+      say(
+          "Data is on its way home from %s, so begin no backup yet",
+          String.join(", ", handingOver));
+    }
     status.warnings().forEach(warning -> say("Warning: %s", warning));
     status.problems().forEach(problem -> say("Problem: %s", problem));
     if (status.problems().isEmpty()) {

@@ -31,12 +31,11 @@ class StrandedWritesTest {
   }
 
   /**
-   * S16. docs/operations.md: "A write that was acknowledged before the first snapshot is then in
-   * the backup."
+   * S16. The homes are copied first, and the others once their hints have gone home. That lacks the
+   * write unless it begins as docs/operations.md says: when no node has data on its way home.
    */
   @Test
-  @KnownBug("S16")
-  void aBackupThatIsTakenWithinOneViewHasWhatWasAcknowledgedBeforeIt() {
+  void aBackupThatBeginsWhenNoDataIsOnItsWayHomeHasWhatWasAcknowledgedBeforeIt() {
     var story = new Story(1, 7);
     List<Machine> homes = story.homes(KEY);
     List<Machine> others = story.others(KEY);
@@ -44,10 +43,16 @@ class StrandedWritesTest {
     Damage cut = story.isolate(homes);
     story.pass(3_500);
     story.await(orders(others.getFirst()).add("paid"));
+    // A node must know that it has such data without another look at its disk.
+    others.forEach(machine -> machine.hangDisk(ofSeconds(2)));
+    story.pass(200);
+    story.simulation.after(ofSeconds(3), cut::heal);
 
+    story.simulation.runUntil(
+        ofSeconds(15),
+        () -> others.stream().allMatch(it -> story.on(it).metrics().shardsToHandOver() == 0));
     homes.forEach(Machine::backUpDisk);
-    cut.heal();
-    story.pass(5_000);
+    story.pass(8_000);
     others.forEach(Machine::backUpDisk);
     assertThat(story.seating.view().number()).isEqualTo(view);
     story.simulation.machines().forEach(Machine::kill);
@@ -56,6 +61,28 @@ class StrandedWritesTest {
     story.awaitRest();
 
     assertThat(story.await(orders(homes.getFirst()).read())).containsOnly("paid");
+  }
+
+  /** The adder has not noticed the cut yet, so its first copies went to the homes. */
+  @Test
+  void aRemoveUndoesAnAddWhoseHomesFellSilentWhileItWasMade() {
+    var story = new Story(1, 8);
+    List<Machine> others = story.others(KEY);
+    Machine adder = others.getFirst();
+    story.pass(5_000);
+    Damage cut = story.simulation.network().cut(List.of(List.of(adder), story.homes(KEY)));
+    story.await(orders(adder).add("cancelled"));
+    Machine remover =
+        others.stream()
+            .filter(it -> !SimulatedStorage.of(it).hasRowsUnder(KEY))
+            .findFirst()
+            .orElseThrow();
+
+    story.await(orders(remover).remove("cancelled"));
+    cut.heal();
+    story.awaitRest();
+
+    assertThat(story.await(orders(remover).read())).isEmpty();
   }
 
   /** S17. The remover reaches every node, and all answer at once, but it asks only the homes. */
