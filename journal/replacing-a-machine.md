@@ -56,7 +56,7 @@ it have a stream after all, over which it could also hand over. But every protoc
 Repeating one seed of `bin/verify faults` on several machines found two more such assumptions.
 
 - **Fences were collected too soon.** In 4 runs of 18, an add that lay only on the old machine's disk came back, and undid an acknowledged remove. See [handing over](handing-over-after-removal.md#a-node-that-was-replaced).
-  One case is left: a disk that is wiped in place, and later restored from a backup that was taken during a cut, can still bring back such an add.
+  A disk that was wiped in place, and later restored from a backup that was taken during a cut, could do the same, until [S10](bugs/S10-a-disk-that-comes-back-undoes-a-remove.md).
 - **A monitor said `NO_PROCESS` of a process that still ran**, because a new start of its node had connected. We could have carried the evidence above in the handshake, and kept that reason for ordinary restarts.
   But `NO_CONNECTION` is always true of an earlier start, and a node that had not seen the restart gave it already. So that is now the only answer, and the list of earlier starts is gone.
 

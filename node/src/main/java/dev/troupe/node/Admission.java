@@ -153,7 +153,7 @@ final class Admission {
     }
   }
 
-  private static Platform platform(Settings settings, DataFolder folder) throws IOException {
+  static Platform platform(Settings settings, DataFolder folder) throws IOException {
     Location location =
         settings.network().isPresent()
             ? new Fingerprints(Path.of("/")).take(settings.network().get(), folder)

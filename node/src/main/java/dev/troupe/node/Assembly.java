@@ -130,6 +130,7 @@ final class Assembly {
                     removal.onReplaced();
                     removal.onOut(why);
                   });
+      transport.whenTurnedAway(admission.membership::onTurnedAway);
       transport.start();
       stalls.watch(transport.loop());
     }

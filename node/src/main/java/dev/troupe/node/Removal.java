@@ -39,8 +39,8 @@ final class Removal implements Handover, AutoCloseable {
   }
 
   @Override
-  public void onAwaited(List<NodeId> removed) {
-    state.onAwaited(removed);
+  public void onAwaited(List<NodeId> removed, List<NodeId> running) {
+    state.onAwaited(removed, running);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.troupe.cluster.host.ThreadHosts;
 import dev.troupe.cluster.membership.AliasHandover;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.membership.MembershipMessage;
+import dev.troupe.cluster.membership.Platform;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.stream.Channel;
 import dev.troupe.cluster.stream.Receiver;
@@ -43,7 +44,7 @@ final class Replacement implements AutoCloseable {
     this.folder = folder;
   }
 
-  /** This start of the node has been replaced. */
+  /** This start of the node has been replaced, or the earlier one whose folder it has. */
   void onReplaced(NodeId self, Codec codec) {
     replaced.complete(new Former(self, codec));
   }
@@ -70,6 +71,7 @@ final class Replacement implements AutoCloseable {
             new Address(network.address().host(), 0),
             settings.zone());
     var disk = new FileDisk(folder.resolve("membership"));
+    Platform platform = Admission.platform(settings, folder);
     var ended = new CompletableFuture<Boolean>();
     try (Transport transport =
             Transports.open(network, alias, new Address(network.bind().host(), 0));
@@ -87,7 +89,9 @@ final class Replacement implements AutoCloseable {
               .install(
                   Membership.NAME,
                   MembershipMessage.class,
-                  host -> new AliasHandover(host, disk, network.seeds(), state))
+                  host ->
+                      new AliasHandover(
+                          host, self.id.name(), disk, platform, network.seeds(), state))
               .whenEnded()
               .thenAccept(ended::complete);
       transport.start();

@@ -17,7 +17,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes the place of {@link Membership} while a node that was replaced does its {@link Handover}.
+ * Takes the place of {@link Membership} while a node that was replaced does its {@link Handover},
+ * or a later start on its disk does that for it.
  *
  * <p>The members keep one stream for each name, and this node's name is its successor's now. So it
  * goes on the network once more under an {@linkplain #aliasOf alias}, with its store and nothing
@@ -32,11 +33,9 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
   /** How long it stays at most, so that the leader can take it off the list of removed nodes. */
   private static final int TICKS_TO_TELL = 40;
 
-  /** Only the evidence of a node that joins is ever looked at. */
-  private static final Evidence NO_EVIDENCE =
-      new Evidence(new Location(0, 0, 0, 0), Optional.empty(), false);
-
   private final Host<MembershipMessage> host;
+  private final String name;
+  private final Evidence evidence;
   private final Archive archive;
   private final List<Address> seeds;
   private final Handover handover;
@@ -46,10 +45,22 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
   private Agreement released = Agreement.NONE;
   private int ticksSinceHandover;
 
-  /** Install it under {@link Membership#NAME}. It reads that one's disk, and never writes to it. */
+  /**
+   * Install it under {@link Membership#NAME}. It reads that one's disk, and never writes to it.
+   *
+   * @param name the one that the node had
+   * @param platform shows whether the disk is that of an earlier start, whose duty this then does
+   */
   public AliasHandover(
-      Host<MembershipMessage> host, Disk disk, List<Address> seeds, Handover handover) {
+      Host<MembershipMessage> host,
+      String name,
+      Disk disk,
+      Platform platform,
+      List<Address> seeds,
+      Handover handover) {
     this.host = host;
+    this.name = name;
+    evidence = new Evidence(platform.location(), platform.stopped(), false);
     this.seeds = seeds;
     this.handover = handover;
     archive = new Archive(host, disk, () -> {});
@@ -116,8 +127,10 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
 
   private void tellOfHandover() {
     Member self = host.self();
+    Optional<NodeId> predecessor = Removals.predecessor(name, onDisk, evidence);
     boolean isListed =
-        released.removed().stream().map(AliasHandover::aliasOf).anyMatch(self.id()::equals);
+        released.removed().stream()
+            .anyMatch(id -> aliasOf(id).equals(self.id()) || predecessor.equals(Optional.of(id)));
     if (++ticksSinceHandover > TICKS_TO_TELL || !isListed) {
       ended.complete(true);
       return;
@@ -134,12 +147,12 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             false,
             false,
             List.of(),
-            NO_EVIDENCE,
-            Optional.empty());
+            evidence,
+            predecessor);
     released
         .keepers()
         .forEach(
-            name ->
-                peers.named(name).ifPresent(voter -> peers.send(voter.id(), new Answer(report))));
+            keeper ->
+                peers.named(keeper).ifPresent(voter -> peers.send(voter.id(), new Answer(report))));
   }
 }

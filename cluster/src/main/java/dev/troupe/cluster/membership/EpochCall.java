@@ -137,8 +137,9 @@ final class EpochCall {
     shown.forEach(replacements::admit);
     Map<String, Long> unconfirmed = replacements.among(members.keySet());
     View view = new View(number, members, leaving, Set.of(), unconfirmed, old.groups());
+    List<NodeId> removed = Removals.afterRestart(base, view, shown);
     return new Agreement(
-        base.cluster(), number, survivors(base), List.of(), view, base.locations(), base.removed());
+        base.cluster(), number, survivors(base), List.of(), view, base.locations(), removed);
   }
 
   private List<NodeId> survivors(Agreement base) {

@@ -28,4 +28,11 @@ public record Evidence(Location location, Optional<Long> stopped, boolean confir
         || stopped.equals(Optional.of(earlier.incarnation()))
         || (there != null && location.excludes(there));
   }
+
+  /** Whether this start has all that {@code earlier} has stored, which has ended. */
+  boolean hasDiskOf(NodeId earlier, Agreement agreement) {
+    Location there = agreement.locations().get(earlier);
+    return stopped.equals(Optional.of(earlier.incarnation()))
+        || (there != null && location.hasFolderOf(there));
+  }
 }

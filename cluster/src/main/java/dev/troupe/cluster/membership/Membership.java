@@ -182,6 +182,11 @@ public final class Membership implements Protocol<MembershipMessage> {
     return hasOldFolder;
   }
 
+  /** A member has refused this node a stream, since {@code holder} has its name and is running. */
+  public void onTurnedAway(NodeId holder) {
+    host.execute(() -> predecessor.ifPresent(earlier -> standing.onTurnedAway(holder, earlier)));
+  }
+
   /** How things stood at most a quarter of a second ago. */
   public MembershipStatus status() {
     return notices.status();
@@ -193,7 +198,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     agreements.load(
         () -> {
           loaded = true;
-          predecessor = Removals.predecessor(host.self().name(), agreements.known());
+          predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
           peers.others().forEach(gossip::tell);
           tick();
         });

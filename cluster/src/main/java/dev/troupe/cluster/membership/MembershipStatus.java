@@ -11,7 +11,8 @@ import java.util.Optional;
  * @param epoch the number of the view with which these voters began
  * @param leader empty if none has been heard from in the last 3 s
  * @param waitingFor in words, why it is not a member or has no leader
- * @param removed the nodes that were removed while silent, and have not handed over what they store
+ * @param removed the nodes that were removed while silent, or replaced by a start on another disk,
+ *     and have not handed over what they store
  */
 public record MembershipStatus(
     Stage stage,

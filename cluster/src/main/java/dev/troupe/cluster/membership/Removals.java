@@ -1,5 +1,7 @@
 package dev.troupe.cluster.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.cluster.placement.Conditions;
 import dev.troupe.cluster.protocol.Handover;
 import dev.troupe.cluster.view.Member;
@@ -7,11 +9,14 @@ import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Keeps the list of nodes that were removed for their silence, and have not {@linkplain Handover
- * handed over}. Such a node may run on beyond a cut, and three of them can acknowledge a write.
+ * Keeps the list of nodes that were removed for their silence, or whose name went to a start on
+ * another disk, and that have not {@linkplain Handover handed over}. Such a node may run on beyond
+ * a cut, and three of them can acknowledge a write. Even if it has ended, its disk may come back.
  *
  * <p>A node comes off the list when it has handed over, when an operator declares it gone, or when
  * a node joins with its disk and so takes on that duty. The last needs {@link Evidence} that it has
@@ -38,8 +43,32 @@ final class Removals {
         removed.add(member.id());
       }
     }
+    removed.addAll(replaced(view, next));
     removed.removeIf(
         node -> reports.stream().anyMatch(report -> clears(report, node, current, next)));
+    return newest(removed);
+  }
+
+  /** The same for a restart of the cluster, at which its nodes have shown this evidence. */
+  static List<NodeId> afterRestart(Agreement base, View next, Map<NodeId, Evidence> shown) {
+    List<NodeId> removed = new ArrayList<>(base.removed());
+    for (NodeId earlier : replaced(base.view(), next)) {
+      Evidence evidence = shown.get(requireNonNull(next.members().get(earlier.name())).id());
+      if (evidence == null || !evidence.hasDiskOf(earlier, base)) {
+        removed.add(earlier);
+      }
+    }
+    return newest(removed);
+  }
+
+  private static List<NodeId> replaced(View view, View next) {
+    return view.members().values().stream()
+        .map(Member::id)
+        .filter(id -> next.members().containsKey(id.name()) && !next.holds(id))
+        .toList();
+  }
+
+  private static List<NodeId> newest(List<NodeId> removed) {
     return List.copyOf(removed.subList(Math.max(0, removed.size() - MOST), removed.size()));
   }
 
@@ -63,24 +92,33 @@ final class Removals {
         || (word.equals(removed.name()) && !view.members().containsKey(word));
   }
 
-  /** The start of a node that last used its disk, going by the agreement that it finds there. */
-  static Optional<NodeId> predecessor(String name, Agreement found) {
-    return Optional.ofNullable(found.view().members().get(name))
-        .map(Member::id)
-        .or(
-            () ->
-                found.removed().reversed().stream()
-                    .filter(id -> id.name().equals(name))
-                    .findFirst());
+  /**
+   * The start of a node that last used its disk, going by the agreement that it finds there. A node
+   * that was replaced may have saved one in which its successor is the member.
+   */
+  static Optional<NodeId> predecessor(String name, Agreement found, Evidence evidence) {
+    List<NodeId> starts =
+        Stream.concat(
+                found.view().members().values().stream().map(Member::id),
+                found.removed().reversed().stream())
+            .filter(id -> id.name().equals(name))
+            .toList();
+    return starts.stream()
+        .filter(id -> evidence.hasDiskOf(id, found))
+        .findFirst()
+        .or(() -> starts.stream().findFirst());
   }
 
   private static boolean clears(Report report, NodeId removed, Agreement current, View next) {
     NodeId reporter = report.member().id();
     boolean isItself = reporter.equals(removed) || reporter.equals(AliasHandover.aliasOf(removed));
-    return (isItself && report.stage() == Stage.HANDED_OVER)
-        || (next.holds(reporter)
-            && report.predecessor().equals(Optional.of(removed))
-            && report.evidence().rulesOut(removed, current))
+    boolean isHeir =
+        report.predecessor().equals(Optional.of(removed))
+            && report.evidence().rulesOut(removed, current);
+    boolean hasItsDisk =
+        reporter.name().equals(removed.name()) && report.evidence().hasDiskOf(removed, current);
+    return (report.stage() == Stage.HANDED_OVER && (isItself || isHeir))
+        || (next.holds(reporter) && (isHeir || hasItsDisk))
         || report.declared().stream().anyMatch(word -> isMeant(word, removed, next));
   }
 }

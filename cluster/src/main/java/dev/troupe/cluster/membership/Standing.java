@@ -42,6 +42,8 @@ final class Standing {
   private long removedIn;
   private long lastForHandover;
   private long deadline;
+  private @Nullable NodeId turnedAwayFor;
+  private long turnedAwaySince;
 
   Standing(Host<?> host, Consumer<View> views, Handover handover, Consumer<String> removed) {
     self = host.self().id();
@@ -104,8 +106,30 @@ final class Standing {
         LOG.info("{} is one of {} members", self, released.members().size());
       }
       published = released.number();
-      handover.onAwaited(Removals.mayStillRun(agreements.released()));
+      handover.onAwaited(
+          agreements.released().removed(), Removals.mayStillRun(agreements.released()));
       views.accept(released);
+    }
+  }
+
+  /**
+   * A member has turned this node away, since another start holds its name. If that has replaced
+   * the one whose disk this is, the disk may have writes that no member has. A holder that has just
+   * lost power seems to answer for a moment, so it takes more than one refusal.
+   */
+  void onTurnedAway(NodeId holder, NodeId predecessor) {
+    if (stage() != Stage.JOINING || holder.equals(predecessor)) {
+      return;
+    }
+    if (!holder.equals(turnedAwayFor)) {
+      turnedAwayFor = holder;
+      turnedAwaySince = clock.getAsLong();
+    } else if (clock.getAsLong() - turnedAwaySince >= Heartbeats.ABSENT_AFTER.toNanos()) {
+      wantsToLeave = false;
+      handover.onReplaced();
+      end(
+          "%s has the data folder of %s, which was replaced by %s, and that is running"
+              .formatted(self, predecessor, holder));
     }
   }
 

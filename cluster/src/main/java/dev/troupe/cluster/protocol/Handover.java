@@ -36,8 +36,12 @@ public interface Handover {
    */
   default void onReplaced() {}
 
-  /** For a member: these removed nodes may yet hand over. It comes before each view. */
-  default void onAwaited(List<NodeId> removed) {}
+  /**
+   * For a member: what these former members have stored may yet arrive. It comes before each view.
+   *
+   * @param running those of them that are not known to have ended
+   */
+  default void onAwaited(List<NodeId> removed, List<NodeId> running) {}
 
   /** A newer view. It holds no node of this name, and is given to no protocol otherwise. */
   void onView(View view);

@@ -54,6 +54,7 @@ sealed interface Control {
    * The sender will not talk to the receiver.
    *
    * @param namesakeView the number of a view in which another node has the receiver's name, or 0
+   * @param namesake the incarnation of that node
    */
-  record Refuse(String reason, long namesakeView) implements Control {}
+  record Refuse(String reason, long namesakeView, long namesake) implements Control {}
 }

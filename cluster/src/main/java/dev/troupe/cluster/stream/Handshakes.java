@@ -28,6 +28,9 @@ final class Handshakes implements Carrier.Reception {
 
     /** A later view gives this node's name to another. */
     void onReplaced(String why);
+
+    /** This node has no view yet, and a running member has its name. */
+    void onTurnedAway(NodeId holder);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
@@ -231,13 +234,13 @@ final class Handshakes implements Carrier.Reception {
     String reason =
         "a node named '%s' is already running at %s; give each node a name of its own"
             .formatted(holder.name(), holder.address());
-    refuse(
-        carrier, new Control.Refuse(reason, roster.holds(holder.id()) ? roster.viewNumber() : 0));
+    long view = roster.holds(holder.id()) ? roster.viewNumber() : 0;
+    refuse(carrier, new Control.Refuse(reason, view, holder.id().incarnation()));
   }
 
   @Override
   public void turnAway(Carrier carrier, String reason) {
-    refuse(carrier, new Control.Refuse(reason, 0));
+    refuse(carrier, new Control.Refuse(reason, 0, 0));
   }
 
   private void refuse(Carrier carrier, Control.Refuse refusal) {
@@ -261,6 +264,9 @@ final class Handshakes implements Carrier.Reception {
       roster.onReplaced(
           "%s was replaced by a node of the same name while it was out of reach, says %s"
               .formatted(settings.self().id(), carrier.describe()));
+    }
+    if (roster.viewNumber() == 0 && refusal.namesakeView() > 0) {
+      roster.onTurnedAway(new NodeId(settings.self().name(), refusal.namesake()));
     }
   }
 

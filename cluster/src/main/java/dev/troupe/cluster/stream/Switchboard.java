@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -29,6 +30,7 @@ public final class Switchboard implements Streams {
   private final Handshakes handshakes;
   private final Dialer dialer;
   private final CompletableFuture<String> replaced = new CompletableFuture<>();
+  private volatile Consumer<NodeId> turnedAwayFor = _ -> {};
   private Map<String, Kept> kept = new TreeMap<>();
   private long viewNumber;
   private volatile boolean started;
@@ -147,6 +149,11 @@ public final class Switchboard implements Streams {
     public void onReplaced(String why) {
       replaced.complete(why);
     }
+
+    @Override
+    public void onTurnedAway(NodeId holder) {
+      turnedAwayFor.accept(holder);
+    }
   }
 
   /**
@@ -155,6 +162,14 @@ public final class Switchboard implements Streams {
    */
   public CompletableFuture<String> whenReplaced() {
     return replaced;
+  }
+
+  /**
+   * Has {@code listener} told, on the network's thread, of the member that holds this node's name,
+   * each time that this node is refused for that before it has a view.
+   */
+  public void whenTurnedAway(Consumer<NodeId> listener) {
+    turnedAwayFor = listener;
   }
 
   /** Ends every stream and tells the peers so. Nothing opens afterwards. */

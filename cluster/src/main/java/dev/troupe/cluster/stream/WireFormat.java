@@ -61,8 +61,8 @@ final class WireFormat {
       case Control.Attach(long stream, long serial) ->
           record(ATTACH, 2 * Long.BYTES, 0).putLong(stream).putLong(serial).array();
       case Control.End(String reason) -> withReason(END, reason, 0).array();
-      case Control.Refuse(String reason, long view) ->
-          withReason(REFUSE, reason, Long.BYTES).putLong(view).array();
+      case Control.Refuse(String reason, long view, long namesake) ->
+          withReason(REFUSE, reason, 2 * Long.BYTES).putLong(view).putLong(namesake).array();
     };
   }
 
@@ -80,7 +80,7 @@ final class WireFormat {
         case READY -> new Control.Ready();
         case ATTACH -> new Control.Attach(in.getLong(), in.getLong());
         case END -> new Control.End(getText(in));
-        case REFUSE -> new Control.Refuse(getText(in), in.getLong());
+        case REFUSE -> new Control.Refuse(getText(in), in.getLong(), in.getLong());
         default -> throw new MalformedException("it sent a record of the unknown type " + type);
       };
     } catch (BufferUnderflowException _) {

@@ -9,6 +9,7 @@ import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.stream.Switchboard;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.cluster.view.Member;
+import dev.troupe.process.NodeId;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** One node's streams, over TCP. Make it, let each channel be served, then start it. */
 public final class Transport implements AutoCloseable {
@@ -101,6 +103,11 @@ public final class Transport implements AutoCloseable {
   /** See {@link Switchboard#whenReplaced}. */
   public CompletableFuture<String> whenReplaced() {
     return switchboard.whenReplaced();
+  }
+
+  /** See {@link Switchboard#whenTurnedAway}. */
+  public void whenTurnedAway(Consumer<NodeId> listener) {
+    switchboard.whenTurnedAway(listener);
   }
 
   /** Goes on the network. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   private static final int ZONES = 3;
 
+  /** Keeps the ids of a replaced machine's later starts apart from its successor's. */
+  private static final int LATE_STARTS = 10_000;
+
   private final Simulation simulation;
   private final int index;
   private Address address;
@@ -111,10 +114,22 @@ public final class Machine {
     if (node != null || retired) {
       throw new IllegalStateException(this + " is running or has retired");
     }
+    boot(0);
+  }
+
+  /**
+   * Kills the node of a machine that has been replaced, and starts it again as a supervisor would.
+   */
+  public void restartAlthoughReplaced() {
+    kill();
+    boot(LATE_STARTS);
+  }
+
+  private void boot(int offset) {
     starts++;
     powered = true;
     // Short enough to read, unique on its machine, and in no order that a protocol could lean on.
-    var id = new NodeId(name(), (starts * 7_919L + index * 104_729L) % 46_656);
+    var id = new NodeId(name(), ((starts + offset) * 7_919L + index * 104_729L) % 46_656);
     var started = new SimulatedNode(simulation, this, new Member(id, address, zone()));
     node = started;
     simulation.fault("start", started);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +140,11 @@ public final class SimulatedNode implements Hosts {
   /** Completes once a peer has shown that another node has taken its place. */
   public CompletableFuture<String> whenReplaced() {
     return tcp.switchboard.whenReplaced();
+  }
+
+  /** Tells of the member that holds its name, each time that it is refused for that. */
+  public void whenTurnedAway(Consumer<NodeId> listener) {
+    tcp.switchboard.whenTurnedAway(listener);
   }
 
   /** Whether it is standing still. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view 0 until that node has been admitted
  * @param unreachable what each node that answered cannot reach
- * @param removed the ids of nodes that were removed while silent, and have not handed over
+ * @param removed the ids of nodes that were removed while silent, or replaced, and have not handed
+ *     over
  * @param problems in words; none if any one node may be restarted now
  * @param warnings what needs attention, but must not hold up the restarts that mend it
  */

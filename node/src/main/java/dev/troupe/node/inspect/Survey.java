@@ -187,7 +187,8 @@ public final class Survey {
     rollbackWarning().ifPresent(warnings::add);
     if (!membership.removed().isEmpty()) {
       warnings.add(
-          ("These nodes were removed while silent, and have not handed over: %s. Any three of them"
+          ("These nodes were removed while silent, or replaced, and have not handed over: %s."
+                  + " Any three of them"
                   + " may have the only copies of a write. Reconnect them, or start them on their"
                   + " disks; if they are gone for good, say so with 'down'")
               .formatted(membership.removed()));

@@ -1,7 +1,7 @@
 package dev.troupe.state.message;
 
-import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
@@ -129,13 +129,17 @@ public sealed interface StateMessage {
    *
    * @param begun how many deltas the sender has begun to deliver
    * @param arrived so many of the first of those are no longer on their way to any node
-   * @param outOfReach the members that it has no stream to, and removed nodes that may come back
+   * @param outOfReach the members that it has no stream to
+   * @param awaited the former members whose disks may yet bring old writes
+   * @param overdue those of them that it has waited an hour for
    */
-  record Surveyed(long survey, long view, long begun, long arrived, List<String> outOfReach)
-      implements StateMessage {
-    /** Whether the sender knows of no node but the members of {@code asked}. */
-    public boolean accountsForAllOf(View asked) {
-      return view == asked.number() && asked.members().keySet().containsAll(outOfReach);
-    }
-  }
+  record Surveyed(
+      long survey,
+      long view,
+      long begun,
+      long arrived,
+      List<String> outOfReach,
+      List<NodeId> awaited,
+      List<NodeId> overdue)
+      implements StateMessage {}
 }

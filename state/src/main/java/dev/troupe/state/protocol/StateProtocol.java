@@ -214,10 +214,10 @@ public final class StateProtocol implements Protocol<StateMessage> {
     attendance.onDeath(process);
   }
 
-  /** These removed nodes have yet to hand over. */
-  public void onAwaited(List<NodeId> removed) {
+  /** These former members have yet to hand over, and some of them may still run. */
+  public void onAwaited(List<NodeId> removed, List<NodeId> running) {
     surveys.onAwaited(removed);
-    holders.onFormerMembers(removed.size());
+    holders.onFormerMembers(running.size());
   }
 
   /** The newest view. Thread-safe. */
@@ -337,7 +337,6 @@ public final class StateProtocol implements Protocol<StateMessage> {
 
   @Override
   public void onView(View view) {
-    surveys.onView(view);
     View last = peers.view();
     peers.onView(view);
     holders.onView(last);

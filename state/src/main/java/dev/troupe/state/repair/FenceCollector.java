@@ -17,6 +17,7 @@ import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each says which dots it has seen. Once repair has brought them all here, the fences go.
  * </ol>
  *
- * <p>So fences last for seconds in a calm cluster, and otherwise for as long as a node is away. See
- * {@link SurveyResponder} for nodes that have been removed.
+ * <p>So fences last for seconds in a calm cluster, and otherwise for as long as a member is away,
+ * or a former one has not handed over. A dead machine never does. So once all such are overdue, a
+ * shard gives up fences for as long as it has more than {@value #KEPT_FOR_THE_OVERDUE}.
  */
 public final class FenceCollector {
   private static final Duration BETWEEN_STEPS = Duration.ofSeconds(1);
@@ -46,6 +48,7 @@ public final class FenceCollector {
   private static final int STEPS_TO_GIVE_UP = 30;
   private static final int FENCES_PER_SHARD = 4096;
   private static final int FENCES_PER_WEIGHT = 4;
+  private static final int KEPT_FOR_THE_OVERDUE = 8192;
 
   private enum Phase {
     COUNTING,
@@ -58,14 +61,19 @@ public final class FenceCollector {
   private static final class Collection {
     final long epoch;
     final Map<Integer, Dots> fences;
+
+    /** By shard, how many more fences there are than are kept for the overdue. */
+    final Map<Integer, Long> surplus;
+
     final Map<Integer, Dots> seenElsewhere = new HashMap<>();
     final Map<String, Long> begun = new HashMap<>();
     final Map<String, Surveyed> answers = new HashMap<>();
     Phase phase = Phase.COUNTING;
     boolean wasFull;
 
-    Collection(long epoch, Map<Integer, Dots> fences) {
+    Collection(long epoch, Map<Integer, Dots> fences, Map<Integer, Long> surplus) {
       this.epoch = epoch;
+      this.surplus = surplus;
       this.fences = fences;
     }
   }
@@ -112,7 +120,11 @@ public final class FenceCollector {
     if (!collection.answers.keySet().containsAll(view.members().keySet())) {
       return;
     }
-    if (collection.answers.values().stream().anyMatch(each -> !each.accountsForAllOf(view))) {
+    if (collection.phase == Phase.COUNTING) {
+      spareForFormerMembers(collection);
+    }
+    if (collection.fences.isEmpty()
+        || collection.answers.values().stream().anyMatch(each -> each.view() != view.number())) {
       end();
     } else if (collection.phase == Phase.COMPARING) {
       collection.phase = Phase.REMOVING;
@@ -126,6 +138,22 @@ public final class FenceCollector {
         ask(collection, List.copyOf(collection.fences.keySet()));
       }
     }
+  }
+
+  /** The list of former members belongs to the view, so it holds for the whole collection. */
+  private static void spareForFormerMembers(Collection collection) {
+    var awaited = new HashSet<NodeId>();
+    collection.answers.values().forEach(each -> awaited.addAll(each.awaited()));
+    if (awaited.isEmpty()) {
+      return;
+    }
+    collection.answers.values().forEach(each -> each.overdue().forEach(awaited::remove));
+    collection.fences.replaceAll(
+        (shard, fences) ->
+            awaited.isEmpty()
+                ? fences.first(collection.surplus.getOrDefault(shard, 0L))
+                : new Dots());
+    collection.fences.values().removeIf(Dots::isEmpty);
   }
 
   /** A stream that has ended at its sender may still be delivering, until both ends know it. */
@@ -175,18 +203,20 @@ public final class FenceCollector {
             1,
             store -> {
               var fences = new TreeMap<Integer, Dots>();
+              var surplus = new TreeMap<Integer, Long>();
               for (int shard = 0; shard < view.groups().size(); shard++) {
                 // Asking also lets the store forget the fences that another home has removed.
                 Dots some = store.fences(shard, FENCES_PER_SHARD);
                 if (!some.isEmpty() && view.group(shard).homes().getFirst().equals(self)) {
                   fences.put(shard, some);
+                  surplus.put(shard, Math.max(0, store.fenceCount(shard) - KEPT_FOR_THE_OVERDUE));
                 }
               }
-              return fences;
+              return new Collection(epoch, fences, surplus);
             },
-            fences -> {
-              if (current == null && reachesAll && !fences.isEmpty()) {
-                current = new Collection(epoch, fences);
+            noted -> {
+              if (current == null && reachesAll && !noted.fences.isEmpty()) {
+                current = noted;
                 ask(current, List.of());
               }
             },

@@ -2,8 +2,6 @@ package dev.troupe.state.repair;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
-import dev.troupe.cluster.view.Member;
-import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Seen;
@@ -14,7 +12,8 @@ import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
 import dev.troupe.state.write.Writer;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -22,21 +21,19 @@ import java.util.TreeSet;
 /**
  * Answers the surveys of a {@link FenceCollector}.
  *
- * <p>A node that is removed for its silence, or replaced while it may still run, can yet hand over
- * old writes that no other node has. So it is reported as missing, which keeps all fences, for
- * {@link #WAIT_FOR_REMOVED}. That ends sooner if a removed node's name is in use again and the
- * cluster no longer awaits its handover. Every member that saw such a node go remembers it.
+ * <p>A former member that has not handed over can yet bring old writes that no other node has. The
+ * members agree on a list of those, so it outlives any restart. How long each has been listed is
+ * only counted here, from when this start first heard of it, which can only make fences last
+ * longer.
  */
 public final class SurveyResponder {
-  private static final Duration WAIT_FOR_REMOVED = Duration.ofHours(1);
+  private static final Duration OVERDUE_AFTER = Duration.ofHours(1);
 
   private final Host<StateMessage> host;
   private final Peers peers;
   private final StoreQueue queue;
   private final Writer writer;
-  private final Map<NodeId, Long> removedAt = new HashMap<>();
-  private final Map<NodeId, Long> replacedAt = new HashMap<>();
-  private List<NodeId> awaited = List.of();
+  private final Map<NodeId, Long> awaitedSince = new LinkedHashMap<>();
 
   /** It tells of this node's writes and of its store. */
   public SurveyResponder(Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer) {
@@ -46,44 +43,30 @@ public final class SurveyResponder {
     this.writer = writer;
   }
 
-  /** These removed nodes have yet to hand over, as of the next view. */
+  /** These former members have yet to hand over, as of the next view. */
   public void onAwaited(List<NodeId> removed) {
-    awaited = removed;
-  }
-
-  /** The view is about to change. A member that leaves while it is in reach has handed over. */
-  public void onView(View next) {
-    View last = peers.view();
-    for (Member member : last.members().values()) {
-      String name = member.name();
-      if (next.members().containsKey(name)) {
-        if (!next.holds(member.id()) && next.unconfirmed().containsKey(name)) {
-          replacedAt.put(member.id(), host.nanoTime());
-        }
-      } else if (!last.leaving().contains(name) || !peers.isInReach(member.id())) {
-        removedAt.put(member.id(), host.nanoTime());
-      }
-    }
-    removedAt
-        .keySet()
-        .removeIf(node -> next.members().containsKey(node.name()) && !awaited.contains(node));
+    awaitedSince.keySet().retainAll(new HashSet<>(removed));
+    removed.forEach(node -> awaitedSince.putIfAbsent(node, host.nanoTime()));
   }
 
   /** The dots are read behind all the writes that have arrived here. A failed disk is silent. */
   public void onSurvey(NodeId from, Survey survey) {
     var outOfReach = new TreeSet<>(peers.view().members().keySet());
     peers.membersInReach().forEach(member -> outOfReach.remove(member.name()));
-    for (Map<NodeId, Long> goneAt : List.of(removedAt, replacedAt)) {
-      goneAt.values().removeIf(time -> host.nanoTime() - time > WAIT_FOR_REMOVED.toNanos());
-      goneAt.keySet().forEach(node -> outOfReach.add(node.toString()));
-    }
+    List<NodeId> overdue =
+        awaitedSince.entrySet().stream()
+            .filter(each -> host.nanoTime() - each.getValue() > OVERDUE_AFTER.toNanos())
+            .map(Map.Entry::getKey)
+            .toList();
     var answer =
         new Surveyed(
             survey.id(),
             peers.view().number(),
             writer.begun(),
             writer.arrived(),
-            List.copyOf(outOfReach));
+            List.copyOf(outOfReach),
+            List.copyOf(awaitedSince.keySet()),
+            overdue);
     queue
         .clients()
         .run(

@@ -100,8 +100,8 @@ public final class StateService implements AutoCloseable {
   public Handover handover() {
     return new Handover() {
       @Override
-      public void onAwaited(List<NodeId> removed) {
-        protocolThread.execute(() -> gateway.protocol().onAwaited(removed));
+      public void onAwaited(List<NodeId> removed, List<NodeId> running) {
+        protocolThread.execute(() -> gateway.protocol().onAwaited(removed, running));
       }
 
       @Override

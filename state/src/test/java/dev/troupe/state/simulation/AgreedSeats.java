@@ -32,8 +32,8 @@ public final class AgreedSeats implements Seats {
     Handover state = node.part(StateService.class).handover();
     return new Handover() {
       @Override
-      public void onAwaited(List<NodeId> removed) {
-        state.onAwaited(removed);
+      public void onAwaited(List<NodeId> removed, List<NodeId> running) {
+        state.onAwaited(removed, running);
       }
 
       @Override

@@ -39,7 +39,7 @@ class ReplacedNodesTest {
       simulation.runUntil(ofSeconds(30), () -> successor.node().view().isPresent());
     }
     await(orders(zone.getFirst()).add("paid"));
-    assertThat(listed()).hasSize(removedFirst ? zone.size() : 0);
+    assertThat(listed()).hasSameSizeAs(zone);
 
     cut.heal();
     simulation.runUntil(

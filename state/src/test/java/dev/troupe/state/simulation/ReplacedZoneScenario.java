@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A zone is cut off and goes on acknowledging writes, while an orchestrator starts its nodes again
- * on other machines, before or after the cluster has removed them. The old machines are discarded
- * as soon as their nodes exit. In the end every home must have each acknowledged add, and none that
- * its own node was acknowledged to have removed.
+ * on other machines, before or after the cluster has removed them. Some of the old nodes restart
+ * meanwhile. The old machines are discarded as soon as their nodes exit. In the end every home must
+ * have each acknowledged add, and none that its own node was acknowledged to have removed.
  */
 public final class ReplacedZoneScenario implements Scenario {
   /** Three in each zone, so that one zone can acknowledge a write. */
@@ -149,6 +149,20 @@ public final class ReplacedZoneScenario implements Scenario {
         successor.restoreSnapshotOf(original);
       }
       successor.start();
+      if (simulation.random().nextInt(3) == 0) {
+        simulation.after(Duration.ofSeconds(7), () -> restart(original, successor));
+      }
+    }
+  }
+
+  /** Before its successor is a member, a new start would contend with that for the name. */
+  private void restart(Machine original, Machine successor) {
+    if (!healed
+        && original.isRunning()
+        && successor.isRunning()
+        && successor.node().view().isPresent()) {
+      simulation.count("replaced nodes restarted");
+      original.restartAlthoughReplaced();
     }
   }
 

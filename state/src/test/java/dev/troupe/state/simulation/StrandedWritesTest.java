@@ -3,12 +3,11 @@ package dev.troupe.state.simulation;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedSet;
-import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +19,12 @@ class StrandedWritesTest {
 
   /** S2. No disk is lost, and the old nodes run and reach the cluster. */
   @Test
-  @KnownBug("S2")
-  void replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile() throws Exception {
+  void replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile() {
     assertThat(afterAZoneIsReplaced(true)).containsOnly("paid");
   }
 
   @Test
-  void control_theyDoIfTheyHaveNot() throws Exception {
+  void control_theyDoIfTheyHaveNot() {
     assertThat(afterAZoneIsReplaced(false)).containsOnly("paid");
   }
 
@@ -108,7 +106,7 @@ class StrandedWritesTest {
     assertThat(story.await(orders(remover).read())).isEmpty();
   }
 
-  private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) throws Exception {
+  private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) {
     var simulation = new Simulation(1);
     var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
     simulation.start(scenario, ReplacedZoneScenario.MACHINES);
@@ -124,31 +122,13 @@ class StrandedWritesTest {
     await(simulation, orders(zone.getFirst()).add("paid"));
 
     if (oldNodesRestart) {
-      for (Machine original : zone) {
-        restartAlthoughReplaced(original);
-      }
+      zone.forEach(Machine::restartAlthoughReplaced);
     }
     cut.heal();
     simulation.runFor(ofSeconds(120));
+    assertThat(simulation.machine(1).node().part(Membership.class).status().removed()).isEmpty();
 
     return await(simulation, orders(simulation.machine(1)).read());
-  }
-
-  /** The simulator never starts a machine that has been replaced, but a process supervisor does. */
-  private static void restartAlthoughReplaced(Machine machine) throws Exception {
-    machine.kill();
-    set(machine, "starts", 100); // Or it would get its successor's id.
-    set(machine, "replaced", false);
-    set(machine, "retired", false);
-    machine.start();
-    set(machine, "replaced", true);
-    set(machine, "retired", true);
-  }
-
-  private static void set(Machine machine, String name, Object value) throws Exception {
-    Field field = Machine.class.getDeclaredField(name);
-    field.setAccessible(true);
-    field.set(machine, value);
   }
 
   private static SharedSet<String> orders(Machine machine) {

@@ -112,6 +112,7 @@ public final class MembershipScenario implements Scenario {
                     handover,
                     _ -> restart(node)));
     node.whenReplaced().thenRun(handover::onReplaced).thenRun(() -> restart(node));
+    node.whenTurnedAway(membership::onTurnedAway);
     if ((setup.allFound() || node.machine().index() == 0) && !node.machine().isReplacement()) {
       membership.init(founders);
     }
@@ -142,8 +143,8 @@ public final class MembershipScenario implements Scenario {
     }
 
     @Override
-    public void onAwaited(List<NodeId> removed) {
-      ofTenants.onAwaited(removed);
+    public void onAwaited(List<NodeId> removed, List<NodeId> running) {
+      ofTenants.onAwaited(removed, running);
     }
 
     @Override
@@ -336,7 +337,14 @@ public final class MembershipScenario implements Scenario {
         .install(
             Membership.NAME,
             MembershipMessage.class,
-            host -> new AliasHandover(host, alias.disk(), seeds(), handover))
+            host ->
+                new AliasHandover(
+                    host,
+                    alias.machine().name(),
+                    alias.disk(),
+                    alias.platform(),
+                    seeds(),
+                    handover))
         .whenEnded()
         .thenAccept(
             isDone -> {

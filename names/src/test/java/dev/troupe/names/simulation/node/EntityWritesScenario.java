@@ -2,6 +2,7 @@ package dev.troupe.names.simulation.node;
 
 import static dev.troupe.cluster.simulation.Violation.check;
 
+import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
@@ -10,6 +11,7 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.names.Kept;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedMap;
@@ -222,16 +224,14 @@ public final class EntityWritesScenario implements Scenario {
     return everStarted.stream().anyMatch(Machine::hasNewHardware);
   }
 
-  /** Fences wait an hour for a replaced node, and must be gone after that. */
+  /** Fences wait for a replaced node until an operator gives it up, and must be gone after that. */
   @Override
   public Duration onRecovered() {
     hasWaitedForReplaced = true;
-    boolean mustWait =
-        everStarted.stream().noneMatch(Machine::isRetired)
-            && seemsToHaveReplacements()
-            && simulation.machines().stream()
-                .anyMatch(it -> SimulatedStorage.of(it).hasRowsUnder(Fence.KEYS));
-    return mustWait ? Duration.ofHours(1) : Duration.ZERO;
+    Membership membership = simulation.nodes().getFirst().part(Membership.class);
+    List<NodeId> listed = membership.status().removed();
+    listed.forEach(node -> membership.declareDown(node.toString()));
+    return listed.isEmpty() && !seemsToHaveReplacements() ? Duration.ZERO : Duration.ofSeconds(30);
   }
 
   private CompletableFuture<?> readAllReplicas() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
@@ -46,9 +45,14 @@ class LateWritesTest {
 
   /** S9. The members remember a removed node only in memory. */
   @Test
-  @KnownBug("S9")
   void anAddOnARemovedNodesDiskDoesNotUndoARemoveAfterARollingRestart() {
     assertThat(afterARemovedNodeReturns(true, ofSeconds(30))).containsOnly("first", "kept");
+  }
+
+  @Test
+  void norDoesItAfterMoreThanAnHour() {
+    assertThat(afterARemovedNodeReturns(false, Duration.ofMinutes(61)))
+        .containsOnly("first", "kept");
   }
 
   @Test
@@ -58,7 +62,6 @@ class LateWritesTest {
 
   /** S10. As when a volume is not mounted at one start, and is at the next. */
   @Test
-  @KnownBug("S10")
   void anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove() {
     assertThat(afterItsDiskReturns(true)).containsOnly("first", "kept");
   }

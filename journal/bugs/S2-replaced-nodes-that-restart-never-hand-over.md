@@ -1,0 +1,17 @@
+# S2. Replaced nodes that restart before the heal never hand over
+
+**How it showed.** A zone was cut off and replaced, acknowledged a write, and was restarted. After the heal its three nodes ran and reached the cluster, and the write was missing. `status` warned of nothing.
+
+**Cause.** Only a running member could learn that it was replaced. A new start on its disk waited as a twin for ever. And only nodes that were removed for their silence were listed.
+
+**Fix.** A refusal now names the start that holds the name. If that is not the one whose disk this node has, and it is still refused after 5 s, the node stops and hands over under an alias, as a replaced member does.
+The wait is for a holder that has just lost power, and seems to answer for a moment. A twin with an empty disk, or with a copy of the running holder's, waits as before.
+Every start whose name goes to one on another disk is listed with the removed nodes. A later start takes it off the list by handing over only with evidence of its end, since a snapshot lacks the later writes.
+
+**Test.** `StrandedWritesTest.replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile`, and `ReplacedMachineTest` with real machines. The scenario `replaced-zone` now restarts some replaced nodes.
+`ReplacedNodesTest` expected that replaced nodes are not listed, and now expects that they are.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A refusal is 8 bytes longer. After a lost disk or machine, `status` warns until `bin/troupe down` is given the old start's id.
+A replaced node that its supervisor keeps starting exits after a few seconds each time, where it used to wait.
