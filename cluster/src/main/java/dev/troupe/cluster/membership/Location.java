@@ -16,11 +16,6 @@ public record Location(long boot, long port, long folder, long hardware) {
     return boot == there.boot ? folder == there.folder : hardware == there.hardware;
   }
 
-  /** Whether a node that runs here has the very data folder of the node which ran there. */
-  public boolean hasFolderOf(Location there) {
-    return boot == there.boot ? folder == there.folder : hardware == there.hardware;
-  }
-
   /** Whether a node that runs here proves, by running, that the node which ran there has ended. */
   public boolean excludes(Location there) {
     return boot == there.boot

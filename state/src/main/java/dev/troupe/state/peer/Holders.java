@@ -48,12 +48,12 @@ public final class Holders {
    * @param holders the members in reach that may have more than the homes
    * @param unasked how many nodes may have more and cannot be asked: members that are out of reach,
    *     and former ones that have not handed over
-   * @param copies on so many nodes is each acknowledged write
+   * @param copies an acknowledged write is on so many nodes, less those whose disks are missing
    */
   public record Roll(List<NodeId> holders, int unasked, int copies) {
     /** Whether no write can lie only with those that were not asked and so many silent holders. */
     public boolean isConclusive(int silent) {
-      return unasked + silent < copies;
+      return unasked + silent < Math.max(1, copies);
     }
   }
 
@@ -77,6 +77,7 @@ public final class Holders {
   private long lastMadeAt;
   private long announcedBy;
   private int formerMembers;
+  private int missingDisks;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
   public Holders(Host<StateMessage> host, Peers peers, int copies) {
@@ -104,7 +105,10 @@ public final class Holders {
           int away = view.members().size() - peers.membersInReach().size();
           done.accept(
               peers.hasJoined()
-                  ? new Roll(holders(view.shardOf(key), call.number), away + formerMembers, copies)
+                  ? new Roll(
+                      holders(view.shardOf(key), call.number),
+                      away + formerMembers,
+                      copies - missingDisks)
                   : new Roll(List.of(), copies, copies));
         });
   }
@@ -147,9 +151,10 @@ public final class Holders {
     }
   }
 
-  /** So many former members may still run, and have not handed over. */
-  public void onFormerMembers(int count) {
-    formerMembers = count;
+  /** So many former members have not handed over, and so many of those may still run. */
+  public void onFormerMembers(int all, int running) {
+    formerMembers = running;
+    missingDisks = all - running;
   }
 
   /** The view has changed from {@code last}. A new start of a home may have lost its disk. */

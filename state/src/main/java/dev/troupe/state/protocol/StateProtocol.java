@@ -217,7 +217,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** These former members have yet to hand over, and some of them may still run. */
   public void onAwaited(List<NodeId> removed, List<NodeId> running) {
     surveys.onAwaited(removed);
-    holders.onFormerMembers(running.size());
+    holders.onFormerMembers(removed.size(), running.size());
   }
 
   /** The newest view. Thread-safe. */
