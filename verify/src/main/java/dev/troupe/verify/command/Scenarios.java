@@ -11,11 +11,13 @@ import dev.troupe.names.simulation.Handovers;
 import dev.troupe.names.simulation.NamesScenario;
 import dev.troupe.names.simulation.node.EntityWritesScenario;
 import dev.troupe.names.simulation.node.NodeScenario;
+import dev.troupe.names.simulation.node.TwoWritersScenario;
 import dev.troupe.names.simulation.stack.StackScenario;
 import dev.troupe.names.simulation.tokens.RestoreScenario;
 import dev.troupe.names.simulation.tokens.TokenScenario;
 import dev.troupe.state.simulation.ReplacedZoneScenario;
 import dev.troupe.state.simulation.SiegeScenario;
+import dev.troupe.state.simulation.StandInsScenario;
 import dev.troupe.state.simulation.StateScenario;
 import dev.troupe.state.simulation.UpgradeScenario;
 import dev.troupe.state.simulation.ZonesScenario;
@@ -39,6 +41,7 @@ final class Scenarios {
     all.put("siege", SiegeScenario::new);
     all.put("zones", ZonesScenario::new);
     all.put("replaced-zone", ReplacedZoneScenario::new);
+    all.put("stand-ins", StandInsScenario::new);
     all.put("upgrade", UpgradeScenario::new);
     all.put("names", NamesScenario::new);
     all.put("tokens", TokenScenario::new);
@@ -55,6 +58,7 @@ final class Scenarios {
     all.put("node", NodeScenario::new);
     all.put("stranded", NodeScenario::stranded);
     all.put("entity-writes", EntityWritesScenario::new);
+    all.put("two-writers", TwoWritersScenario::new);
     all.put("topics", TopicsScenario::new);
     return all;
   }
