@@ -203,10 +203,7 @@ public final class TwoWritersScenario implements Scenario {
       check(last.isDone() && !last.isCompletedExceptionally(), "the replicas are silent");
       var missing = new TreeSet<>(mustStay);
       missing.removeAll(last.join());
-      if (!missing.isEmpty()) {
-        simulation.fail(
-            new AssertionError("the acknowledged adds of %s are gone".formatted(missing)));
-      }
+      check(missing.isEmpty(), "the acknowledged adds of %s are gone", missing);
     }
   }
 }
