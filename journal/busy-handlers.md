@@ -62,6 +62,8 @@ These are the slowest calls in the first 2 s of a crowd, in cold JVMs on 28 to 3
 
 That leaves little slack on a large machine. On 4 cores it was 221 and 275 ms.
 
+The rules for suspects and for the brake have changed since: see [R5](bugs/R5-brief-waits-hold-up-everybody.md), [R6](bugs/R6-native-waits-hold-up-everybody.md) and [R11](bugs/R11-a-busy-crowd-holds-up-idle-processes.md).
+
 ## What remains
 - Code that runs for the first time beside a full crowd can probably still stall for a second or more.
 - A crowd is started at about 60 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may

@@ -10,7 +10,7 @@ Three pacers (`Burials`, `SignalPacer` and a queue "behind") each held back one 
 - A `Rank` is a class and a count of hops in five bits. Each thread has one, each letter has one in what was padding, and each frame has one in the spare bits of its length.
 - A process without live mail *dozes*, as it already did in a large fan-out. It is listed in the queue of its most urgent letter, and more urgent mail lists it again or wakes it. Nothing is ever reordered or taken out of a queue.
 - `DeferredTasks` holds the two queues, and says which seats serve them.
-- `Share` counts a worker's time.
+- `Shares` counts a seat's time.
 
 Whoever has a mass of work does a slice and queues the next in its class. That runs behind the turns that the slice has caused, so no rate has to be chosen.
 

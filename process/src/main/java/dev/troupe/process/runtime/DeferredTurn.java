@@ -25,6 +25,11 @@ record DeferredTurn(Mailbox<?> owner, Priority priority, int rank) implements Ta
   }
 
   @Override
+  public Class<?> subject() {
+    return owner.subject();
+  }
+
+  @Override
   public boolean isSlow() {
     return owner.isSlow();
   }

@@ -37,6 +37,11 @@ final class Handover implements Task {
   }
 
   @Override
+  public Class<?> subject() {
+    return letter instanceof Letter first ? first.content.getClass() : receiver.subject();
+  }
+
+  @Override
   public boolean isSlow() {
     return receiver.isSlow();
   }

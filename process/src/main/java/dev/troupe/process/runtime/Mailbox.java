@@ -81,6 +81,12 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   @Override
   public abstract Class<?> kind();
 
+  @Override
+  public final Class<?> subject() {
+    Object known = oldest instanceof Letter first ? first : inbox;
+    return known instanceof Letter letter ? letter.content.getClass() : Void.class;
+  }
+
   /** Takes a turn, which begins with {@code first} if there is one. */
   abstract void run(TaskThread worker, @Nullable Letter first);
 
@@ -113,6 +119,9 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
   final boolean deliverQuietly(Letter letter) {
     if (charge(letter) && push(letter)) {
       dozing = true; // First, since a list that is being woken does the two the other way.
+    }
+    if (dozing && isTooFullToWait()) {
+      wake(Priority.LIVE, Rank.LIVE);
     }
     return dozing && list(Priority.FAN_OUT);
   }

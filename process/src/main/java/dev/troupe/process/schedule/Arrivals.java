@@ -43,18 +43,13 @@ final class Arrivals {
 
   /** Moves the oldest few to {@code queue}, and says whether there were any. */
   boolean moveTo(RunQueue queue, int most) {
-    if (queue.takeFrom(sorted, most)) {
-      return true;
-    }
-    if (newest.get() == null) {
-      return false;
-    }
-    if (!sorting.compareAndSet(false, true)) {
-      return drainTo(queue); // That worker may have lost its core.
-    }
-    drainTo(sorted);
-    sorting.set(false);
-    return queue.takeFrom(sorted, most);
+    return queue.takeFrom(sorted, most) || !sort(queue) || queue.takeFrom(sorted, most);
+  }
+
+  /** Takes the oldest. It may move tasks to {@code queue} instead. */
+  @Nullable Task poll(RunQueue queue) {
+    Task oldest = sorted.poll();
+    return oldest == null && sort(queue) ? sorted.poll() : oldest;
   }
 
   /** See {@link RunQueue#shrink}. */
@@ -63,6 +58,19 @@ final class Arrivals {
       sorted.shrink();
       sorting.set(false);
     }
+  }
+
+  /** Sorts the newest. Returns false if it had to move them to {@code queue} instead. */
+  private boolean sort(RunQueue queue) {
+    if (newest.get() == null) {
+      return true;
+    }
+    if (!sorting.compareAndSet(false, true)) {
+      return !drainTo(queue); // That worker may have lost its core.
+    }
+    drainTo(sorted);
+    sorting.set(false);
+    return true;
   }
 
   private boolean drainTo(RunQueue queue) {

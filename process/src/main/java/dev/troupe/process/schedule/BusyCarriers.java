@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
  * inside the JVM, and every other thread queues behind them, for a time slice each. Nothing helps
  * but to have few of them running, so {@link #pauseBetweenStartsOf} holds the rest back.
  *
+ * <p>A handler that waits in native code keeps its carrier too. That one is <em>held</em>: it must
+ * be replaced like a busy one, but it takes no core, so it neither is confined nor makes a crowd.
+ *
  * <p>The cores are split only once over two carriers a core are busy. A node that is merely short
  * of CPU shows the first signs of a crowd too, and must not lose half of its cores.
  *
@@ -47,6 +50,7 @@ final class BusyCarriers {
 
   private static final int ALLOCATORS_A_CORE = 8;
   private static final int ENOUGH_A_CORE = 4;
+  private static final int ENOUGH_OF_A_KIND = 16;
   private static final long PAUSE_NANOS = 15_000_000;
   private static final long ALLOCATORS_PAUSE_NANOS = 1_000_000_000;
   private static final String CARRIER_NAME = "ForkJoinPool-";
@@ -55,6 +59,7 @@ final class BusyCarriers {
   private static boolean unsupported = !System.getProperty("os.name").equals("Linux");
 
   private static boolean prepared;
+  private static volatile boolean linked;
 
   private static final class Carrier {
     final int id;
@@ -66,6 +71,7 @@ final class BusyCarriers {
 
     long cpuAtChange;
     boolean busy;
+    boolean held;
     @Nullable BitSet cores;
 
     Carrier(int id) {
@@ -93,12 +99,18 @@ final class BusyCarriers {
   private final Allocators allocators = new Allocators();
   private volatile Set<Class<?>> crowds = Set.of();
   private volatile long pause;
+
+  /** A rehearsal moves no thread. */
+  private final boolean rehearsal;
+
   private boolean isSplit;
+  private int held;
   private long lastCrowded = System.nanoTime();
   private long lastLook = lastCrowded;
   private long lastListing = lastCrowded;
 
-  private BusyCarriers() {
+  private BusyCarriers(boolean rehearsal) {
+    this.rehearsal = rehearsal;
     allCores.stream()
         .skip(Math.max(0, allCores.cardinality() - Math.max(1, cores / 2)))
         .forEach(crowdedCores::set);
@@ -109,14 +121,20 @@ final class BusyCarriers {
   }
 
   /**
-   * Links the native functions ahead of need, since that takes long among a crowd. Without leave
-   * for native access, it waits until there is one: the JVM will then print a warning.
+   * Links the native functions and rehearses a look ahead of need, since cold code takes long among
+   * a crowd. Without leave for native access, it waits until there is one: the JVM will then print
+   * a warning.
    */
   static synchronized void prepare() {
     if (!prepared && !unsupported && BusyCarriers.class.getModule().isNativeAccessEnabled()) {
       prepared = true;
       Thread.ofPlatform().daemon().name("troupe-linker").start(BusyCarriers::link);
     }
+  }
+
+  /** The kernel's id of the calling thread's carrier, or 0 if that cannot be known. */
+  static int carrierOfCaller() {
+    return linked ? LinuxThreads.idOfCaller() : 0;
   }
 
   static boolean isWatching() {
@@ -147,11 +165,13 @@ final class BusyCarriers {
   }
 
   /**
-   * Sorts the carriers again, and returns how many are busy.
+   * Sorts the carriers again, and returns how many are busy or held.
    *
    * @param crowded whether there are signs of a crowd, which starts or prolongs the watch
+   * @param allTaken whether threads wait in vain because every carrier has one. A carrier that
+   *     sleeps is then held, and not merely idle.
    */
-  static int look(boolean crowded) {
+  static int look(boolean crowded, boolean allTaken) {
     if (!crowded && watching == null) {
       return 0;
     }
@@ -160,13 +180,13 @@ final class BusyCarriers {
       if (known == null) {
         return 0;
       }
-      known.sort();
+      known.sort(allTaken);
       if (crowded) {
         known.lastCrowded = System.nanoTime();
       } else if (System.nanoTime() - known.lastCrowded > LINGER_NANOS) {
         stop();
       }
-      return known.busy.size();
+      return known.busy.size() + known.held;
     }
   }
 
@@ -188,6 +208,8 @@ final class BusyCarriers {
       int self = LinuxThreads.idOfCaller();
       threads.setCores(self, threads.cores(self));
       var _ = threads.cpuNanos(self);
+      linked = LinuxThreads.isRunnable(self);
+      new BusyCarriers(true).sort(true);
     } catch (LinkageError | RuntimeException _) {
       // It is reported if there ever is a crowd.
     }
@@ -195,7 +217,7 @@ final class BusyCarriers {
 
   private static @Nullable BusyCarriers begin() {
     try {
-      watching = unsupported ? null : new BusyCarriers();
+      watching = unsupported ? null : new BusyCarriers(false);
     } catch (LinkageError | RuntimeException failure) {
       unsupported = true;
       LOG.warn(
@@ -206,7 +228,7 @@ final class BusyCarriers {
     return watching;
   }
 
-  private void sort() {
+  private void sort(boolean allTaken) {
     long now = System.nanoTime();
     if (now - lastListing > LISTING_NANOS && pool.getPoolSize() != carriers.size()) {
       lastListing = now;
@@ -219,11 +241,15 @@ final class BusyCarriers {
         toAsk.addAll(busy);
       }
       Carrier next = toAsk.removeFirst();
-      if (!threads.isRunnable(next.id)) {
+      if (!LinuxThreads.isRunnable(next.id)) {
         next.changedTask = true; // Its handler has blocked.
       }
     }
-    carriers.values().forEach(this::measure);
+    held = 0;
+    for (Carrier carrier : carriers.values()) {
+      measure(carrier, allTaken);
+      held += carrier.held ? 1 : 0;
+    }
     busy.removeIf(carrier -> !carrier.busy);
     if (isSplit ? busy.size() <= cores / 2 : busy.size() > 2 * cores) {
       isSplit = !isSplit;
@@ -235,24 +261,38 @@ final class BusyCarriers {
       confine(carrier, free-- <= 0);
     }
     crowds = commonKinds();
-    pause = allocators.most(now) > ALLOCATORS_A_CORE * cores ? ALLOCATORS_PAUSE_NANOS : PAUSE_NANOS;
+    pause = allocators.most(now) > mostAllocators() ? ALLOCATORS_PAUSE_NANOS : PAUSE_NANOS;
   }
 
+  /**
+   * Each allocator waits for those on its core before it wakes the next. So the pause grows with
+   * the square of their number, and a large machine bears fewer for each core.
+   */
+  private double mostAllocators() {
+    return ALLOCATORS_A_CORE * Math.min(cores, 2 * Math.sqrt(cores));
+  }
+
+  /** Once the cores are split, nothing is gained by starting more of these quickly. */
   private Set<Class<?>> commonKinds() {
     var counts = new HashMap<Class<?>, Integer>();
     busy.forEach(carrier -> counts.merge(carrier.kind, 1, Integer::sum));
-    counts.values().removeIf(count -> count < ENOUGH_A_CORE * cores);
+    int enough = Math.min(ENOUGH_A_CORE * cores, ENOUGH_OF_A_KIND);
+    counts.values().removeIf(count -> count < enough || !isSplit);
     return counts.keySet();
   }
 
-  private void measure(Carrier carrier) {
+  private void measure(Carrier carrier, boolean allTaken) {
     if (carrier.changedTask) {
       carrier.changedTask = false;
       carrier.cpuAtChange = threads.cpuNanos(carrier.id);
       carrier.busy = false;
+      carrier.held = false;
     } else if (!carrier.busy && threads.cpuNanos(carrier.id) - carrier.cpuAtChange > BUSY_NANOS) {
       carrier.busy = true;
+      carrier.held = false;
       busy.addLast(carrier);
+    } else if (allTaken && !carrier.busy && !carrier.held) {
+      carrier.held = !LinuxThreads.isRunnable(carrier.id);
     }
     if (!carrier.busy) {
       confine(carrier, false);
@@ -274,7 +314,8 @@ final class BusyCarriers {
   /** A thread to which the application has given cores of its own choice is left alone. */
   private void move(int id, BitSet to) {
     BitSet from = threads.cores(id);
-    if (from.equals(allCores) || from.equals(freeCores) || from.equals(crowdedCores)) {
+    if (!rehearsal
+        && (from.equals(allCores) || from.equals(freeCores) || from.equals(crowdedCores))) {
       threads.setCores(id, to);
     }
   }

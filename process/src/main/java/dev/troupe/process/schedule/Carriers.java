@@ -8,7 +8,7 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  * spinners could hold every carrier. When they do, this adds carriers, and the operating system
  * shares out the cores.
  *
- * <p>A carrier that {@link BusyCarriers} has seen in a long task is replaced at once. Without that
+ * <p>A carrier that {@link BusyCarriers} has seen busy or held is replaced at once. Without that
  * evidence, the machine may merely be short of cores, and carriers are added ever more slowly.
  */
 final class Carriers implements AutoCloseable {
@@ -65,7 +65,9 @@ final class Carriers implements AutoCloseable {
     return starved;
   }
 
-  /** Whether more carriers have been seen busy than there are cores. That is no false alarm. */
+  /**
+   * Whether more carriers have been seen busy or held than there are cores. That is no false alarm.
+   */
   boolean haveCrowd() {
     return replaced > CORES;
   }
@@ -86,7 +88,8 @@ final class Carriers implements AutoCloseable {
         detached > CORES
             && (starvedTicks >= PATIENCE_TICKS
                 || POOL.getMountedVirtualThreadCount() > 2 * CORES + SPARE);
-    int busy = Math.min(detached, BusyCarriers.look(crowded));
+    int seen = BusyCarriers.look(crowded, starved && idle() == 0);
+    int busy = Math.min(seen, Math.min(detached, POOL.getMountedVirtualThreadCount()));
     // They go again with their tasks, so that the next crowd finds no carriers to take all at once.
     int wanted = Math.min(busy, starved ? MAX_REPLACED : replaced);
     changeParallelism(wanted - replaced);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The signals and the recovery that wait for a worker. A worker runs them when it has no live task,
- * and otherwise for a {@link Share} of its time.
+ * and otherwise for their {@linkplain Shares share} of its time.
  *
  * <p>Invariant: only the upper half of the seats take them, which leaves cores free for live work
  * and for the network's thread, and they take no recovery while a signal waits. But once signals

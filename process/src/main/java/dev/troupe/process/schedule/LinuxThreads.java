@@ -107,7 +107,7 @@ final class LinuxThreads {
   }
 
   /** Whether the thread has a core or wants one. */
-  boolean isRunnable(int id) {
+  static boolean isRunnable(int id) {
     String status = read(id, "stat");
     return status.startsWith(") R", status.lastIndexOf(')'));
   }

@@ -1,7 +1,5 @@
 package dev.troupe.process.schedule;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,16 +19,14 @@ public final class Scheduler implements TaskScheduler {
   private static final long ONE_RISE = 1L << Integer.SIZE;
 
   final Arrivals arrivals = new Arrivals();
-
-  /** The rest of large fan-outs, a batch to a task. There are fewer than processes. */
-  final Queue<Task> fanOuts = new ConcurrentLinkedQueue<>();
-
+  final FanOuts fanOuts = new FanOuts();
   final DeferredTasks deferred;
 
   /** Whether some worker has been in one task for a whole tick, with others waiting behind it. */
   volatile boolean heldUp;
 
   final Roster roster = new Roster();
+  final Suspects suspects = new Suspects();
   final SlowTasks slowTasks;
 
   private final AtomicReferenceArray<Worker> seats;
@@ -86,7 +82,7 @@ public final class Scheduler implements TaskScheduler {
     switch (priority) {
       case LIVE -> submit(task);
       case FAN_OUT -> {
-        fanOuts.add(task);
+        fanOuts.addBatch(task);
         wakeOne();
       }
       case SIGNAL -> {
@@ -222,15 +218,15 @@ public final class Scheduler implements TaskScheduler {
    * Has a busy worker relieve another whose queue is far longer. If only idle workers stole, then
    * under full load one queue could stand seconds deep beside a short one.
    */
-  void evenOut(Worker helper, long round) {
-    RunQueue other = seats.get((int) ((helper.seat + round) % seats.length())).queue;
+  void evenOut(Worker helper) {
+    RunQueue other = seats.get(helper.random().nextInt(seats.length())).queue;
     if (other != helper.queue && other.size() > 2 * helper.queue.size() + UNEVEN_BY) {
       helper.queue.stealFrom(other);
     }
   }
 
-  void replace(Worker detached, int suspects) {
-    var successor = new Worker(detached, suspects);
+  void replace(Worker detached) {
+    var successor = new Worker(detached);
     seats.set(detached.seat, successor);
     successor.start();
   }

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * thousand that spin. So each thread that gets going starts the next.
  *
  * <p>A quick task may be here by mistake, because it came among slow ones. So that it need not wait
- * for them all, the {@linkplain Task#kind kinds} of task take turns, and within a kind the oldest
- * and the newest do.
+ * for them all, each {@linkplain Task#kind kind} and {@linkplain Task#subject subject} has a lane,
+ * the lanes take turns, and within a lane the oldest and the newest do.
+ *
+ * <p>While a crowd of one kind is busy, its lanes are braked: after each start there is a pause,
+ * unless that task ends first. So only the tasks that join the crowd cost any time.
  *
  * <p>The watchdog takes no lock here. A lock can be promised to a virtual thread that has no
  * carrier, and only the watchdog could give it one.
@@ -28,35 +31,84 @@ final class SlowTasks {
   /** Carriers are added one after another, however many cores there are. */
   private static final int MOST_STARTING = 2;
 
-  /** The tasks of one kind. Only the thread that has taken it out of the line takes from it. */
-  private static final class Lane {
+  /** A record's own methods are linked at their first call, which is too late among a crowd. */
+  private record Sort(Class<?> kind, Class<?> subject) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Sort that && kind == that.kind && subject == that.subject;
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * kind.hashCode() + subject.hashCode();
+    }
+  }
+
+  private record Entry(Task task, long added) {}
+
+  /** The last start from one end of a lane. */
+  private record Start(Worker worker, long time) {
+    boolean holdsBack(long now, long pause) {
+      return now - time < pause && !worker.isDone();
+    }
+  }
+
+  /** The tasks of one sort. Only the thread that has taken it out of the line takes from it. */
+  private final class Lane {
     final Class<?> kind;
 
     /** There are fewer than processes, as in a run queue. */
-    final Deque<Task> tasks = new ConcurrentLinkedDeque<>();
+    final Deque<Entry> tasks = new ConcurrentLinkedDeque<>();
 
     final AtomicBoolean inLine = new AtomicBoolean();
-    private boolean oldestNext;
-    private long lastTaken = System.nanoTime();
+    private @Nullable Start inTurn;
+    private @Nullable Start ofNewcomer;
+    private boolean fromOldest;
+    private long changedEnds = System.nanoTime();
+
+    /** When a newcomer last began that went on to join the crowd. */
+    private long lastJoined = System.nanoTime();
 
     Lane(Class<?> kind) {
       this.kind = kind;
     }
 
     /** Even if handlers of this kind never end, the rest are not held back for ever. */
-    @Nullable Task take() {
+    @Nullable Worker take() {
       long now = System.nanoTime();
-      if (now - lastTaken < BusyCarriers.pauseBetweenStartsOf(kind)) {
-        return null;
+      long pause = BusyCarriers.pauseBetweenStartsOf(kind);
+      if (inTurn != null && inTurn.holdsBack(now, pause)) {
+        return takeNewcomer(now, pause);
       }
-      lastTaken = now;
-      oldestNext = !oldestNext;
-      return oldestNext ? tasks.pollFirst() : tasks.pollLast();
+      if (now - changedEnds >= pause) {
+        fromOldest = !fromOldest;
+        changedEnds = now;
+      }
+      inTurn = start(fromOldest ? tasks.pollFirst() : tasks.pollLast(), now);
+      return inTurn == null ? null : inTurn.worker();
+    }
+
+    /** One that has come after the crowd is probably no part of it, and has a brake of its own. */
+    private @Nullable Worker takeNewcomer(long now, long pause) {
+      if (ofNewcomer != null) {
+        if (ofNewcomer.holdsBack(now, pause)) {
+          return null;
+        }
+        lastJoined = ofNewcomer.worker().isDone() ? lastJoined : ofNewcomer.time();
+      }
+      Entry newest = tasks.peekLast();
+      ofNewcomer =
+          newest != null && newest.added() - lastJoined > 0 ? start(tasks.pollLast(), now) : null;
+      return ofNewcomer == null ? null : ofNewcomer.worker();
+    }
+
+    private @Nullable Start start(@Nullable Entry entry, long now) {
+      return entry == null ? null : new Start(new Worker(scheduler, entry.task()), now);
     }
   }
 
   private final Scheduler scheduler;
-  private final Map<Class<?>, Lane> lanes = new ConcurrentHashMap<>();
+  private final Map<Sort, Lane> lanes = new ConcurrentHashMap<>();
   private final Queue<Lane> line = new ConcurrentLinkedQueue<>();
   private final AtomicInteger starting = new AtomicInteger();
 
@@ -66,9 +118,10 @@ final class SlowTasks {
 
   void add(Task task) {
     scheduler.onBusy();
-    Lane lane = lanes.get(task.kind());
-    lane = lane != null ? lane : lanes.computeIfAbsent(task.kind(), Lane::new);
-    lane.tasks.addLast(task);
+    var sort = new Sort(task.kind(), task.subject());
+    Lane lane = lanes.get(sort);
+    lane = lane != null ? lane : lanes.computeIfAbsent(sort, _ -> new Lane(sort.kind()));
+    lane.tasks.addLast(new Entry(task, System.nanoTime()));
     lineUp(lane);
     startMore();
   }
@@ -79,19 +132,21 @@ final class SlowTasks {
     startMore();
   }
 
-  /** The watchdog calls this too, for the kinds that were held back. */
+  /**
+   * The watchdog calls this too, and so does each task that ends, for the lanes that are braked.
+   */
   void startMore() {
     int untried = lanes.size();
     for (Lane lane;
         untried > 0 && starting.get() < MOST_STARTING && (lane = line.poll()) != null; ) {
-      Task next = lane.take();
+      Worker next = lane.take();
       if (next != null) {
         starting.incrementAndGet();
       }
       lane.inLine.set(false);
       lineUp(lane);
       if (next != null) {
-        new Worker(scheduler, next).start();
+        next.start();
       }
       untried = next != null ? lanes.size() : untried - 1;
     }

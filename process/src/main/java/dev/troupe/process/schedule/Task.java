@@ -16,6 +16,11 @@ public interface Task {
     return getClass();
   }
 
+  /** Tells apart the waiting tasks of one kind, as the type of the message that each is for. */
+  default Class<?> subject() {
+    return Void.class;
+  }
+
   /** Whether the last run was slow, so that the next should get a thread of its own. */
   default boolean isSlow() {
     return false;

@@ -1,7 +1,5 @@
 package dev.troupe.process.schedule;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -17,20 +15,16 @@ final class Watchdog {
   private static final int QUIET_TICKS_BEFORE_REST = 16;
 
   /**
-   * A task that runs, or waits for a monitor, gets longer than a parked one: the machine may merely
-   * be busy. Meanwhile other workers steal from its queue.
+   * A blocked task loses its seat as soon as it is seen. One that runs, or waits for a monitor,
+   * gets longer: the machine may merely be busy. Meanwhile other workers steal from its queue.
    */
   private static final int TICKS_TO_CALL_IT_SPINNING = 10;
 
-  private static final int REMEMBERED_FINDS = 10;
-  private static final int MOST_SUSPECTS = (1 << REMEMBERED_FINDS) - 1;
-  private static final long REMEMBERED_NANOS = 200_000_000;
-
-  private record Find(Worker worker, long time) {}
+  /** A worker that gets through more is not worth asking the kernel about. A task is two steps. */
+  private static final int STEPS_OF_A_SLOW_TICK = 20;
 
   private final Scheduler scheduler;
   private final Thread thread;
-  private final Deque<Find> finds = new ArrayDeque<>();
   private volatile boolean resting;
 
   Watchdog(Scheduler scheduler, String name) {
@@ -85,9 +79,10 @@ final class Watchdog {
         long step = worker.step();
         worked |= step != steps[seat];
         stuckTicks[seat] = step == steps[seat] && step % 2 == 1 ? stuckTicks[seat] + 1 : 0;
+        boolean crawls = step - steps[seat] <= STEPS_OF_A_SLOW_TICK;
         steps[seat] = step;
         heldUp |= stuckTicks[seat] > 0 && worker.queue.size() > 0;
-        if (inspect(worker, step, stuckTicks[seat], carriers)) {
+        if (inspect(worker, step, stuckTicks[seat], crawls, carriers)) {
           steps[seat] = 0;
         }
       }
@@ -100,6 +95,7 @@ final class Watchdog {
       if (!scheduler.deferred.isEmpty()) {
         scheduler.wakeForDeferred();
       }
+      scheduler.suspects.forgetOld();
       if (scheduler.unaccounted() > 0) {
         scheduler.slowTasks.startMore();
       }
@@ -117,15 +113,22 @@ final class Watchdog {
       Worker worker = scheduler.workerAt(seat);
       if (worker.isTerminated() && scheduler.workerAt(seat) == worker) {
         worker.wake();
-        scheduler.replace(worker, 0);
+        scheduler.replace(worker);
       }
     }
   }
 
   /** Returns whether the worker was found stuck. */
-  private boolean inspect(Worker worker, long step, int stuckTicks, Carriers carriers) {
-    if (stuckTicks >= TICKS_TO_CALL_IT_SPINNING || (stuckTicks > 0 && worker.isParked())) {
-      worker.detachAsSlow(step, carriers.haveCrowd() ? MOST_SUSPECTS : suspectsAfter(worker));
+  private boolean inspect(
+      Worker worker, long step, int stuckTicks, boolean crawls, Carriers carriers) {
+    boolean blocked =
+        step % 2 == 1 && (worker.isParked() || (crawls && worker.waitsInNativeCode()));
+    if (blocked || stuckTicks >= TICKS_TO_CALL_IT_SPINNING) {
+      if (worker.taskAt(step) instanceof Task slow) {
+        // First, since the successor is about to take the next of that kind.
+        scheduler.suspects.onFind(slow.kind(), worker, blocked, carriers.haveCrowd());
+        worker.detachAsSlow(step);
+      }
       return true;
     }
     if (worker.queue.size() > 0) {
@@ -134,27 +137,13 @@ final class Watchdog {
     return false;
   }
 
-  /**
-   * Slow tasks come in crowds, and finding each costs a seat a tick or more. So every recent find
-   * that is still stuck doubles the number of tasks that get a thread without being tried first. A
-   * task that was only short of a core ends at once, and soon counts no more.
-   */
-  private int suspectsAfter(Worker stuck) {
-    long now = System.nanoTime();
-    finds.removeIf(find -> find.worker().hasEnded() || now - find.time() > REMEMBERED_NANOS);
-    int suspects = (1 << finds.size()) - 1;
-    if (finds.size() == REMEMBERED_FINDS) {
-      finds.removeFirst();
-    }
-    finds.addLast(new Find(stuck, now));
-    return suspects;
-  }
-
   /** Returns whether new work ended the rest. */
   private boolean rest() {
     resting = true;
     if (scheduler.awake() == 0 && !scheduler.isClosed()) {
-      if (scheduler.unaccounted() > 0 || BusyCarriers.isWatching()) {
+      if (scheduler.unaccounted() > 0
+          || BusyCarriers.isWatching()
+          || !scheduler.suspects.isEmpty()) {
         LockSupport.parkNanos(this, DOZE_NANOS);
       } else {
         LockSupport.park(this);

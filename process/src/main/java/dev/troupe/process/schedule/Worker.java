@@ -1,5 +1,6 @@
 package dev.troupe.process.schedule;
 
+import dev.troupe.process.schedule.Shares.Source;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,11 +25,7 @@ public final class Worker extends TaskThread {
   /** Waking a thread costs as much as dozens of tasks, so a shorter queue is not shared. */
   private static final int WORTH_SHARING = 64;
 
-  private static final int TASKS_BETWEEN_ARRIVALS = 16;
-  private static final int ARRIVALS_WHEN_BUSY = 2;
   private static final int ARRIVALS_WHEN_FREE = 12;
-  private static final int TASKS_BETWEEN_COMPARISONS = 128;
-  private static final int TASKS_BETWEEN_SHARES = 4;
   private static final long SLOW_NANOS = 1_000_000;
 
   final Scheduler scheduler;
@@ -36,44 +33,49 @@ public final class Worker extends TaskThread {
   final RunQueue queue;
 
   private final Thread thread;
-  private final Share share = new Share();
+  private final Shares shares;
 
   /** Odd inside a task and even between tasks, until it becomes {@link #DETACHED}. */
   private volatile long step;
 
   private volatile boolean asleep;
+  private volatile boolean done;
   private @Nullable Task task;
   private int number;
 
-  /** Whether the last task was a deferred one, and when that was taken. */
-  private boolean tookDeferred;
+  /** See {@link BusyCarriers#carrierOfCaller}. It is noted between stints, so it is only a hint. */
+  private int carrier;
 
-  private long tookDeferredAt;
+  /** Whether the task in hand is a batch whose turns are left with the {@link FanOuts}. */
+  private boolean inBatch;
 
   /** The first worker of a seat. */
   Worker(Scheduler scheduler, int seat) {
     this.scheduler = scheduler;
     this.seat = seat;
     this.queue = new RunQueue();
-    this.thread = newServingThread(null, 0);
+    this.shares = new Shares(System.nanoTime());
+    this.thread = newServingThread(null);
   }
 
-  /** The successor of a detached worker. It first gives {@code suspects} tasks a thread each. */
-  Worker(Worker detached, int suspects) {
+  /** The successor of a detached worker. */
+  Worker(Worker detached) {
     this.scheduler = detached.scheduler;
     this.seat = detached.seat;
+    this.shares = detached.shares;
     // A worker that was detached against its will may be in the middle of adding to its queue.
     boolean willing = detached.isCurrent();
     this.queue = willing ? detached.queue : new RunQueue();
     RunQueue inherited = willing ? null : detached.queue;
-    this.thread = newServingThread(inherited, suspects);
+    this.thread = newServingThread(inherited);
   }
 
   /** A worker that is detached from the start, for one task. */
   Worker(Scheduler scheduler, Task only) {
     this.scheduler = scheduler;
     this.seat = 0;
-    this.queue = scheduler.workerAt(seat).queue; // It never uses either.
+    this.queue = scheduler.workerAt(seat).queue; // It never uses any of these three.
+    this.shares = scheduler.workerAt(seat).shares;
     this.task = only;
     this.step = DETACHED;
     this.thread = newThread(() -> runAlone(only));
@@ -122,14 +124,14 @@ public final class Worker extends TaskThread {
   /** Hands the seat on, because the calling task is about to block. */
   @Override
   public void detach() {
-    detachAt(step, 0);
+    detachAt(step);
   }
 
   @Override
   public boolean interrupt(Object victim) {
     long seen = step;
     if (runs(victim)) {
-      detachAt(seen, 0);
+      detachAt(seen);
     }
     if (step != DETACHED || !runs(victim)) {
       return false;
@@ -155,8 +157,19 @@ public final class Worker extends TaskThread {
     return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
   }
 
+  /** Whether it is in a wait that keeps its carrier. Asking means reading a file. */
+  boolean waitsInNativeCode() {
+    int id = carrier;
+    return id != 0 && !LinuxThreads.isRunnable(id) && thread.getState() == Thread.State.RUNNABLE;
+  }
+
   boolean hasEnded() {
     return !thread.isAlive();
+  }
+
+  /** Whether a worker that was made for one task has finished it. */
+  boolean isDone() {
+    return done;
   }
 
   /** Unlike {@link #hasEnded}, this is false for one that is about to start. */
@@ -164,10 +177,16 @@ public final class Worker extends TaskThread {
     return thread.getState() == Thread.State.TERMINATED;
   }
 
+  /** The task that it ran at {@code seen}, if it still does. */
+  @Nullable Task taskAt(long seen) {
+    Task running = task;
+    return step == seen ? running : null;
+  }
+
   /** Detaches this worker if it is still inside the task that it ran at {@code seen}. */
-  void detachAsSlow(long seen, int suspects) {
+  void detachAsSlow(long seen) {
     Task slow = task;
-    if (detachAt(seen, suspects) && slow != null) {
+    if (detachAt(seen) && slow != null) {
       slow.setSlow(true);
     }
   }
@@ -191,6 +210,13 @@ public final class Worker extends TaskThread {
       scheduler.submitFromOutside(next);
       return;
     }
+    if (inBatch) {
+      scheduler.fanOuts.addTurn(next);
+      if (step == DETACHED) {
+        scheduler.wakeOne(); // The successor may have gone to sleep just before.
+      }
+      return;
+    }
     queue.add(next);
     if (step == DETACHED) {
       // The successor may have emptied the queue just before this task went in.
@@ -211,8 +237,8 @@ public final class Worker extends TaskThread {
    * First workers and successors share this lambda. One that is first linked on a full heap fails
    * for good, and no seat could then be filled again.
    */
-  private Thread newServingThread(@Nullable RunQueue inherited, int suspects) {
-    return newThread(() -> serve(inherited, suspects));
+  private Thread newServingThread(@Nullable RunQueue inherited) {
+    return newThread(() -> serve(inherited));
   }
 
   private Thread newThread(Runnable body) {
@@ -228,7 +254,7 @@ public final class Worker extends TaskThread {
         });
   }
 
-  private boolean detachAt(long seen, int suspects) {
+  private boolean detachAt(long seen) {
     if (seen == DETACHED || seen % 2 == 0) {
       return false;
     }
@@ -237,22 +263,21 @@ public final class Worker extends TaskThread {
       scheduler.onNotBusy();
       return false;
     }
-    scheduler.replace(this, suspects);
+    scheduler.replace(this);
     return true;
   }
 
-  private void serve(@Nullable RunQueue inherited, int suspects) {
+  private void serve(@Nullable RunQueue inherited) {
     while (inherited != null && queue.stealFrom(inherited)) {
       shareIfWorthIt();
     }
-    int untried = suspects;
     for (long between = 0; !scheduler.isClosed(); ) {
-      Task next = next(between / 2);
+      Task next = next();
       if (next == null) {
-        untried = 0;
         sleep();
-      } else if (untried > 0 || next.isSlow()) {
-        untried = Math.max(0, untried - 1);
+        shares.startOver(System.nanoTime());
+        carrier = 0;
+      } else if (next.isSlow() || scheduler.suspects.take(next)) {
         scheduler.slowTasks.add(next);
       } else {
         task = next;
@@ -274,10 +299,15 @@ public final class Worker extends TaskThread {
     scheduler.onProgress();
     scheduler.slowTasks.onRunning();
     long start = System.nanoTime();
+    Class<?> kind = only.kind();
     only.setSlow(true);
     run(only);
-    only.setSlow(System.nanoTime() - start > SLOW_NANOS);
+    long took = System.nanoTime() - start;
+    only.setSlow(took > SLOW_NANOS);
     BusyCarriers.onTaskChange(only);
+    scheduler.suspects.onEnded(kind, took);
+    done = true;
+    scheduler.slowTasks.startMore();
     scheduler.onDetachedRests();
   }
 
@@ -293,19 +323,56 @@ public final class Worker extends TaskThread {
     }
   }
 
-  private @Nullable Task next(long tasksRun) {
-    if (tasksRun % TASKS_BETWEEN_ARRIVALS == 0
-        && scheduler.arrivals.moveTo(queue, ARRIVALS_WHEN_BUSY)) {
-      shareIfWorthIt();
+  private @Nullable Task next() {
+    inBatch = false;
+    long now = System.nanoTime();
+    if (shares.isStintOver(now)) {
+      carrier = BusyCarriers.carrierOfCaller();
+      scheduler.evenOut(this);
+      if (scheduler.heldUp && queue.size() == 0) {
+        steal();
+      }
+      turn(now);
     }
-    if (tasksRun % TASKS_BETWEEN_COMPARISONS == TASKS_BETWEEN_COMPARISONS - 1) {
-      scheduler.evenOut(this, tasksRun / TASKS_BETWEEN_COMPARISONS);
-      takeFanOut(); // Under full load these must still get their turn.
+    Task next = take(shares.serving());
+    if (next == null && shares.serving() != Source.OWN) {
+      turn(now);
+      next = take(shares.serving());
     }
-    Task next = tookDeferred || tasksRun % TASKS_BETWEEN_SHARES == 0 ? takeDeferredIfDue() : null;
     return next != null ? next : takeAny();
   }
 
+  private void turn(long now) {
+    int waiting =
+        (queue.size() > 0 ? Source.OWN.bit : 0)
+            | (scheduler.arrivals.isEmpty() ? 0 : Source.ARRIVALS.bit)
+            | (scheduler.fanOuts.isEmpty() ? 0 : Source.FAN_OUTS.bit)
+            | (scheduler.deferred.hasTaskFor(seat) ? Source.DEFERRED.bit : 0);
+    shares.turn(now, waiting, scheduler.deferred.isOverdue());
+    if (shares.serving() == Source.ARRIVALS) {
+      shareIfWorthIt();
+    }
+  }
+
+  private @Nullable Task take(Source source) {
+    return switch (source) {
+      case OWN -> queue.poll();
+      case ARRIVALS -> scheduler.arrivals.poll(queue);
+      case FAN_OUTS -> takeTurnOrBatch();
+      case DEFERRED -> scheduler.deferred.poll(seat);
+    };
+  }
+
+  private @Nullable Task takeTurnOrBatch() {
+    Task next = scheduler.fanOuts.pollTurn();
+    if (next == null) {
+      next = scheduler.fanOuts.pollBatch();
+      inBatch = next != null && queue.size() > 0;
+    }
+    return next;
+  }
+
+  /** The source whose stint it is has run dry, so the rest of that goes to whoever has tasks. */
   private @Nullable Task takeAny() {
     do {
       Task next = queue.poll();
@@ -314,7 +381,8 @@ public final class Worker extends TaskThread {
         next = queue.poll();
       }
       if (next == null && scheduler.deferred.hasTaskFor(seat)) {
-        next = takeDeferred(System.nanoTime());
+        turn(System.nanoTime()); // So that the time is not held against live work.
+        next = scheduler.deferred.poll(seat);
       }
       if (next != null) {
         return next;
@@ -338,32 +406,12 @@ public final class Worker extends TaskThread {
   }
 
   private boolean takeFanOut() {
-    Task batch = scheduler.fanOuts.poll();
-    if (batch != null) {
-      queue.add(batch);
-    }
-    return batch != null;
-  }
-
-  private @Nullable Task takeDeferredIfDue() {
-    if (!tookDeferred && !scheduler.deferred.hasTaskFor(seat)) {
-      return null;
-    }
-    long now = System.nanoTime();
-    if (tookDeferred) {
-      tookDeferred = false;
-      share.charge(tookDeferredAt, now, scheduler.deferred.isOverdue());
-    }
-    return share.isDue(now) ? takeDeferred(now) : null;
-  }
-
-  private @Nullable Task takeDeferred(long now) {
-    Task next = scheduler.deferred.poll(seat);
+    Task next = scheduler.fanOuts.pollTurn();
+    next = next != null ? next : scheduler.fanOuts.pollBatch();
     if (next != null) {
-      tookDeferred = true;
-      tookDeferredAt = now;
+      queue.add(next);
     }
-    return next;
+    return next != null;
   }
 
   private void shareIfWorthIt() {

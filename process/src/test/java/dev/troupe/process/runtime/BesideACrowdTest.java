@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -53,6 +52,10 @@ class BesideACrowdTest {
 
     @Override
     public void onMessage(Context<String> self, String poison) {
+      if (poison.equals("harmless")) {
+        untold.countDown();
+        return;
+      }
       spinning.incrementAndGet();
       while (!over) {
         garbage = new byte[64];
@@ -75,7 +78,6 @@ class BesideACrowdTest {
   }
 
   @Test
-  @KnownBug(value = "R11", race = true)
   void monitorsFireForIdleProcessesOfTheCrowdsOwnClass() throws Exception {
     assertThatMonitorsFire(() -> new Session(true));
   }
@@ -86,8 +88,20 @@ class BesideACrowdTest {
     assertThatMonitorsFire(() -> new Session(true) {});
   }
 
+  /** Nothing tells these turns from the crowd's before they run, and each of them was slow once. */
   @Test
-  @KnownBug(value = "R11", race = true)
+  void quickTurnsOfTheCrowdsOwnClassAndTypeOfMessageDoNotWaitForIt() throws Exception {
+    List<Pid<String>> quick = spawn(WATCHERS, () -> new Session(true));
+    spawn(CROWD, () -> new Session(false)).forEach(pid -> pid.send("poison"));
+    Thread.sleep(3_000);
+
+    quick.forEach(pid -> pid.send("harmless"));
+
+    var _ = untold.await(10, SECONDS);
+    assertThat(untold.getCount()).as("messages that were not handled after 10 s").isZero();
+  }
+
+  @Test
   void callsAreAnsweredBesideACrowdThatGathersOneByOne() throws Exception {
     Pid<Ping> bystander = engine.spawn((_, ping) -> ping.replyTo().send("pong"));
     List<Pid<String>> crowd = spawn(CROWD, () -> new Session(false));

@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -33,7 +32,6 @@ class BlockingCrowdsTest {
 
   /** R5. Each waits as long as for a quick query to a database. */
   @Test
-  @KnownBug("R5")
   void besideACrowdThatBlocksForTwoMilliseconds() {
     assertThatAMonitorFiresBeside(50_000, (_, _) -> sleep(2));
   }
@@ -47,7 +45,6 @@ class BlockingCrowdsTest {
   /** R6. It stands for a look-up in DNS, a file on a slow disk, or a native driver. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @KnownBug("R6")
   void besideACrowdThatBlocksInNativeCode() {
     MethodHandle sleep = nativeSleep();
     assertThatAMonitorFiresBeside(
@@ -57,6 +54,22 @@ class BlockingCrowdsTest {
             while (!over) {
               var _ = (int) sleep.invokeExact(500_000);
             }
+          } catch (Throwable impossible) {
+            throw new AssertionError(impossible);
+          }
+        });
+  }
+
+  /** R5 and R6 together: no wait is long enough to be taken for a handler that spins. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void besideACrowdThatBlocksBrieflyInNativeCode() {
+    MethodHandle sleep = nativeSleep();
+    assertThatAMonitorFiresBeside(
+        20_000,
+        (_, _) -> {
+          try {
+            var _ = over ? 0 : (int) sleep.invokeExact(2_000);
           } catch (Throwable impossible) {
             throw new AssertionError(impossible);
           }

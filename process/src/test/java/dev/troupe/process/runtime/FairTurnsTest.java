@@ -3,7 +3,6 @@ package dev.troupe.process.runtime;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -37,7 +36,6 @@ class FairTurnsTest {
 
   /** R1. A plain thread takes the same way as the network's thread and the timers'. */
   @Test
-  @KnownBug("R1")
   void mailFromOutsideAndAMonitorArePromptBesideJobsThatWorkInSlices() throws Exception {
     Pid<String> victim = engine.spawn((_, _) -> {});
     var down = engine.whenDown(victim);
@@ -52,7 +50,6 @@ class FairTurnsTest {
 
   /** R1, as F2: some receivers are behind, each well within its limit. */
   @Test
-  @KnownBug("R1")
   void mailFromOutsideAndAMonitorArePromptBesideReceiversThatAreBehind() throws Exception {
     Pid<String> victim = engine.spawn((_, _) -> {});
     var down = engine.whenDown(victim);
@@ -86,9 +83,18 @@ class FairTurnsTest {
 
   /** R8. */
   @Test
-  @KnownBug("R8")
   void aLargeFanOutReachesEverybodyBesideJobsThatMakeCalls() throws Exception {
     startJobs(2_000, this::calls);
+
+    engine.sendAll(receivers, "hello");
+
+    assertThatAllAreHandled();
+  }
+
+  /** R8, where the turns that are in its way are long, and not those of new workers. */
+  @Test
+  void aLargeFanOutReachesEverybodyBesideJobsThatWorkInSlices() throws Exception {
+    startJobs(10 * WORKERS, () -> slices(100));
 
     engine.sendAll(receivers, "hello");
 
@@ -114,8 +120,12 @@ class FairTurnsTest {
 
   /** Computes for 20 microseconds at a time, and then asks itself for more. */
   private Behavior<Object> slices() {
+    return slices(20);
+  }
+
+  private Behavior<Object> slices(int micros) {
     return (self, more) -> {
-      compute(20);
+      compute(micros);
       if (!over) {
         self.pid().send(more);
       }

@@ -93,6 +93,16 @@ class WorkClassesTest {
   }
 
   @Test
+  void norIsOneThatFillsUpAtTheEndOfLargeFanOuts() {
+    List<Pid<String>> crowd = new ArrayList<>();
+    Stream.generate(() -> this.<String>started((_, _) -> {})).limit(600).forEach(crowd::add);
+    crowd.add(listener);
+    Collections.nCopies(1000, "a").forEach(text -> engine.sendAll(crowd, text));
+    scheduler.runUpTo(Priority.LIVE);
+    assertThat(seen).hasSize(1000);
+  }
+
+  @Test
   void aClassIsPassedOnForSixteenHops() {
     Pid<Integer> echo =
         started(

@@ -1,0 +1,16 @@
+# R1. Processes that always have work starve the network, the timers and kills
+
+**How it showed.** Beside 80 jobs that feed themselves, or 80 receivers that are behind, the monitor of a killed process did not fire in 5 s.
+
+**Cause.** A worker took 2 tasks from outside for every 16 of its own, however long those were. Fan-outs and recovery had like rules, each counted in tasks.
+
+**Fix.** One rule, `Shares`, replaces the three. A seat serves one source for 50 µs, or for one task if that is longer, and then turns to the waiting source that has had the least time for its weight.
+Its own queue weighs 4, arrivals 1, fan-outs 1, and signals and recovery as much as all of those that have tasks. A source saves up nothing while it is empty.
+A worker with an empty queue still takes a dozen arrivals at a time.
+
+**Test.** `FairTurnsTest`, on real threads, and `SharesTest` for the arithmetic.
+
+**What failed on the way.** Nothing. We did not take the trial patch, which moved more arrivals into the worker's queue: they would have waited there for a whole round of long turns.
+
+**Cost.** A look at the clock after each task. A ring of 100,000 processes on 4 cores passed 21 and 32 million messages a second before, and 29 and 31 after, on a busy machine. The chat's workloads were not measured.
+Within one source, tasks still wait in order. So thousands of processes with turns of milliseconds make each round of a worker's own queue take seconds.

@@ -1,0 +1,21 @@
+# R11. A crowd of busy handlers still holds up idle processes
+
+**How it showed.** Beside 1,000 handlers that loop and allocate, 95 of 100 monitors held by idle processes of the same class had not fired after 10 s. And when the crowd gathered one by one, a call to a process of another class took over 6 s.
+
+**Cause.** The brake on a crowd started one slow task of its class a second, whether or not that task belonged to the crowd. And a handler that began on a seat passed no brake at all.
+
+**Fix.** - The pause after a start ends when that task does, so quick turns cost nothing.
+- Each class *and type of message* has a lane, so a signal does not wait behind poisoned posts. A turn that comes after the crowd has a brake of its own.
+- A class stays suspect, for up to 1,023 turns after each find, while a crowd of it is busy. So a crowd that gathers slowly is braked too.
+- On a large machine the brake comes sooner: at 16 busy handlers of a class once the cores are split, and on 32 cores at 90 threads that allocate, not 256.
+- The code that looks at a crowd is rehearsed at start-up. Cold, it had kept the watchdog for 0.2 to 0.3 s.
+
+**What is left.** Nothing tells a quick turn from a busy one before it runs. One with the crowd's class and type of message, which comes *among* the crowd's own, may wait until those around it have been started: at worst a second for each.
+A class with thousands of quick turns between two busy ones uses up its suspects, so such a crowd still gathers unbraked.
+
+**Test.** `BesideACrowdTest`, which has a new case for quick turns with the crowd's own type of message.
+
+**What failed on the way.** Our first version did not help on 32 cores, where a call beside a crowd that allocates still took 0.6 to 1.1 s. The crowd had grown to over 200 before it was braked.
+With the earlier brake, the slowest call in the first 3 s took 0.35, 0.36 and 0.47 s, against 1.03, 0.97 and 0.69 s for the old code, in turn on a machine that was busy with other work.
+
+**Cost.** While a crowd of a class is busy, its suspects run one at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.
