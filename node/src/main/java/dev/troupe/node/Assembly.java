@@ -120,6 +120,7 @@ final class Assembly {
     lifetime.own(engine);
     roots = lifetime.own(new Roots(engine, lifetime));
     lifetime.own(departure::stopKeptProcesses);
+    lifetime.own(remote::onClosing);
 
     if (transport != null) {
       var _ =

@@ -33,5 +33,6 @@ sealed interface Birth {
 
   record Started() implements Birth {}
 
-  record Failed(Reason reason) implements Birth {}
+  /** For {@code loss}, see {@link dev.troupe.process.CallFailedException#isLoss()}. */
+  record Failed(Reason reason, boolean loss) implements Birth {}
 }

@@ -32,7 +32,8 @@ sealed interface Control {
   /** Answers an {@link Unlink} or a {@link Sever}. */
   record Unlinked(long from, long to, long id) implements Control {}
 
-  record LinkBroken(long from, long to, Reason reason) implements Control {
+  /** It is a {@code loss} if the process died of another node, or of its own node's closing. */
+  record LinkBroken(long from, long to, Reason reason, boolean loss) implements Control {
     public LinkBroken {
       Objects.requireNonNull(reason, "reason");
     }

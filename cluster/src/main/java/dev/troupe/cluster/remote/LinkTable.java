@@ -62,9 +62,9 @@ final class LinkTable {
   }
 
   /** The local process has died. */
-  void ended(long local, long remote, Reason reason) {
+  void ended(long local, long remote, Reason reason, boolean loss) {
     if (removeActive(local, remote) != null) {
-      out.accept(new Control.LinkBroken(local, remote, reason));
+      out.accept(new Control.LinkBroken(local, remote, reason, loss));
     }
   }
 
@@ -83,7 +83,7 @@ final class LinkTable {
    * process relies on it, and has had no signal for it.
    */
   void onSever(long local, long remote, long id) {
-    onBroken(local, remote, Reason.NO_CONNECTION);
+    onBroken(local, remote, Reason.NO_CONNECTION, false);
     out.accept(new Control.Unlinked(local, remote, id));
   }
 
@@ -107,7 +107,7 @@ final class LinkTable {
     if (local.linkFrom(remote)) {
       ends.put(pair, new End(local, remote, ACTIVE, clock.getAsLong()));
     } else {
-      out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS));
+      out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
     }
   }
 
@@ -123,10 +123,11 @@ final class LinkTable {
     ends.computeIfPresent(new Pair(local, remote), (_, end) -> end.unlinkId == id ? null : end);
   }
 
-  void onBroken(long local, long remote, Reason reason) {
+  void onBroken(long local, long remote, Reason reason, boolean loss) {
     End end = removeActive(local, remote);
     if (end != null) {
-      end.local.linkBroken(end.remote, reason);
+      end.local.linkBroken(
+          loss && end.remote instanceof RemotePid<?> dead ? dead.asVictim() : end.remote, reason);
     }
   }
 

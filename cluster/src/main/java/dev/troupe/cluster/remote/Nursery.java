@@ -57,14 +57,17 @@ final class Nursery {
       Function<Bytes, Behavior<?>> factory = factories.get(request.factory());
       if (factory == null) {
         String problem = "%s has no factory named '%s'; define it there";
-        refuse(self, new Reason.Failed(problem.formatted(engine.id().name(), request.factory())));
+        refuse(
+            self,
+            new Reason.Failed(problem.formatted(engine.id().name(), request.factory())),
+            false);
         return;
       }
       try {
         child =
             engine.prepare(factory.apply(request.argument()), request.mailbox(), request.parent());
       } catch (RuntimeException | Error thrown) {
-        refuse(self, Reason.Crashed.by(thrown));
+        refuse(self, Reason.Crashed.by(thrown), CallFailedException.isLoss(thrown));
         throw thrown;
       }
       request.replyTo().send(new Birth.Prepared(child.pid(), self.pid()));
@@ -81,7 +84,9 @@ final class Nursery {
                 self.stopAndReply(
                     Reason.NORMAL,
                     begin.replyTo(),
-                    new Birth.Failed(((CallFailedException) failure).reason())));
+                    new Birth.Failed(
+                        ((CallFailedException) failure).reason(),
+                        CallFailedException.isLoss(failure))));
       }
     }
 
@@ -94,8 +99,8 @@ final class Nursery {
       self.stop(Reason.TIMEOUT);
     }
 
-    private void refuse(Context<Birth.Begin> self, Reason reason) {
-      request.replyTo().send(new Birth.Failed(reason));
+    private void refuse(Context<Birth.Begin> self, Reason reason, boolean loss) {
+      request.replyTo().send(new Birth.Failed(reason, loss));
       self.stop();
     }
   }

@@ -7,6 +7,7 @@ import dev.troupe.cluster.stream.Receiver;
 import dev.troupe.cluster.stream.Stream;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class Peers implements PidMapping {
   /** The size of all sessions' {@link HeldFrames}. */
   final AtomicLong heldBytes = new AtomicLong();
 
+  /** Whether this node has begun to end its processes. */
+  volatile boolean closing;
+
   private final AnyPid<?> nursery;
   private final Map<String, Peer> byName = new ConcurrentHashMap<>();
   private final AtomicInteger made = new AtomicInteger();
@@ -35,6 +39,11 @@ final class Peers implements PidMapping {
     this.events = new NodeEvents(engine);
     this.nursery = nursery;
     this.codec = new Codec(this).register(Control.class, NodeEvent.class);
+  }
+
+  /** Whether a local process that ends now, for this reason, is taken to end with its node. */
+  boolean isDueToClosing(Reason reason) {
+    return (closing || engine.isClosed()) && reason.isOrderly() && reason != Reason.NORMAL;
   }
 
   Receiver open(Stream stream) {

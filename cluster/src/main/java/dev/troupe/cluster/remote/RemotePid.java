@@ -27,6 +27,18 @@ sealed class RemotePid<M> extends AnyPid<M> {
     }
   }
 
+  /** The pid in the signal of a link, if that death was a loss. It equals the plain one. */
+  private static final class Victim<M> extends RemotePid<M> {
+    Victim(Peer peer, NodeId node, long number) {
+      super(peer, node, number);
+    }
+
+    @Override
+    public boolean isVictimOfAnotherNode() {
+      return true;
+    }
+  }
+
   final Peer peer;
 
   private final NodeId node;
@@ -226,11 +238,12 @@ sealed class RemotePid<M> extends AnyPid<M> {
 
   @Override
   public void linkBroken(AnyPid<?> local, Reason reason) {
+    boolean loss = local.isVictimOfAnotherNode() || peer.peers.isDueToClosing(reason);
     peer.lock.runInTurn(
         () -> {
           Session session = session();
           if (session != null) {
-            session.links.ended(local.number(), number, reason);
+            session.links.ended(local.number(), number, reason, loss);
           }
         });
   }
@@ -243,6 +256,10 @@ sealed class RemotePid<M> extends AnyPid<M> {
   @Override
   public void terminate(Reason reason) {
     signal(new Control.Terminate(number, reason));
+  }
+
+  AnyPid<M> asVictim() {
+    return new Victim<>(peer, node, number);
   }
 
   @Nullable Session session() {

@@ -53,6 +53,11 @@ public final class RemoteProcesses implements Cluster {
     return peers.codec;
   }
 
+  /** The node is about to end its processes, which their supervisors elsewhere must be told. */
+  public void onClosing() {
+    peers.closing = true;
+  }
+
   /** The pid with this address, on any node, whether or not its process is alive. */
   public <M> Pid<M> pidOf(NodeId node, long number) {
     return peers.pid(node, number);

@@ -76,7 +76,7 @@ final class RemoteStart<M> {
     }
     Session session = peers.named(node).session();
     if (session == null) {
-      throw failure(Reason.NO_CONNECTION);
+      throw failure(Reason.NO_CONNECTION, true);
     }
     return peers.pid(session.node, Peers.NURSERY);
   }
@@ -86,15 +86,17 @@ final class RemoteStart<M> {
     try {
       answer = target.call(request, timeout.minusNanos(peers.engine.nanoTime() - began));
     } catch (CallFailedException unanswered) {
-      throw failure(unanswered.reason());
+      // Nothing but the closing of their node shuts down those that are called here.
+      throw failure(unanswered.reason(), unanswered.reason() == Reason.SHUTDOWN);
     }
-    if (answer instanceof Birth.Failed(Reason reason)) {
-      throw failure(reason);
+    if (answer instanceof Birth.Failed(Reason reason, boolean loss)) {
+      throw failure(reason, loss);
     }
     return answer;
   }
 
-  private CallFailedException failure(Reason reason) {
-    return new CallFailedException("The start of a '" + factory.name() + "' on " + node, reason);
+  private CallFailedException failure(Reason reason, boolean loss) {
+    return new CallFailedException(
+        "The start of a '" + factory.name() + "' on " + node, reason, loss);
   }
 }

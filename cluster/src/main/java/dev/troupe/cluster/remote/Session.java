@@ -269,8 +269,8 @@ final class Session implements Receiver, HeldFrames.Owner {
           whileOpen(() -> links.onSever(to, from, id));
       case Control.Unlinked(long from, long to, long id) ->
           whileOpen(() -> links.onUnlinked(to, from, id));
-      case Control.LinkBroken(long from, long to, Reason reason) ->
-          whileOpen(() -> onLinkBroken(to, from, reason));
+      case Control.LinkBroken(long from, long to, Reason reason, boolean loss) ->
+          whileOpen(() -> onLinkBroken(to, from, reason, loss));
       case Control.Exit(long from, long to, Reason reason) ->
           peers.local(to).exitFrom(remote(from), reason);
       case Control.Terminate(long to, Reason reason) -> peers.local(to).terminate(reason);
@@ -302,7 +302,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   /**
    * A link whose signal must wait stays as it is meanwhile, so that it can be removed or severed.
    */
-  private void onLinkBroken(long local, long remote, Reason reason) {
+  private void onLinkBroken(long local, long remote, Reason reason, boolean loss) {
     if (lastWords.expects(remote) && links.madeAt(local, remote) instanceof Long madeAt) {
       BooleanSupplier unbroken = links.staysAsItIs(local, remote);
       Consumer<Reason> signal =
@@ -310,14 +310,14 @@ final class Session implements Receiver, HeldFrames.Owner {
               whileOpen(
                   () -> {
                     if (unbroken.getAsBoolean()) {
-                      links.onBroken(local, remote, told);
+                      links.onBroken(local, remote, told, loss);
                     }
                   });
       if (lastWords.holdsBack(remote, new LinkSignal(local, signal), reason, madeAt)) {
         return;
       }
     }
-    links.onBroken(local, remote, reason);
+    links.onBroken(local, remote, reason, loss);
   }
 
   /** Takes signals from the tables under the peer's lock, and makes them outside it. */

@@ -32,6 +32,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** {@code other} has ended or is out of reach. This has an effect only if the two are linked. */
   public abstract void linkBroken(AnyPid<?> other, Reason reason);
 
+  /** See {@link Engine#isVictimOfAnotherNode}. */
+  public boolean isVictimOfAnotherNode() {
+    return false;
+  }
+
   /** An explicit exit signal, which the process may trap. */
   public abstract void exitFrom(AnyPid<?> sender, Reason reason);
 

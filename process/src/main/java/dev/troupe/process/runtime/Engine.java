@@ -120,11 +120,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /**
-   * Whether a local process died of a death on another node, through a link or a chain of links, or
-   * crashed because a call found another node out of reach.
+   * Whether a process died of a death on another node, through links, or of a call to a node out of
+   * reach. Of a remote one, whose node's closing counts too, only the pid in its link's exit tells.
    */
   public static boolean isVictimOfAnotherNode(Pid<?> pid) {
-    return pid instanceof Mortal<?> local && local.isVictimOfAnotherNode();
+    return pid instanceof AnyPid<?> any && any.isVictimOfAnotherNode();
   }
 
   /** Lets other processes go on at once while the calling thread, perhaps a worker, blocks. */

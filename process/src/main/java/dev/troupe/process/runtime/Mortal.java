@@ -108,7 +108,8 @@ abstract class Mortal<M> extends Mailbox<M> {
     }
   }
 
-  final boolean isVictimOfAnotherNode() {
+  @Override
+  public final boolean isVictimOfAnotherNode() {
     return fate != null && victimOfAnotherNode;
   }
 

@@ -361,7 +361,7 @@ final class Process<M> extends Mortal<M> {
   /** Never throws, since a process whose crash cannot be reported must die all the same. */
   private Reason crashed(Turn mine, Throwable thrown) {
     try {
-      if (thrown instanceof CallFailedException call && call.reason() == Reason.NO_CONNECTION) {
+      if (CallFailedException.isLoss(thrown)) {
         blameAnotherNode();
       }
       return report(mine, thrown);

@@ -81,7 +81,7 @@ record Spawning<T>(
     }
     if (started.isCompletedExceptionally()) {
       var failure = (CallFailedException) started.exceptionNow();
-      throw new CallFailedException("The start of " + process, failure.reason());
+      throw new CallFailedException("The start of " + process, failure.reason(), failure.isLoss());
     }
     return process;
   }

@@ -57,6 +57,8 @@ final class Startup {
     if (monitor != null) {
       monitor.cancel();
     }
-    listener.accept(new CallFailedException("The start of " + process, reason));
+    listener.accept(
+        new CallFailedException(
+            "The start of " + process, reason, process.isVictimOfAnotherNode()));
   }
 }

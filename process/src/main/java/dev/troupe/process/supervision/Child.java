@@ -30,24 +30,30 @@ final class Child {
   /** The restart that it waits for. A later restart, or a request to stop, replaces it. */
   SupervisorProcess.@Nullable Resume awaited;
 
+  /** Whether its last start failed, and that was a {@linkplain CallFailedException#isLoss loss}. */
+  boolean startWasLost;
+
   Child(ChildSpec spec) {
     this.spec = spec;
   }
 
   ChildResult start(Context<?> supervisor) {
     awaited = null;
+    startWasLost = false;
     try {
       pid = spec.starter().start(supervisor);
       supervisor.link(pid); // In case the starter forgot, which would leave the child unwatched.
       failures.childStarted(supervisor.processes().nanoTime());
       return new ChildResult.Started(pid);
     } catch (CallFailedException refusal) {
+      startWasLost = refusal.isLoss();
       return refusal.reason().equals(Reason.NORMAL)
           ? ChildResult.Plain.DECLINED
           : new ChildResult.Failed(refusal.reason());
     } catch (KilledError supervisorIsDead) {
       throw supervisorIsDead;
     } catch (Throwable thrown) {
+      startWasLost = CallFailedException.isLoss(thrown);
       // No process crashed, so the runtime has reported nothing.
       LOG.error("Child '{}' of {} could not be started", spec.id(), supervisor.pid(), thrown);
       return new ChildResult.Failed(Reason.Crashed.by(thrown));

@@ -18,6 +18,7 @@ final class DynamicChild<K, M> {
     State state = State.STARTING;
     @Nullable Timer deadline;
     boolean overdue;
+    long launchedAt;
     final List<Pid<Outcome<Pid<M>>>> awaitingStart = new ArrayList<>(1);
     final List<Pid<Boolean>> awaitingStop = new ArrayList<>(0);
   }
@@ -53,6 +54,15 @@ final class DynamicChild<K, M> {
     current.state = state;
     current.deadline = deadline;
     current.overdue = false;
+  }
+
+  void launched(long now) {
+    transition().launchedAt = now;
+  }
+
+  /** When its present start began. */
+  long launchedAt() {
+    return transition().launchedAt;
   }
 
   void markOverdue() {

@@ -47,26 +47,29 @@ public final class DynamicSupervisor<K, M> {
   /** Starts a supervisor with none above it; see {@link Supervisor#startRoot}. */
   public static <K, M> DynamicSupervisor<K, M> startRoot(
       Processes processes, DynamicSupervisorSpec<K, M> spec, Consumer<Reason> onFailure) {
-    Pid<?> root = start(processes, processes, spec, SpawnOptions.DEFAULT);
-    Escalation.watchRoot(processes, root, spec.name(), onFailure);
+    Escalation.startRoot(
+        spec.name(),
+        onFailure,
+        first -> start(processes, processes, spec, SpawnOptions.DEFAULT, first));
     return of(processes, spec);
   }
 
   /** Starts a supervisor linked to {@code parent}, and returns its process. */
   public static Pid<?> startLinked(Context<?> parent, DynamicSupervisorSpec<?, ?> spec) {
-    return start(parent, parent.processes(), spec, SpawnOptions.LINKED);
+    return start(parent, parent.processes(), spec, SpawnOptions.LINKED, _ -> {});
   }
 
   private static Pid<?> start(
       Spawner spawner,
       Processes processes,
       DynamicSupervisorSpec<?, ?> spec,
-      SpawnOptions options) {
+      SpawnOptions options,
+      Consumer<Context<?>> first) {
     // Room for a request, a timer and the news of a start for every child at once.
     int messages =
         Math.clamp(MailboxLimit.DEFAULT.messages() + 3L * spec.maxChildren(), 1, Integer.MAX_VALUE);
     return spawner.start(
-        new DynamicSupervisorProcess<>(spec),
+        new DynamicSupervisorProcess<>(spec, first),
         options
             .withName(processes.localName(spec.name(), Request.class))
             .withMailbox(new MailboxLimit(messages, Integer.MAX_VALUE)),

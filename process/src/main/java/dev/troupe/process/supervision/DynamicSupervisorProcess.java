@@ -10,11 +10,13 @@ import dev.troupe.process.Launch;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.Labelled;
 import dev.troupe.process.supervision.Children.State;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +42,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
 
   private final DynamicSupervisorSpec<K, M> spec;
   private final ChildPolicy policy;
+  private final Consumer<Context<?>> first;
   private final Restarts restarts;
   private final ChildTable<K, M> children = new ChildTable<>();
   private final RestartWindow<DynamicChild<K, M>> window = new RestartWindow<>();
@@ -47,7 +50,9 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   private long givenUp;
   private long notLaunched;
 
-  DynamicSupervisorProcess(DynamicSupervisorSpec<K, M> spec) {
+  /** {@code first} runs before anything else in its start. */
+  DynamicSupervisorProcess(DynamicSupervisorSpec<K, M> spec, Consumer<Context<?>> first) {
+    this.first = first;
     this.spec = spec;
     this.policy = spec.policy();
     this.restarts = new Restarts(spec.name(), spec.limit());
@@ -60,6 +65,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
 
   @Override
   public void onStart(Context<Request> self) {
+    first.accept(self);
     self.trapExits(true);
   }
 
@@ -122,7 +128,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     } else {
       child.awaitStart(reply);
       if (window.skipQueue(child)) {
-        launch(self, child);
+        relaunch(self, child);
       }
     }
   }
@@ -130,12 +136,18 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   /** Ends each turn in which a restart may have become due, or may have made room for another. */
   private void launchWaiting(Context<Request> self) {
     for (DynamicChild<K, M> next; !shuttingDown && (next = window.next()) != null; ) {
-      launch(self, next);
+      relaunch(self, next);
     }
+  }
+
+  /** It is live work: behind a recovery it could time out, which would count as another failure. */
+  private void relaunch(Context<Request> self, DynamicChild<K, M> child) {
+    WorkClass.LIVE.run(() -> launch(self, child));
   }
 
   private void launch(Context<Request> self, DynamicChild<K, M> child) {
     child.enter(State.STARTING, self.sendAfter(policy.startTimeout(), new Keyed.Deadline<>(child)));
+    child.launched(self.processes().nanoTime());
     Launch<M> launch;
     try {
       launch = spec.launcher().launch(self, child.key);
@@ -150,7 +162,7 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
             notLaunched,
             thrown);
       }
-      onDeath(self, child, Reason.Crashed.by(thrown));
+      onDeath(self, child, Reason.Crashed.by(thrown), CallFailedException.isLoss(thrown));
       return;
     }
     Pid<M> pid = launch.pid();
@@ -199,7 +211,9 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
     } else if (policy.shutdown().isZero()) {
       onDeadline(self, child);
     } else {
-      self.exit(child.pid, Reason.SHUTDOWN);
+      Pid<M> stopping = child.pid;
+      // Behind a recovery, the child could be killed before it has heard of this.
+      WorkClass.LIVE.run(() -> self.exit(stopping, Reason.SHUTDOWN));
     }
   }
 
@@ -214,7 +228,11 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
   }
 
   private void onDeath(Context<Request> self, DynamicChild<K, M> child, Reason signalled) {
-    boolean loss = RestartBudget.isLoss(child.pid, signalled);
+    onDeath(self, child, signalled, RestartBudget.isLoss(child.pid, signalled));
+  }
+
+  private void onDeath(
+      Context<Request> self, DynamicChild<K, M> child, Reason signalled, boolean loss) {
     Pid<M> dead = child.pid;
     children.setPid(child, null);
     window.remove(child);
@@ -246,6 +264,9 @@ final class DynamicSupervisorProcess<K, M> implements Behavior<Request>, Labelle
       Context<Request> self, DynamicChild<K, M> child, Reason reason, boolean loss) {
     long now = self.processes().nanoTime();
     DynamicChild.History history = child.history(policy.limit());
+    if (child.state() == State.STARTING) {
+      history.budget().leaveOut(now - child.launchedAt());
+    }
     if (!history.budget().spend(now)) {
       giveUpOn(child, reason);
       return;

@@ -2,10 +2,10 @@ package dev.troupe.process.supervision;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
-import dev.troupe.process.Pid;
-import dev.troupe.process.Processes;
 import dev.troupe.process.Reason;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,20 +20,26 @@ final class Escalation {
     return supervisor.parent().filter(exit.pid()::equals).isPresent();
   }
 
-  /** Runs {@code onFailure} if the root ends for any reason but a plain shutdown. */
-  static void watchRoot(Processes processes, Pid<?> root, String name, Consumer<Reason> onFailure) {
-    processes
-        .whenDown(root)
-        .thenAccept(
-            reason -> {
-              if (!reason.equals(Reason.SHUTDOWN)) {
-                LOG.error(
-                    "Root supervisor '{}' is down and will not be restarted: {}", name, reason);
-                Thread.ofPlatform()
-                    .name("root-failed")
-                    .daemon(false)
-                    .start(() -> onFailure.accept(reason));
-              }
-            });
+  /**
+   * Starts a root, and runs {@code onFailure} if it then ends for any reason but a plain shutdown.
+   *
+   * @param start is given what the root must do first. It watches itself, since it may be gone
+   *     before its start returns, and a watch from then on would not learn why.
+   */
+  static <T> T startRoot(
+      String name, Consumer<Reason> onFailure, Function<Consumer<Context<?>>, T> start) {
+    var end = new CompletableFuture<Reason>();
+    T root = start.apply(self -> self.processes().whenDown(self.pid()).thenAccept(end::complete));
+    end.thenAccept(
+        reason -> {
+          if (!reason.equals(Reason.SHUTDOWN)) {
+            LOG.error("Root supervisor '{}' is down and will not be restarted: {}", name, reason);
+            Thread.ofPlatform()
+                .name("root-failed")
+                .daemon(false)
+                .start(() -> onFailure.accept(reason));
+          }
+        });
+    return root;
   }
 }

@@ -4,6 +4,7 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Exit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Signal;
+import dev.troupe.process.WorkClass;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +19,9 @@ import java.util.function.Predicate;
 /**
  * The children of a {@link SupervisorProcess} in their start order, found by id and by pid. They
  * are started and stopped through this class, which keeps the index of pids.
+ *
+ * <p>A start or a stop has a timeout, so it is live work, whatever called for it. Behind a recovery
+ * it could run out of time before it began.
  */
 final class OrderedChildren {
   private final Map<String, Child> byId = new LinkedHashMap<>();
@@ -40,7 +44,7 @@ final class OrderedChildren {
   }
 
   ChildResult start(Context<?> supervisor, Child child) {
-    ChildResult result = child.start(supervisor);
+    ChildResult result = WorkClass.LIVE.call(() -> child.start(supervisor));
     if (child.pid != null) {
       byPid.put(child.pid, child);
     }
@@ -65,7 +69,7 @@ final class OrderedChildren {
         discard(supervisor, isMembersExit);
       }
       byPid.remove(child.pid);
-      child.stop(supervisor);
+      WorkClass.LIVE.run(() -> child.stop(supervisor));
     }
   }
 

@@ -13,7 +13,8 @@ public enum Restart implements Predicate<Reason> {
 
   /**
    * Those that are not {@linkplain Reason#isOrderly orderly}, and those that came through a link
-   * from another node. That node's {@code SHUTDOWN} does not mean that this child's work is done.
+   * from another node, or with the closing of the child's own node. That node's {@code SHUTDOWN}
+   * does not mean that this child's work is done.
    */
   TRANSIENT,
 

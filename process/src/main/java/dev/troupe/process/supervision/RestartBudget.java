@@ -24,6 +24,9 @@ public final class RestartBudget {
   /** When the restart was spent that children's first losses share, and that for their second. */
   private @Nullable Long @Nullable [] sharedSince;
 
+  /** All the time that has been left out. The times that are kept here are less this. */
+  private long leftOut;
+
   /** A budget of which nothing is spent. */
   public RestartBudget(RestartLimit limit) {
     this.limit = limit;
@@ -31,7 +34,8 @@ public final class RestartBudget {
 
   /**
    * Whether a child died of trouble with another node, and not of a fault of its own: it lost its
-   * connection or its name, or a death on another node reached it through one or more links.
+   * connection or its name, or a death on another node reached it through one or more links, or it
+   * lived on another node, and that has closed.
    *
    * @param child the process that died, if there was one
    */
@@ -49,7 +53,7 @@ public final class RestartBudget {
     if (recent.size() == limit.restarts()) {
       return false;
     }
-    recent.addLast(now);
+    recent.addLast(now - leftOut);
     return true;
   }
 
@@ -71,11 +75,19 @@ public final class RestartBudget {
       return true;
     }
     boolean allowed = spend(now);
-    shared[inARow - 1] = allowed ? now : null;
+    shared[inARow - 1] = allowed ? now - leftOut : null;
     return allowed;
   }
 
+  /**
+   * A start has failed after so many nanoseconds, in which no restart has come nearer to expiring.
+   * Otherwise a child whose starts hang for long enough would be retried for ever.
+   */
+  public void leaveOut(long nanos) {
+    leftOut += nanos;
+  }
+
   private boolean hasExpired(long spentAt, long now) {
-    return now - spentAt > TimeUnit.NANOSECONDS.convert(limit.period());
+    return now - leftOut - spentAt > TimeUnit.NANOSECONDS.convert(limit.period());
   }
 }

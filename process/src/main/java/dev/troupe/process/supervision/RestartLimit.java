@@ -5,8 +5,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * At most {@code restarts} restarts within any {@code period}. Every attempt counts, at the moment
- * of the failure that calls for it. Children that die because another node was lost count together
- * as one, unless they keep dying: see {@link RestartBudget}.
+ * of the failure that calls for it. The time that a failed start took is no part of any period, so
+ * starts that hang use the limit up like those that throw. Children that die because another node
+ * was lost count together as one, unless they keep dying: see {@link RestartBudget}.
  */
 public record RestartLimit(int restarts, Duration period) {
   /** One restart in five seconds, as in OTP. */

@@ -21,6 +21,11 @@ final class Restarts {
     this.budget = new RestartBudget(limit);
   }
 
+  /** See {@link RestartBudget#leaveOut}. */
+  void leaveOut(long nanos) {
+    budget.leaveOut(nanos);
+  }
+
   /**
    * Counts a restart. If it is one too many, returns the reason that the supervisor must end with.
    *

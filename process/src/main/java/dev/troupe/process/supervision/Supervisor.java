@@ -43,23 +43,28 @@ public final class Supervisor {
    */
   public static Supervisor startRoot(
       Processes processes, SupervisorSpec spec, Consumer<Reason> onFailure) {
-    Supervisor root = start(processes, processes, spec, SpawnOptions.DEFAULT);
-    Escalation.watchRoot(processes, root.pid, spec.name(), onFailure);
-    return root;
+    return Escalation.startRoot(
+        spec.name(),
+        onFailure,
+        first -> start(processes, processes, spec, SpawnOptions.DEFAULT, first));
   }
 
   /** Like {@link #startRoot}, but linked to {@code parent}, which gets the failure as a signal. */
   public static Supervisor startLinked(Context<?> parent, SupervisorSpec spec) {
-    return start(parent, parent.processes(), spec, SpawnOptions.LINKED);
+    return start(parent, parent.processes(), spec, SpawnOptions.LINKED, _ -> {});
   }
 
   private static Supervisor start(
-      Spawner spawner, Processes processes, SupervisorSpec spec, SpawnOptions options) {
+      Spawner spawner,
+      Processes processes,
+      SupervisorSpec spec,
+      SpawnOptions options,
+      Consumer<Context<?>> first) {
     spec.children().forEach(spec::checkAdmits);
     if (spec.registered()) {
       options = options.withName(processes.localName(spec.name(), Request.class));
     }
-    return new Supervisor(spawner.start(new SupervisorProcess(spec), options, PATIENCE));
+    return new Supervisor(spawner.start(new SupervisorProcess(spec, first), options, PATIENCE));
   }
 
   /**

@@ -51,6 +51,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
   private record Next() implements Request {}
 
   private final SupervisorSpec spec;
+  private final Consumer<Context<?>> first;
   private final Restarts restarts;
   private final OrderedChildren children = new OrderedChildren();
 
@@ -61,7 +62,9 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
    */
   private final Deque<Resume> queue = new ArrayDeque<>();
 
-  SupervisorProcess(SupervisorSpec spec) {
+  /** {@code first} runs before anything else in its start. */
+  SupervisorProcess(SupervisorSpec spec, Consumer<Context<?>> first) {
+    this.first = first;
     this.spec = spec;
     this.restarts = new Restarts(spec.name(), spec.limit());
   }
@@ -73,6 +76,7 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   @Override
   public void onStart(Context<Request> self) {
+    first.accept(self);
     self.trapExits(true);
     for (ChildSpec child : spec.children()) {
       if (append(self, child) instanceof ChildResult.Failed(Reason reason)) {
@@ -124,19 +128,14 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   private void onChildDeath(Context<Request> self, Child child, Exit exit) {
     if (Restart.isDue(child.spec.restart(), exit.pid(), exit.reason())) {
-      restart(self, child, exit.reason(), isLoss(self, exit), self::continueWith);
+      boolean loss = RestartBudget.isLoss(exit.pid(), exit.reason());
+      restart(self, child, exit.reason(), loss, self::continueWith);
       return;
     }
     forgetIfTemporary(child);
     if (child.spec.significant() && workIsDone()) {
       self.stop(Reason.SHUTDOWN);
     }
-  }
-
-  /** A child that lives on another node also ends, with a plain shutdown, when that node stops. */
-  private static boolean isLoss(Context<?> self, Exit exit) {
-    return RestartBudget.isLoss(exit.pid(), exit.reason())
-        || (exit.reason() == Reason.SHUTDOWN && !exit.pid().node().equals(self.pid().node()));
   }
 
   private boolean workIsDone() {
@@ -204,14 +203,16 @@ final class SupervisorProcess implements Behavior<Request>, Labelled {
 
   private void resume(Context<Request> self, Resume resume) {
     for (Child child : resume.group) {
+      long began = self.processes().nanoTime();
       if (child.awaited == resume
           && children.start(self, child) instanceof ChildResult.Failed(var reason)) {
+        restarts.leaveOut(self.processes().nanoTime() - began);
         // Through the mailbox, so that a child that never starts cannot keep the parent's exit out.
         restart(
             self,
             child,
             reason,
-            RestartBudget.isLoss(null, reason),
+            child.startWasLost || RestartBudget.isLoss(null, reason),
             later -> self.sendAfter(Duration.ZERO, later));
         return;
       }

@@ -6,7 +6,6 @@ import static dev.troupe.process.supervision.Strategy.ONE_FOR_ONE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
@@ -17,6 +16,7 @@ import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.process.supervision.SupervisorSpec;
 import dev.troupe.process.testing.Testbed;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -34,12 +34,20 @@ class RestartsAfterALossTest extends SupervisorFixture {
 
   /** R14. */
   @Test
-  @KnownBug("R14")
   void restartsThatFailOnceInACallToALostNodeShareASecondRestart() {
     assertThatAllComeBackIfEachRestartFailsOnce(
         _ -> {
           throw new CallFailedException("The call to a room", Reason.NO_CONNECTION);
         });
+  }
+
+  @Test
+  void soDoRestartsThatFailOnceWhileTheyJoinSuchACall() {
+    assertThatAllComeBackIfEachRestartFailsOnce(
+        _ ->
+            CompletableFuture.failedFuture(
+                    new CallFailedException("The call to a room", Reason.NO_CONNECTION))
+                .join());
   }
 
   /** The control. */
