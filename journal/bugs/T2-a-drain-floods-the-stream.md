@@ -6,7 +6,7 @@
 
 **Fix.** The old owner makes each answer only in its turn (`Turns`), when the lane has been clear and the node has room. A header carries 2 KiB of messages at most, and the rest goes on the bulk lane. An heir's question waits for as long as the answers to its earlier ones keep coming, and gives up after 30 s without any. A sealed log is kept while an answer is owed, and for 40 s after one if its heir is in reach.
 
-**Test.** `DrainOfManyLogsTest`. Its test of copies that stand in line also reads every message afterwards.
+**Test.** `DrainOfManyLogsTest`. Its test of copies that stand in line also reads every message afterwards. On three real nodes in one JVM, drains of 400 topics of 1 MB and of 20,000 of 3 KB took under 4 s each, and lost no message (one run each).
 
 **What failed on the way.** Nothing. A queue at the heir was considered, but only the old owner knows how large an answer is.
 

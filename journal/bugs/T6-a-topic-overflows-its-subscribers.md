@@ -6,8 +6,8 @@
 
 **Fix.** `Fit` says whether a message fits now, later or never, by the mailbox's bounds and the node's budget. Relays also count the heavy messages that other relays are about to send. What fits later makes the subscriber lag, and a suspension is kept until it fits. What never fits is a gap. An entry lets go of its bytes once it is decoded, and weighs them once.
 
-**Test.** `OverflowingASubscriberTest`, with two more tests for a message that never fits.
+**Test.** `OverflowingASubscriberTest`, with more tests for a message that never fits and for a reader.
 
-**What failed on the way.** An idle process is not held to the node's budget, or a few stuck ones would silence all others. A reader's empty pages and notices of delay are still sent unasked, one for each of its fetches.
+**What failed on the way.** An idle process is not held to the node's budget, or a few stuck ones would silence all others. A first version sent a reader its empty pages unasked, and those of 150 topics overflowed it after a heal. They wait for room too.
 
 **Cost.** A few more reads for each delivery, and 8 bytes for each subscriber. Speed was not measured.

@@ -108,7 +108,7 @@ final class FetchedPage {
     return weight;
   }
 
-  /** For a reader's turn only, since decoding runs the application's constructors. */
+  /** If it has a message to decode, for a reader's turn only: that runs the application's code. */
   Update<Object> open() {
     var messages = new ArrayList<Update<Object>>(entries.size());
     for (Entry entry : entries) {

@@ -3,6 +3,8 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Fit;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
@@ -11,6 +13,7 @@ import dev.troupe.topics.Update;
 import dev.troupe.topics.reader.Cursor;
 import dev.troupe.topics.reader.Cursors;
 import dev.troupe.topics.reader.LeftTopics;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter {
   /** Otherwise the pages of a thousand topics could overflow a mailbox together. */
   private static final int MOST_OPEN_FETCHES = 8;
+
+  private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
   private final RelayKind kind;
   private final AnyPid<Object> process;
@@ -153,17 +158,18 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     Mailboxes mailboxes = kind.table.mailboxes;
     switch (mailboxes.claim(process, page.weight())) {
       case NOW -> {
-        send(page, delivery);
+        delivery.send(process, page, page.weight(), page::open, toMessage);
         mailboxes.release(page.weight());
       }
-      case LATER -> send(page.with(List.of()), delivery); // It asks again when it has got that far.
-      case NEVER -> send(page.withoutItsFirstFor(process), delivery);
+      // The reader asks again when it has got as far as the empty page.
+      case LATER -> sendWhenItFits(page.with(List.of()).open(), delivery);
+      case NEVER -> sendWhenItFits(page.withoutItsFirstFor(process).open(), delivery);
     }
   }
 
   @Override
   public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
-    delivery.send(process, delayed, toMessage);
+    sendWhenItFits(delayed, delivery);
   }
 
   @Override
@@ -171,8 +177,15 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     return !kind.engine.isAlive(process);
   }
 
-  private void send(FetchedPage page, Delivery delivery) {
-    delivery.send(process, page, page.weight(), page::open, toMessage);
+  /** For news of a fetch that holds no message. A reader has one fetch for each topic at most. */
+  private void sendWhenItFits(Update<Object> notice, Delivery delivery) {
+    Engine engine = kind.engine;
+    if (Fit.of(process, Delivery.NOTICE_BYTES) != Fit.LATER) {
+      delivery.send(process, notice, toMessage);
+    } else {
+      Runnable again = () -> sendWhenItFits(notice, new Delivery(engine));
+      engine.clock().after(BETWEEN_LOOKS_FOR_ROOM, () -> engine.execute(again));
+    }
   }
 
   private void apply(Cursor cursor, Update<Object> update, Context.Callback<Event<Object>> then)

@@ -33,6 +33,14 @@ class ListingAfterAMoveTest {
 
   @Test
   void norIsOneWhoseNodeTakesLongerThanALookUpMay() {
+    // A topic that nobody used would give up its name meanwhile.
+    cluster
+        .simulation()
+        .after(
+            ofSeconds(60),
+            () -> {
+              var _ = cluster.topic(3, "lobby").publish("hello");
+            });
     listAfter(ofSeconds(80), ofSeconds(100));
   }
 

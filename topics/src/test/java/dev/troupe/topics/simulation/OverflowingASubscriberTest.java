@@ -12,6 +12,7 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
 import java.time.Duration;
@@ -133,6 +134,46 @@ class OverflowingASubscriberTest {
     cluster.runFor(ofSeconds(5));
 
     assertThat(events).containsExactly("Live", "Gap UNREADABLE", "next");
+  }
+
+  @Test
+  void thePagesOfManyTopicsThatComeAfterAHealDoNotOverflowASlowReader() {
+    var reader = new AtomicReference<Reader<String>>();
+    Pid<Update<String>> session =
+        cluster
+            .processes(1)
+            .spawn(
+                (self, update) -> {
+                  requireNonNull(reader.get())
+                      .onUpdate(update, it -> events.add(BareTopics.brief(it)));
+                  self.processes().sleep(ofMillis(10));
+                },
+                SpawnOptions.DEFAULT.withMailbox(SMALL));
+    reader.set(cluster.kind(1).reader(session, update -> update));
+    var heads = new ArrayList<Update<String>>();
+    for (int i = 0; i < 150; i++) {
+      cluster.place("topic" + i, 0);
+      Position had = cluster.post(0, "topic" + i, "first");
+      requireNonNull(reader.get()).add("topic" + i, From.after(had));
+      heads.add(new Update.Head<>("topic" + i, cluster.post(0, "topic" + i, "missed")));
+      cluster.subscribe(1, "topic" + i, From.now());
+    }
+    cluster.runFor(ofSeconds(1));
+    var cut =
+        cluster
+            .simulation()
+            .network()
+            .cut(List.of(List.of(cluster.nodes.machine(0)), List.of(cluster.nodes.machine(1))));
+    cluster.runFor(ofSeconds(6));
+    for (Update<String> head : heads) {
+      cluster.nodes.run(1, _ -> session.send(head));
+      cluster.runFor(ofMillis(30));
+    }
+
+    cut.heal();
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(events).filteredOn("missed"::equals).hasSize(150);
   }
 
   private void publishAt(int owner, int... sizes) {
