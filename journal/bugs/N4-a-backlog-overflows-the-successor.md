@@ -6,8 +6,8 @@
 
 **Fix.** A lobby hands messages over by a `Ration`. Each node sends on trust only its share of a quarter of the mailbox, and after that its share of the room that the holder reports, without blocking a worker. The messages outwait their deadline while the holder goes on taking some. Monitors go ahead of them. If the holder is recalled meanwhile, what has not left within a second waits for its successor.
 
-**Test.** `BacklogAfterAMoveTest`: a small mailbox, the default one, twelve nodes with a small one, and a successor that needs 16 s for its backlog.
+**Test.** `BacklogAfterAMoveTest`: a small mailbox, the default one, twelve nodes with a small one, a successor that needs 16 s for its backlog, and a finishing process that lets a backlog in.
 
 **What failed on the way.** The credit of offers alone would not do: it grants every node the whole room, and it blocks its caller.
 
-**Cost.** A large backlog takes more round trips; not measured. If a holder has no room for 10 s (5 s for a registered name), the messages whose time is up are dropped, and their senders are told. Two bursts are still not paced: what a process that is finishing lets in because it may depend on it, and what was queued behind a send by name in its sender.
+**Cost.** A large backlog takes more round trips; not measured. If a holder has no room for 10 s (5 s for a registered name), the messages whose time is up are dropped, and their senders are told. What was queued in its sender, behind a send by name, still leaves in one burst.

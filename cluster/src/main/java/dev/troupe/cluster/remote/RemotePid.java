@@ -170,11 +170,14 @@ sealed class RemotePid<M> extends AnyPid<M> {
         || (!session.throttle.isCongested() && session.credits.spend(number, bytes));
   }
 
+  /**
+   * It ignores the throttle, or other senders could starve it. The round trip of its credit paces
+   * it.
+   */
   @Override
   public boolean admitShare(int bytes, int nodes) {
     Session session = session();
-    return session == null
-        || (!session.throttle.isCongested() && session.credits.spendShare(number, bytes, nodes));
+    return session == null || session.credits.spendShare(number, bytes, nodes);
   }
 
   @Override

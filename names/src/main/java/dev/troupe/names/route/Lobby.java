@@ -287,7 +287,11 @@ final class Lobby implements Slot {
   }
 
   private void flush(Binding binding) {
-    flush(new Ration(router, binding, router.resolver.mailboxOf(routes.name(id))));
+    flush(rationFor(binding));
+  }
+
+  private Ration rationFor(Binding binding) {
+    return new Ration(router, binding, router.resolver.mailboxOf(routes.name(id)));
   }
 
   private void flush(Ration ration) {
@@ -339,7 +343,7 @@ final class Lobby implements Slot {
 
   /**
    * Hands over only the parcels of senders that may be holding the holder up. The others would give
-   * it new work, and wait for its successor.
+   * it new work, and wait for its successor. What it has no room for waits for its next offer.
    */
   private void flushForLeavingHolder(Binding binding) {
     Map<Sender, Boolean> chosen = new HashMap<>();
@@ -350,7 +354,10 @@ final class Lobby implements Slot {
     }
     if (binding.enter()) {
       try {
-        take(parcel -> !(parcel.sender() instanceof Sender its) || chosen.getOrDefault(its, false))
+        Ration ration = rationFor(binding);
+        Predicate<SendByName> goes =
+            send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send.bytes());
+        take(parcel -> !(parcel instanceof SendByName send) || goes.test(send))
             .forEach(parcel -> parcel.hand(binding));
       } finally {
         binding.leave();

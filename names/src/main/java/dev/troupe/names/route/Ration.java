@@ -21,6 +21,7 @@ final class Ration {
   private long messagesOnTrust;
   private long bytesOnTrust;
   private boolean hasAdmitted;
+  private boolean hasRefused;
   private long admittedAt;
 
   Ration(Router router, Binding binding, MailboxLimit mailbox) {
@@ -35,13 +36,21 @@ final class Ration {
   boolean admits(int bytes) {
     messagesOnTrust--;
     bytesOnTrust -= bytes;
-    boolean isTrusted = !hasAdmitted || (messagesOnTrust >= 0 && bytesOnTrust >= 0);
+    boolean isTrusted =
+        !hasAdmitted
+            || (messagesOnTrust >= 0 && bytesOnTrust >= 0 && !binding.holder.isCongested());
     if (!isTrusted && !binding.holder.admitShare(bytes, nodes)) {
       return false;
     }
     hasAdmitted = true;
     admittedAt = router.engine.nanoTime();
     return true;
+  }
+
+  /** The same for messages that are each offered once: none may pass one that was refused. */
+  boolean admitsInTurn(int bytes) {
+    hasRefused = hasRefused || !admits(bytes);
+    return !hasRefused;
   }
 
   /** For how long the holder has had no room, after {@link #admits} has refused. */

@@ -12,6 +12,7 @@ import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class BacklogAfterAMoveTest {
   record Entry(int number) {}
 
+  private static final int AWAITS_A_CALLBACK = -1;
   private static final Duration TO_LOAD = ofMillis(200);
   private static final KeepAliveOptions SMALL =
       KeepAliveOptions.DEFAULT.withMailbox(new MailboxLimit(1_000, 1 << 20));
@@ -90,6 +92,26 @@ class BacklogAfterAMoveTest {
     assertThat(handled).isEqualTo(2_001);
   }
 
+  /** The process waits for a callback, and the sender has a send by pid behind its backlog. */
+  @Test
+  void whatAFinishingProcessLetsInDoesNotOverflowItsMailbox() {
+    start(SMALL);
+    Pid<Entry> leaving = cluster.await(journal(2).whereIs()).orElseThrow();
+    toHandle = ofMillis(1);
+    journal(0).send(new Entry(AWAITS_A_CALLBACK));
+    var _ = journal(0).moveTo("n1");
+    cluster.simulation().runFor(ofMillis(200));
+    cluster.run(
+        2,
+        _ -> {
+          IntStream.range(0, 2_000).mapToObj(Entry::new).forEach(journal(2)::send);
+          leaving.send(new Entry(0));
+          cluster.node(2).processes().sleep(ofSeconds(25));
+        });
+
+    assertThat(handled).isGreaterThanOrEqualTo(2_001);
+  }
+
   /** N12. The stop hook ends well within the 30 s that a move allows. */
   @Test
   void aLongStopHookLosesNothing() {
@@ -150,6 +172,11 @@ class BacklogAfterAMoveTest {
     @Override
     public void onMessage(Context<Entry> self, Entry entry) {
       handled++;
+      if (entry.number() == AWAITS_A_CALLBACK) {
+        var answer = new CompletableFuture<Boolean>();
+        cluster.simulation().after(ofSeconds(15), () -> answer.complete(true));
+        self.onComplete(answer, _ -> {}, _ -> {});
+      }
       if (!toHandle.isZero()) {
         self.processes().sleep(toHandle);
       }
