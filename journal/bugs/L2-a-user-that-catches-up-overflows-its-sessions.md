@@ -7,7 +7,7 @@
 **Fix.** The user paces each session (`Audience`). After every 256 messages, or fewer long ones, it sends a mark that the session answers. With six unanswered, it holds that session's messages back, in order, and sends 256 more for each answer.
 What has been held for 2 s is sent regardless, so a client that blocks still loses its session. The user's other sessions are not held up.
 
-**Test.** `BacklogOfAUserTest`. `steady` was not run again at full size.
+**Test.** `BacklogOfAUserTest`, and `AudienceTest` for the order of what is held back. `steady` was not run again at full size.
 
 **What failed on the way.** Two ways were dropped on paper. `offer` waits for a round trip if the session is on another node, and encodes each post once for each session.
 Leaving posts out, for the reader to fetch, would keep a blocked client's session for ever, live and behind.

@@ -7,7 +7,7 @@
 **Fix.** `Memberships` keeps a doubt for each room, and settles it by an agreed read of that room alone. Only a join of the same room can put that off, and such a join has passed the hook.
 A read of all rooms would not do, since the homes never agree on a list that a client keeps changing. That read is still made after a heal and for a session that expects other rooms, but it now holds up only sign-ins.
 
-**Test.** `RemovedMemberTest`. `LateLeaveTest` now holds up the read of one room in place of that of all, with the same stories.
+**Test.** `RemovedMemberTest`, with one more story, in which she keeps joining and leaving thirty rooms. `LateLeaveTest` now holds up the read of one room in place of that of all, with the same stories.
 
 **What failed on the way.** Nothing.
 

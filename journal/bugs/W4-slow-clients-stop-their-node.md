@@ -5,8 +5,9 @@
 **Cause.** That supervisor had the default limit of 10,000 restarts in 10 s for all its children together.
 
 **Fix.** It has no shared limit, because clients decide how many sessions die at once. Each session keeps its own, so one that goes on crashing is still given up.
+Rooms and users had the same shared limit, past which all of a kind on the node were given up. A member can crash rooms if `mayPost` throws, so that limit is lifted too.
 
-**Test.** `SlowCrowdTest`.
+**Test.** `SlowCrowdTest`, and `FailingHookTest#roomsThatAHookCrashesTakeNoOtherRoomWithThem`.
 
 **What failed on the way.** Nothing.
 

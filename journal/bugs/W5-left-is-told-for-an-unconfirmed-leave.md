@@ -7,7 +7,7 @@
 **Fix.** A leave is believed when it is acknowledged, or when all homes agree on it (`Memberships`). If only the homes in reach agree, the user waits until the doubt is 5 s old. A user on the smaller side has lost its name by then,
 so one that still runs is the one that serves the room's clients everywhere. Waiting for all homes in any case would let a removed member stay for as long as a home is dead.
 
-**Test.** `UnconfirmedLeaveTest`.
+**Test.** `UnconfirmedLeaveTest`. It also shows that a user is still put out while a home is out of reach.
 
 **What failed on the way.** Nothing.
 

@@ -5,8 +5,8 @@ import java.time.Duration;
 /**
  * Refuses requests where they enter a node, once they wait too long for their processes. A hiccup
  * does not trip it: <em>every</em> request must have waited over 20 ms, for half a second. Then
- * late ones are refused until none has come for as long. One that has waited a second is always
- * refused.
+ * late ones are refused until, for as long, fewer than one in ten has been late. One that has
+ * waited a second is always refused.
  *
  * <p>All processes that take such requests share one. It takes no lock: a race misjudges a few.
  * Times are by {@link Processes#nanoTime}.
@@ -19,10 +19,19 @@ public final class LoadShedder {
   /** On a quiet node, two late requests far apart prove nothing. */
   private static final int EVIDENCE = 100;
 
+  /** A few requests that are late for reasons of their own must not keep it going. */
+  private static final int ON_TIME_FOR_EACH_LATE = 9;
+
   private volatile int lateInARow;
   private volatile long lateSince;
   private volatile boolean shedding;
   private volatile long lastRefusal;
+
+  /** While it is shedding, it counts the requests of each while. */
+  private volatile long countedSince;
+
+  private volatile long late;
+  private volatile long onTime;
 
   /** One that refuses nothing so far. */
   public LoadShedder() {}
@@ -34,6 +43,9 @@ public final class LoadShedder {
 
   /** Whether to refuse a request. Call it once for each, when its process takes it up. */
   public boolean isTooLate(long madeAt, long now) {
+    if (shedding) {
+      count(now - madeAt > LATE, now);
+    }
     if (now - madeAt <= LATE) {
       if (lateInARow != 0) {
         lateInARow = 0;
@@ -45,10 +57,35 @@ public final class LoadShedder {
       lateSince = now;
     }
     lateInARow = Math.min(EVIDENCE, earlier + 1);
-    shedding = isShedding(now) || (earlier == EVIDENCE && now - lateSince > A_WHILE);
-    if (shedding) {
+    if (isShedding(now)) {
       lastRefusal = now;
+      return true;
     }
-    return shedding || now - madeAt >= STALE;
+    if (earlier == EVIDENCE && now - lateSince > A_WHILE) {
+      beginCounting(now);
+      lastRefusal = now;
+      shedding = true;
+      return true;
+    }
+    return now - madeAt >= STALE;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // A race loses a few.
+  private void count(boolean isLate, long now) {
+    if (now - countedSince >= A_WHILE) {
+      shedding = late * ON_TIME_FOR_EACH_LATE >= onTime;
+      beginCounting(now);
+    }
+    if (isLate) {
+      late++;
+    } else {
+      onTime++;
+    }
+  }
+
+  private void beginCounting(long now) {
+    countedSince = now;
+    late = 0;
+    onTime = 0;
   }
 }

@@ -27,6 +27,25 @@ class LoadShedderTest {
   }
 
   @Test
+  void oneLateRequestNowAndThenDoesNotKeepItShedding() {
+    admitted(2000, 50);
+    for (int round = 0; round < 4; round++) {
+      admitted(400, 1);
+      admitted(1, 50);
+    }
+    assertThat(shedder.isShedding(now)).isFalse();
+  }
+
+  @Test
+  void itGoesOnWhileOneRequestInFiveIsLate() {
+    admitted(2000, 50);
+    for (int round = 0; round < 1000; round++) {
+      assertThat(admitted(4, 1)).isEqualTo(4);
+      assertThat(admitted(1, 50)).isZero();
+    }
+  }
+
+  @Test
   void aFewLatePostsOnAQuietNodeAreLetInUnlessStale() {
     for (int i = 0; i < 20; i++) {
       now += 1000 * MILLISECOND;

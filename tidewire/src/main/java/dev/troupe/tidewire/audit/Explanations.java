@@ -23,6 +23,9 @@ public final class Explanations {
   /** How long processes may go on moving after a node has come or begun to go. */
   private static final double HAND_OVER = 60;
 
+  /** A join or a leave has 3 s, and the ledger of a node that is killed lacks its last moment. */
+  private static final double ANSWERED_WITHIN = 4;
+
   private final World world;
   private final Circumstances circumstances;
   private final Impact impact;
@@ -52,6 +55,17 @@ public final class Explanations {
     return explainsBacklog(new Seat(0, 0, false), time)
         || world.workload().events(Event.SlowReceivers.class).stream()
             .anyMatch(slow -> time >= slow.at() && time < Impact.feltUntil(slow));
+  }
+
+  /** Whether a request had reason to take long, whosever it was and whichever nodes it needed. */
+  boolean explainsDelay(double time) {
+    return explainsOverflow(time);
+  }
+
+  /** Whether a fault that ended a client's node can have come before a request's answer. */
+  boolean mayHaveCutShort(Fault fault, double asked) {
+    return isFelt(fault, Math.max(asked, fault.at()))
+        && (fault.at() - asked < ANSWERED_WITHIN + skew || explainsDelay(asked + ANSWERED_WITHIN));
   }
 
   /** {@link Cause#NONE} stands for a refusal, or a missing answer, that names no cause. */

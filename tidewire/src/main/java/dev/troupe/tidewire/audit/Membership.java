@@ -45,6 +45,13 @@ final class Membership {
     return latest.values().stream().filter(change -> !change.answer().isRefusal()).toList();
   }
 
+  /** The changes that were answered as unconfirmed, or never. */
+  List<Change> inDoubt() {
+    return changes.stream()
+        .filter(change -> change.answer() == Answer.UNCONFIRMED || change.answer() == Answer.NONE)
+        .toList();
+  }
+
   long acknowledged() {
     return changes.stream().filter(change -> change.answer() == Answer.ACCEPTED).count();
   }

@@ -4,6 +4,7 @@ import dev.troupe.tidewire.audit.Findings.Count;
 import dev.troupe.tidewire.audit.Findings.Timing;
 import dev.troupe.tidewire.ledger.Cause;
 import dev.troupe.tidewire.ledger.Entry.Answer;
+import dev.troupe.tidewire.ledger.Entry.Change;
 import dev.troupe.tidewire.ledger.Entry.Listing;
 import dev.troupe.tidewire.ledger.Entry.Post;
 import dev.troupe.tidewire.ledger.Entry.Stray;
@@ -100,6 +101,7 @@ final class MembershipAudit {
   private void checkEnd(int user) {
     Membership membership = membership(user);
     findings.add(Count.CHANGES, membership.acknowledged());
+    membership.inDoubt().forEach(this::demandExplanation);
     if (hasFinished(user) && hasAllChanges(user)) {
       long sessions =
           IntStream.range(0, world.sessions(user))
@@ -108,6 +110,28 @@ final class MembershipAudit {
               .count();
       membership.inTheEnd().ifPresent(member -> compare(user, member, (int) sessions));
     }
+  }
+
+  /** The warm-up is for code that is still too slow. */
+  private void demandExplanation(Change change) {
+    if (change.answer() == Answer.NONE) {
+      if (!mayHaveLostItsNode(change)) {
+        findings.violation("A join or a leave was never answered", change);
+      }
+    } else if (change.asked() >= 0
+        && !explanations.explainsDelay(change.asked() / 1e6)
+        && !explanations.explainsDelay(change.answered() / 1e6)) {
+      findings.violation("No event or overload explains an unconfirmed join or leave", change);
+    }
+  }
+
+  /** Whether a kill or a drain took the user's clients away about when the answer was due. */
+  private boolean mayHaveLostItsNode(Change change) {
+    double asked = change.asked() / 1e6;
+    return IntStream.range(0, hosting.moves().size())
+        .filter(move -> hosting.displaces(change.user(), move))
+        .mapToObj(move -> hosting.moves().get(move).fault())
+        .anyMatch(fault -> explanations.mayHaveCutShort(fault, asked));
   }
 
   /** A list comes from the nodes that are in reach, so only in calm must it be whole. */

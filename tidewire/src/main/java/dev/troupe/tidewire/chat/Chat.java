@@ -72,8 +72,8 @@ public final class Chat {
       SpawnOptions.LINKED.withMailbox(new MailboxLimit(4096, 16 << 20));
 
   /**
-   * Clients decide how many sessions die together, so that must not stop the node. Each session has
-   * its own limit.
+   * Clients decide how many sessions die together, and how many rooms if a hook throws. That must
+   * not harm the others, so each process has only its own limit.
    */
   private static final RestartLimit NO_SHARED_LIMIT =
       new RestartLimit(Integer.MAX_VALUE, Duration.ofMillis(1));
@@ -105,6 +105,7 @@ public final class Chat {
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
             .withRestartLimit(limit)
+            .withLimitForAll(NO_SHARED_LIMIT)
             .withRest(new Backoff(limit.period(), limit.period().multipliedBy(8), 0));
     rooms =
         node.entityTopics(
@@ -212,8 +213,33 @@ public final class Chat {
             });
   }
 
+  boolean reaches(NodeId other) {
+    return other.equals(node.id())
+        || node.cluster().reachable().stream().anyMatch(member -> member.id().equals(other));
+  }
+
+  boolean reachesMostNodes() {
+    return 2 * nodesInReach() > nodes();
+  }
+
+  boolean reachesAllNodes() {
+    return nodesInReach() >= nodes();
+  }
+
+  private int nodesInReach() {
+    return 1 + node.cluster().reachable().size();
+  }
+
+  private int nodes() {
+    return node.cluster().view().map(view -> view.members().size()).orElse(1);
+  }
+
   State state() {
     return node.state();
+  }
+
+  long nanoTime() {
+    return node.nanoTime();
   }
 
   LoadShedder shedder() {

@@ -40,6 +40,12 @@ public interface Client {
   /** The node is being drained. The client should close, and sign in on another node. */
   default void onDismissed() {}
 
+  /**
+   * The session has not signed in, and is unlikely to on this node, which is cut off or far behind.
+   * The client should close, and sign in on another. If it stays, the session goes on trying.
+   */
+  default void onStranded() {}
+
   /** The last thing after a {@link Request.Close}. */
   default void onClose() {}
 

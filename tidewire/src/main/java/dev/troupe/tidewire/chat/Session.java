@@ -23,6 +23,7 @@ import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,16 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
    */
   private static final Duration GRACE = Duration.ofMillis(1500);
 
+  /**
+   * A node may stall for as long as the grace, which leaves a move no time for its own work. So the
+   * grace goes on for this long, unless a node is out of reach: then a cut may have used up P2's
+   * time. Even a cut that this node cannot see is told within 5 s.
+   */
+  private static final Duration AFTER_A_STALL = Duration.ofMillis(450);
+
+  /** A wait for the client that is this long has held up its requests. */
+  private static final long HELD_UP_NANOS = 1_000_000;
+
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
   private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
@@ -48,7 +59,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   sealed interface Local extends SessionMessage {
     record FindUser() implements Local {}
 
-    record GraceOver(Reason reason) implements Local {}
+    record GraceOver(Reason reason, boolean isExtended) implements Local {}
 
     record Receipted(long tag, Receipt receipt) implements Local {}
 
@@ -74,6 +85,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private int failuresToFindUser;
   private @Nullable Timer grace;
   private @Nullable Watches watches;
+  private @Nullable SignIn signIn;
+  private @Nullable Omitted omitted;
+
+  /** When the client last held this process up. What has waited for that is no sign of load. */
+  private long heldUpUntil;
 
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
@@ -86,6 +102,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
+    heldUpUntil = self.processes().nanoTime() - Long.MAX_VALUE / 2;
+    signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
     findUser(self);
   }
@@ -112,7 +130,13 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
       case Local.FindUser _ -> findUser(self);
-      case Local.GraceOver(var reason) -> onGraceOver(reason);
+      case Local.GraceOver over -> onGraceOver(self, over);
+      case SignIn.Look look -> {
+        if (signIn != null) {
+          signIn.look(self, look);
+        }
+      }
+      case Omitted.Check _ -> Objects.requireNonNull(omitted).check(self);
       case Local.Overdue(var node) -> {
         if (user != null && user.node().equals(node)) {
           interrupt(Reason.TIMEOUT);
@@ -137,8 +161,15 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private void replay(Event<Post> event) throws Exception {
-    client.awaitCapacity();
+    awaitCapacity();
     accept(event);
+  }
+
+  private void awaitCapacity() {
+    long began = chat.nanoTime();
+    client.awaitCapacity();
+    long now = chat.nanoTime();
+    heldUpUntil = now - began >= HELD_UP_NANOS ? now : heldUpUntil;
   }
 
   @Override
@@ -171,16 +202,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     boolean hadCaughtUp = reader.awaitForwarder() && stage == Stage.SIGNED_IN;
     stage = Stage.AWAITING_USER;
     if (grace == null || (hadCaughtUp && grace.cancel())) {
-      grace = self.sendAfter(GRACE, new Local.GraceOver(reason));
+      grace = self.sendAfter(GRACE, new Local.GraceOver(reason, false));
     }
   }
 
-  private void onGraceOver(Reason reason) throws Exception {
+  private void onGraceOver(Context<SessionMessage> self, Local.GraceOver over) throws Exception {
     grace = null;
-    if (stage == Stage.AWAITING_USER) {
-      interrupt(reason);
+    if (!over.isExtended() && chat.reachesAllNodes()) {
+      grace = self.sendAfter(AFTER_A_STALL, new Local.GraceOver(over.reason(), true));
+    } else if (stage == Stage.AWAITING_USER) {
+      interrupt(over.reason());
     } else {
-      reader.suspendBehind(reason, this);
+      reader.suspendBehind(over.reason(), this);
     }
   }
 
@@ -243,9 +276,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         (room, unread) ->
             fromNow ? From.now() : From.after(brought.orElse(Map.of()).getOrDefault(room, unread)),
         room -> client.onNotice(new Notice.Left(room)));
-    if (stage == Stage.NEW) { // The entry goes by itself when this process does.
-      var presence = chat.presenceOf(client.user());
-      WorkClass.RECOVERY.run(() -> presence.track(self.pid(), true).retrying(PRESENCE_PATIENCE));
+    if (stage == Stage.NEW) {
+      onFirstRooms(self, joinedAt.keySet(), brought.orElse(Map.of()).keySet());
+    } else if (omitted != null) {
+      omitted.forget(joinedAt.keySet());
     }
     if (!isSignedIn()) {
       client.onNotice(new Notice.SignedIn(List.copyOf(joinedAt.keySet())));
@@ -255,6 +289,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     self.become(this); // Takes up the pages that have come meanwhile.
     for (Change change : List.copyOf(changes.values())) {
       change.review();
+    }
+  }
+
+  private void onFirstRooms(Context<SessionMessage> self, Set<String> rooms, Set<String> brought) {
+    Objects.requireNonNull(signIn).end();
+    signIn = null;
+    var presence = chat.presenceOf(client.user()); // The entry goes when this process does.
+    WorkClass.RECOVERY.run(() -> presence.track(self.pid(), true).retrying(PRESENCE_PATIENCE));
+    if (!rooms.containsAll(brought)) {
+      omitted = new Omitted(chat, client, new HashSet<>(brought));
+      omitted.forget(rooms);
+      omitted.check(self);
     }
   }
 
@@ -280,7 +326,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
           _ -> refuse(tag, Refusal.UNAVAILABLE));
     } else if (!reader.isLive(say.room())) {
       refuse(tag, Refusal.UNAVAILABLE);
-    } else if (chat.shedder().isTooLate(say.madeAt(), self.processes().nanoTime())) {
+    } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
     } else {
       var post = new Post(client.user(), say.text(), tag);
@@ -292,6 +338,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
               self.pid(),
               receipt -> new Local.Receipted(tag, receipt));
     }
+  }
+
+  private boolean isTooLate(Request.Say say) {
+    long since = say.madeAt() - heldUpUntil < 0 ? heldUpUntil : say.madeAt();
+    return chat.shedder().isTooLate(since, chat.nanoTime());
   }
 
   private static Answer answer(long tag, Receipt receipt) {

@@ -2,4 +2,10 @@ package dev.troupe.tidewire.chat;
 
 /** All that a session accepts. A client sends it {@link Request}s only. */
 public sealed interface SessionMessage
-    permits Request, FromUser, Session.Local, Watches.Changed, Change.Expired {}
+    permits Request,
+        FromUser,
+        Session.Local,
+        Watches.Changed,
+        Change.Expired,
+        Omitted.Check,
+        SignIn.Look {}

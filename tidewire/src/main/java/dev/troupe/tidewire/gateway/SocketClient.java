@@ -85,6 +85,11 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public void onStranded() {
+    outbox.close(Farewell.TRY_ELSEWHERE);
+  }
+
+  @Override
   public void onFailure(Reason reason, boolean restarting) {
     outbox.close(Farewell.SESSION_LOST);
   }

@@ -15,7 +15,9 @@ public sealed interface Entry {
     OVERLOADED,
     NOT_IN_ROOM,
     UNAVAILABLE,
-    UNCONFIRMED;
+    UNCONFIRMED,
+    /** Nothing, since the session of a join or a leave has ended. It may have taken effect. */
+    CLOSED;
 
     /** Whether the request certainly had no effect. */
     public boolean isRefusal() {

@@ -97,7 +97,7 @@ final class Arrival {
       client.restoreNothing();
     }
     // Others may have got these posts, so they must reach a ledger even if the positions are lost.
-    crowd.add(client, saved.stream().flatMap(it -> it.posts.stream()).distinct().toList());
+    crowd.add(client, saved.stream().flatMap(it -> it.posts.values().stream()).distinct().toList());
     return client;
   }
 

@@ -24,6 +24,16 @@ final class Crew {
     return threads.stream().noneMatch(Thread::isAlive);
   }
 
+  /** Stops the threads that should have ended by now. Each that has not is a failure. */
+  void finish() {
+    for (Thread thread : threads) {
+      if (thread.isAlive()) {
+        failures.add("'%s' was still at work when the run ended".formatted(thread.getName()));
+      }
+    }
+    stop();
+  }
+
   void stop() {
     threads.forEach(Thread::interrupt);
   }

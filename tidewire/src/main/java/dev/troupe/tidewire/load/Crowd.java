@@ -239,6 +239,7 @@ final class Crowd {
   void finish() {
     all().forEach(Recorder::finish);
     posts.giveUp();
+    requests.finish();
   }
 
   void later(long millis, Runnable action) {

@@ -51,6 +51,7 @@ final class Recording {
     // Another node may still have been posting, and none may go while another is still watching.
     barrier.tryPass("settled");
     RunClock.await(sampler::isQuiet, SETTLE_PATIENCE);
+    stage.crew().finish();
     List<String> violations = violations(others);
     stop();
     barrier.tryPass("recorded");

@@ -1,6 +1,5 @@
 package dev.troupe.tidewire.load;
 
-import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.Notice;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.tidewire.ledger.Entry;
@@ -8,6 +7,7 @@ import dev.troupe.tidewire.ledger.Entry.Answer;
 import dev.troupe.tidewire.witness.Latencies.Series;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +19,11 @@ import java.util.stream.Stream;
 final class Requests {
   private static final int TIMEOUT_SECONDS = 10;
 
+  /** A request that waits for its answer, which is empty if the session ends first. */
+  private record Open(Link link, CompletableFuture<Optional<Notice.Answer>> answer) {}
+
   private final Stage stage;
-  private final Map<Long, CompletableFuture<Notice.Answer>> open = new ConcurrentHashMap<>();
+  private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Recorder, List<Long>> tagsByClient = new ConcurrentHashMap<>();
   private final AtomicLong tags = new AtomicLong();
   private final AtomicLong listingsAsked = new AtomicLong();
@@ -30,24 +33,31 @@ final class Requests {
     this.stage = stage;
   }
 
-  /** Joins or leaves. The caller makes no other change to this membership until the answer. */
+  /**
+   * Joins or leaves. The caller makes no other change to this membership until the answer. If that
+   * takes too long the caller gets {@link Answer#NONE}, and the ledger only what comes in the end.
+   */
   CompletableFuture<Answer> change(Recorder member, int room, boolean join) {
     long asked = stage.clock().micros();
     int user = member.userNumber();
     // If this node is killed, the audit must know that it may have asked.
     stage.ledger().accept(new Entry.Change(room, user, join, asked, asked, Answer.NONE));
     String name = Ids.room(room);
-    return ask(member, tag -> join ? new Request.Join(tag, name) : new Request.Leave(tag, name))
-        .thenApply(
+    var result = new CompletableFuture<Answer>();
+    ask(member, tag -> join ? new Request.Join(tag, name) : new Request.Leave(tag, name))
+        .thenAccept(
             notice -> {
-              Answer answer = Causes.answer(notice);
+              Answer given = notice.map(Causes::answer).orElse(Answer.CLOSED);
+              // The caller has gone on meanwhile, so a late answer says nothing of the order.
+              Answer answer = notice.isPresent() && result.isDone() ? Answer.UNCONFIRMED : given;
               long now = stage.clock().micros();
               stage.ledger().accept(new Entry.Change(room, user, join, asked, now, answer));
               if (answer == Answer.ACCEPTED && asked >= 0 && !member.isSlow()) {
                 stage.witness().latencies().record(Series.WRITE, now - asked);
               }
-              return answer;
+              result.complete(answer);
             });
+    return result.completeOnTimeout(Answer.NONE, TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   void listMembers(Recorder member, int room) {
@@ -56,7 +66,7 @@ final class Requests {
     ask(member, tag -> new Request.ListMembers(tag, Ids.room(room)))
         .thenAccept(
             notice -> {
-              if (notice instanceof Notice.Members(long _, var names, int total, _)) {
+              if (notice.orElse(null) instanceof Notice.Members(long _, var names, int total, _)) {
                 hasHadAListing = true;
                 List<Integer> users = names.stream().map(Ids::number).toList();
                 long now = stage.clock().micros();
@@ -73,16 +83,13 @@ final class Requests {
   }
 
   void onAnswer(Notice.Answer notice) {
-    CompletableFuture<Notice.Answer> request = open.get(notice.tag());
-    if (request != null) {
-      request.complete(notice);
-    }
+    end(notice.tag(), Optional.of(notice));
   }
 
   /** A real client sees its connection close, and then waits for no more answers on it. */
   void onSessionEnded(Recorder member) {
     for (long tag : tagsByClient.getOrDefault(member, List.of())) {
-      onAnswer(new Notice.Unconfirmed(tag, Reason.NO_PROCESS));
+      end(tag, Optional.empty());
     }
   }
 
@@ -90,17 +97,32 @@ final class Requests {
     return open.isEmpty();
   }
 
-  private CompletableFuture<Notice.Answer> ask(Recorder member, LongFunction<Request> request) {
+  /** The run is over. A request may have been sent just after its session had ended. */
+  void finish() {
+    open.forEach(
+        (tag, request) -> {
+          if (!request.link().isOpen()) {
+            end(tag, Optional.empty());
+          }
+        });
+  }
+
+  private void end(long tag, Optional<Notice.Answer> answer) {
+    if (open.get(tag) instanceof Open request) {
+      request.answer().complete(answer);
+    }
+  }
+
+  private CompletableFuture<Optional<Notice.Answer>> ask(
+      Recorder member, LongFunction<Request> request) {
     long tag = tags.incrementAndGet();
-    CompletableFuture<Notice.Answer> answered = new CompletableFuture<>();
-    open.put(tag, answered);
+    var asked = new Open(member.link(), new CompletableFuture<>());
+    open.put(tag, asked);
     tagsByClient.merge(
         member, List.of(tag), (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-    member.link().send(request.apply(tag));
-    return answered
-        .completeOnTimeout(
-            new Notice.Unconfirmed(tag, Reason.TIMEOUT), TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .whenComplete((_, _) -> forget(member, tag));
+    var answered = asked.answer().whenComplete((_, _) -> forget(member, tag));
+    asked.link().send(request.apply(tag));
+    return answered;
   }
 
   private void forget(Recorder member, long tag) {

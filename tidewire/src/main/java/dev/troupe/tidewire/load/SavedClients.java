@@ -10,8 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** The clients of one {@link Route}, as far as its log has been read. */
@@ -21,7 +21,9 @@ final class SavedClients {
   /** What one client brings along. */
   static final class Saved {
     long[] slots = {};
-    final List<Draft> posts = new ArrayList<>(0);
+
+    /** By tag, since one client may have hundreds of thousands open. */
+    final Map<Long, Draft> posts = new LinkedHashMap<>();
 
     /** When it lost its node, in microseconds. */
     long displacedAt;
@@ -75,11 +77,10 @@ final class SavedClients {
       case POST -> {
         int user = Popularity.user(client);
         int device = Popularity.device(client);
-        saved(client)
-            .posts
-            .add(new Draft(user, device, (int) numbers[1], numbers[2], numbers[0], numbers[3]));
+        var post = new Draft(user, device, (int) numbers[1], numbers[2], numbers[0], numbers[3]);
+        saved(client).posts.put(post.tag(), post);
       }
-      case CONCLUDED -> saved(client).posts.removeIf(post -> post.tag() == numbers[0]);
+      case CONCLUDED -> saved(client).posts.remove(numbers[0]);
       case DEPARTED -> {
         saved(client).displacedAt = numbers[0];
         departed.add(client);

@@ -114,8 +114,8 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
 
   /**
    * The tally takes a room that a sign-in omits for left, and the audit checks that it was. But the
-   * gateway keeps that room's position, as the protocol says, and denies it at the user's next
-   * join. That one gap tells the client nothing new.
+   * gateway keeps that room's position until its {@code left}, as the protocol says, and denies it
+   * at the user's next join. That one gap tells the client nothing new.
    */
   @Override
   public void onEvent(Event<Post> event) throws InterruptedException {
@@ -134,6 +134,8 @@ final class SocketRecorder extends Recorder implements Link, WebSocket.Listener 
   public void onNotice(Notice notice) throws InterruptedException {
     if (notice instanceof Notice.SignedIn(var rooms)) {
       rooms.forEach(omitted::remove);
+    } else if (notice instanceof Notice.Left(var room)) {
+      omitted.remove(room);
     }
     if (notice instanceof Notice.SignedIn && !isAdmitted) {
       isAdmitted = true;

@@ -149,12 +149,9 @@ final class Run {
     return strained * 2 > calm.size();
   }
 
-  /**
-   * One thread can be the limit while other cores idle, but not on a node that uses less than one.
-   */
+  /** Slow deliveries beside idle cores are a defect or noise, and excuse nothing. */
   private static boolean isStrained(Totals second) {
-    return second.mostBusy() >= SATURATED
-        || (second.mostCores() >= 1 && Totals.millis(second.timed(), 99) > CAPACITY_P99_MILLIS);
+    return second.mostBusy() >= SATURATED;
   }
 
   private static Set<Integer> nodes(Stream<NodeResults> starts) {

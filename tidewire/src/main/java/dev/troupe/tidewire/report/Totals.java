@@ -38,7 +38,6 @@ public final class Totals {
   private long setbacks;
   private long overflows;
   private double mostBusy;
-  private double mostCores;
   private double cpuSeconds;
   private double residentMb;
   private double heapMb;
@@ -61,7 +60,6 @@ public final class Totals {
     addDeliveries(sample);
     samples++;
     overflows += sample.overflows();
-    mostCores = Math.max(mostCores, sample.usage().cpuSeconds());
     mostBusy = Math.max(mostBusy, sample.usage().busyShare());
     cpuSeconds += sample.usage().cpuSeconds();
     residentMb += sample.usage().residentMb();
@@ -150,10 +148,6 @@ public final class Totals {
   /** The share of their time for which the busiest node's cores were busy. */
   double mostBusy() {
     return mostBusy;
-  }
-
-  double mostCores() {
-    return mostCores;
   }
 
   double cpuSeconds() {

@@ -160,7 +160,8 @@ class FaultCheckTest {
   })
   void aLeaveTakesEffectAsItsAnswerSays(Answer answer, boolean left, String complaint)
       throws IOException {
-    Story story = served("");
+    String reset = "{'at_s': 0, 'kind': 'reset', 'nodes': [0, 1]}"; // It explains a late answer.
+    Story story = served(answer == Answer.UNCONFIRMED ? reset : "");
     story.change(false, answer);
     if (left) {
       story.client.left(0);

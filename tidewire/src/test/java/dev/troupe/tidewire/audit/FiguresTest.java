@@ -62,7 +62,7 @@ class FiguresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1, false", "0.3, true"})
+  @CsvSource({"0.1, false", "0.3, false", "0.63, false", "0.75, true"})
   void slowDeliveriesOnIdleNodesAreNotOverload(double busyShare, boolean above) throws IOException {
     Story story = new Story("");
     for (int second = 0; second < 10; second++) {
@@ -138,6 +138,25 @@ class FiguresTest {
   @Test
   void aStallExplainsNeitherARefusalNorAnOverflow() throws IOException {
     Story story = strained(0.1);
+
+    assertThat(story.report(folder).json().path("violations"))
+        .map(JsonNode::stringValue)
+        .satisfiesExactlyInAnyOrder(
+            first -> assertThat(first).contains("explains a retried post"),
+            second -> assertThat(second).contains("explains a mailbox's overflow"));
+  }
+
+  /** L6. Each node uses two of its four cores, and every delivery takes 20 ms. */
+  @Test
+  void noiseOnHalfIdleCoresExplainsNeither() throws IOException {
+    Story story = new Story("");
+    for (int second = 0; second < 10; second++) {
+      deliverLate(story, second, 0.02);
+      if (second == 5) {
+        story.deliver(story.post(Answer.ACCEPTED, REFUSED_ONCE));
+      }
+      story.sample(second, 0.5, second == 5 ? 1 : 0);
+    }
 
     assertThat(story.report(folder).json().path("violations"))
         .map(JsonNode::stringValue)

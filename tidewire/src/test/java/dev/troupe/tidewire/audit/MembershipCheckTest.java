@@ -30,13 +30,15 @@ class MembershipCheckTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UNCONFIRMED", "NONE"})
+  @EnumSource(names = {"UNCONFIRMED", "CLOSED", "NONE"})
   void aJoinThatAnEarlierLeaveUndoesIsCaught(Answer toTheLeave) throws IOException {
     story.change(LEAVE, toTheLeave);
     story.change(JOIN, Answer.ACCEPTED);
     story.client.left(0);
 
-    assertThat(complaints()).singleElement().asString().contains("not all in its room");
+    assertThat(complaints())
+        .hasSize(toTheLeave == Answer.NONE ? 2 : 1)
+        .anyMatch(complaint -> complaint.contains("not all in its room"));
   }
 
   @Test

@@ -2,26 +2,30 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** W3. However {@link Hooks#mayJoin} fails, the join is unavailable, and nothing else happens. */
+/** W3. However a hook fails, it harms only the join or the room that it was called for. */
 class FailingHookTest implements Hooks {
   /** More than a supervisor restarts by default. */
   private static final int SESSIONS = 12_000;
 
   private final CompletableFuture<Throwable> nodeFailure = new CompletableFuture<>();
+  private final AtomicInteger poisoned = new AtomicInteger();
   private final Node node =
       Node.builder()
           .unsafeSingleCopy()
@@ -40,6 +44,15 @@ class FailingHookTest implements Hooks {
       case "error" -> throw new AssertionError(room);
       default -> throw new IllegalArgumentException(room);
     };
+  }
+
+  @Override
+  public boolean mayPost(String room, Post post) {
+    if (post.text().equals("poison")) {
+      poisoned.incrementAndGet();
+      throw new IllegalArgumentException(post.text());
+    }
+    return true;
   }
 
   @AfterEach
@@ -70,5 +83,21 @@ class FailingHookTest implements Hooks {
     }
     assertThat(crowd).noneMatch(person -> person.failure.isDone());
     assertThat(nodeFailure).isNotDone();
+  }
+
+  /** W4 again, for rooms. */
+  @Test
+  void roomsThatAHookCrashesTakeNoOtherRoomWithThem() {
+    Pid<?> bystander = chat.room("hall").start().join();
+
+    for (int room = 0; room < SESSIONS; room++) {
+      var _ =
+          chat.rooms()
+              .get("room " + room)
+              .submit(null, ticket -> new Room.Publish(new Post("mallory", "poison", 0), ticket));
+    }
+
+    await().atMost(PATIENCE).until(() -> poisoned.get() >= SESSIONS || !node.isAlive(bystander));
+    assertThat(node.isAlive(bystander)).isTrue();
   }
 }

@@ -1,9 +1,9 @@
 package dev.troupe.tidewire.gateway;
 
 import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** W8. A {@code sign_in} is answered with "signed_in, or a close". */
 class CutOffNodeTest {
   @Test
-  @KnownBug("W8")
   void aNodeThatReachesNoOtherSendsANewClientElsewhere(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
     try (var servers = new Servers(folder, 3)) {
@@ -27,6 +26,8 @@ class CutOffNodeTest {
       await("any frame, or a close")
           .atMost(Duration.ofSeconds(30))
           .until(() -> !ada.isOpen() || !ada.heard().isEmpty());
+      assertThat(ada.heard()).isEmpty();
+      assertThat(ada.closeCode()).isEqualTo(1013);
     }
   }
 }

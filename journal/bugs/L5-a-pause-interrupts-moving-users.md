@@ -1,0 +1,14 @@
+# L5. A pause of 1.4 s interrupts the users that are moving
+
+**How it showed.** `shapes/faults-during-moves` failed every time with `No event or overload explains the signal MOVED`. Those clients were live again 65 to 262 ms after the pause.
+
+**Cause.** A session's grace was 1.5 s, as long as a stall that must pass unseen. That left a move no time for its own work.
+
+**Fix.** When the grace ends and every member is in reach, it goes on once, for 0.45 s. A session cannot tell whether another node has stalled, so this does not depend on having seen a stall.
+With a member out of reach the grace stays 1.5 s, since a cut may have used 3 of P2's 5 s. For a cut that the session's node cannot see, the sum is 4.95 s.
+
+**Test.** `GraceTest` shows that a session waits for 1.8 s at least, and tells within 5 s. **The workload was not run again**, since it needs more cores than were free. The audit is as it was.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A user that stays away is told 0.45 s later. A stall during a move still shows while some member is out of reach, or if the move itself takes over 0.45 s.

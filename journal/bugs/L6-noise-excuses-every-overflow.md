@@ -1,0 +1,13 @@
+# L6. A little noise makes the audit excuse every overflow and every refused post of a run
+
+**How it showed.** `above_capacity_in_calm` was true in runs with 45% to 63% of the cores busy, and one of them passed with three overflows.
+
+**Cause.** A node that used one whole core with a p99 over 10 ms counted as above capacity, however many cores it had.
+
+**Fix.** Only cores that are 75% busy count. The audit is thereby stricter in every case.
+
+**Test.** `FiguresTest#noiseOnHalfIdleCoresExplainsNeither`. `slowDeliveriesOnIdleNodesAreNotOverload` had the old rule as a row, and now has the new one.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A run that one busy thread holds back now fails on its refusals, where it was excused. So may full-size runs that passed before; they were not run again.

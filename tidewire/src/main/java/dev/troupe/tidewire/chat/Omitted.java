@@ -1,0 +1,65 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.WorkClass;
+import dev.troupe.process.supervision.Backoff;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * The rooms that a client has brought positions for, and that its user is not known to be in. The
+ * client keeps those until it is told that it has left. It runs inside its session.
+ *
+ * <p>Invariant: that is told only if all homes agree. During a cut a room may be known only on the
+ * other side, and a client that forgot its position would get old posts again.
+ */
+final class Omitted {
+  private static final Backoff RETRIES =
+      Backoff.between(Duration.ofMillis(500), Duration.ofSeconds(10));
+
+  /** The session's timer for reading the homes. */
+  record Check() implements SessionMessage {}
+
+  private final Chat chat;
+  private final Client client;
+  private final Set<String> rooms;
+  private int checks;
+
+  Omitted(Chat chat, Client client, Set<String> rooms) {
+    this.chat = chat;
+    this.client = client;
+    this.rooms = rooms;
+  }
+
+  /** The session reads these rooms, and so tells of their leaves itself. */
+  void forget(Set<String> joined) {
+    rooms.removeAll(joined);
+  }
+
+  /** Goes on until it is settled for each room. */
+  void check(Context<SessionMessage> self) {
+    if (rooms.isEmpty()) {
+      return;
+    }
+    self.onComplete(
+        WorkClass.RECOVERY.call(chat.roomsOf(client.user())::readAgreed),
+        agreed -> {
+          for (String room : agreed.byAllHomes() ? List.copyOf(rooms) : List.<String>of()) {
+            if (!agreed.value().containsKey(room)) {
+              rooms.remove(room);
+              client.onNotice(new Notice.Left(room));
+            }
+          }
+          checkLater(self);
+        },
+        _ -> checkLater(self));
+  }
+
+  private void checkLater(Context<SessionMessage> self) {
+    if (!rooms.isEmpty()) {
+      self.sendAfter(RETRIES.delay(++checks, ThreadLocalRandom.current()), new Check());
+    }
+  }
+}

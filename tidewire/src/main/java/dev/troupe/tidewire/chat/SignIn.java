@@ -1,0 +1,67 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.process.Timer;
+import java.time.Duration;
+
+/**
+ * Watches over a new session until it has signed in, and tells its client if it is stranded on this
+ * node. It runs inside its session.
+ *
+ * <p>Slowness alone proves little: after a node's death a crowd signs in, and to send it away would
+ * throw its work away. So a session is stranded early only if its node is cut off, from most others
+ * or from that of its user.
+ */
+final class SignIn {
+  /** By then a cut has been noticed, and the name of a user whose node has died is free. */
+  private static final Duration FIRST_LOOK = Duration.ofSeconds(6);
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final Duration AT_MOST = Duration.ofSeconds(60);
+
+  /** The session's timer for looking how things stand. */
+  record Look(Duration waited) implements SessionMessage {}
+
+  private final Chat chat;
+  private final Client client;
+  private Timer timer;
+  private boolean isOver;
+  private boolean hasAskedForUser;
+
+  SignIn(Context<SessionMessage> self, Chat chat, Client client) {
+    this.chat = chat;
+    this.client = client;
+    timer = self.sendAfter(FIRST_LOOK, new Look(FIRST_LOOK));
+  }
+
+  void look(Context<SessionMessage> self, Look look) {
+    if (look.waited().compareTo(AT_MOST) >= 0 || !chat.reachesMostNodes()) {
+      strand();
+      return;
+    }
+    timer = self.sendAfter(BETWEEN_LOOKS, new Look(look.waited().plus(BETWEEN_LOOKS)));
+    if (!hasAskedForUser && !chat.reachesAllNodes()) {
+      hasAskedForUser = true;
+      self.onComplete(
+          chat.user(client.user()).whereIs(),
+          user -> {
+            if (user.isPresent() && !chat.reaches(user.get().node())) {
+              strand();
+            }
+          },
+          _ -> {});
+    }
+  }
+
+  void end() {
+    isOver = true;
+    timer.cancel();
+  }
+
+  private void strand() {
+    if (!isOver) {
+      end();
+      client.onStranded();
+    }
+  }
+}

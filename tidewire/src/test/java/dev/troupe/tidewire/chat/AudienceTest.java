@@ -1,0 +1,66 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
+import dev.troupe.tidewire.chat.FromUser.Forwarded;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** L2. What a user holds back for a session keeps its order, and is not held for ever. */
+class AudienceTest {
+  private final Node node = Node.builder().unsafeSingleCopy().start().awaitReady(PATIENCE);
+  private final List<FromUser> messages =
+      IntStream.range(0, 20_000).mapToObj(AudienceTest::message).toList();
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void eachSessionGetsAllInOrderWhetherOrNotItAnswersItsMarks() {
+    var ofQuick = new ConcurrentLinkedQueue<SessionMessage>();
+    var ofMute = new ConcurrentLinkedQueue<SessionMessage>();
+    var audience = new Audience();
+    audience.add(session(ofQuick, true));
+    audience.add(session(ofMute, false));
+    Pid<UserMessage> user =
+        node.spawn((self, _) -> messages.forEach(message -> audience.sendAll(self, message)));
+
+    user.send(new Memberships.Confirm(null));
+
+    await().atMost(PATIENCE).until(() -> ofQuick.size() + ofMute.size() >= 2 * messages.size());
+    assertThat(List.copyOf(ofQuick)).isEqualTo(messages);
+    assertThat(List.copyOf(ofMute)).isEqualTo(messages);
+  }
+
+  private Pid<SessionMessage> session(Queue<SessionMessage> got, boolean answers) {
+    return node.spawn(
+        (_, message) -> {
+          if (!(message instanceof FromUser.Mark(var reply))) {
+            got.add(message);
+          } else if (answers) {
+            reply.send(true);
+          }
+        });
+  }
+
+  private static FromUser message(int number) {
+    var position = new Position(1, number);
+    var post = new Post("ada", number % 7 == 0 ? "x".repeat(4000) : "short", number);
+    return number % 1000 == 0
+        ? new FromUser.Rooms(Map.of("hall", position))
+        : new Forwarded(new Event.Published<>("hall", position, null, post));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.troupe.topics.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.Pid;
+import dev.troupe.process.WorkClass;
+import dev.troupe.topics.Event;
+import dev.troupe.topics.From;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/**
+ * L3. {@code Suspended} means that the owner is out of reach. After a fault a node subscribes to a
+ * crowd of topics, whose look-ups stand in line. Here the network is slow, but nothing is cut.
+ */
+class WaitingInLineTest {
+  private final TopicCluster cluster = TopicCluster.start(1, 3, TopicCluster.AMPLE);
+
+  @Test
+  @KnownBug(value = "L3", failsWith = AssertionError.class)
+  void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
+    assertThat(suspensionsOf(30_000)).isZero();
+  }
+
+  /** The control: the same network, and no line. */
+  @Test
+  void norIsOneWhoseLookUpDoesNot() {
+    assertThat(suspensionsOf(100)).isZero();
+  }
+
+  private int suspensionsOf(int topics) {
+    var live = new AtomicInteger();
+    var suspended = new AtomicInteger();
+    var node = cluster.machine(2).node();
+    Pid<Event<Post>> subscriber =
+        TopicsNode.of(node)
+            .processes()
+            .spawn(
+                (_, event) -> (event instanceof Event.Live ? live : suspended).incrementAndGet());
+    cluster.simulation().network().delay(cluster.machine(2), ofMillis(200));
+
+    for (int i = 0; i < topics; i++) {
+      var topic = cluster.topic(2, TopicName.room("room " + i));
+      node.execute(
+          () -> WorkClass.RECOVERY.run(() -> topic.subscribe(subscriber, From.now(), it -> it)));
+    }
+    cluster.simulation().runUntil(ofSeconds(60), () -> live.get() == topics || suspended.get() > 0);
+
+    return suspended.get();
+  }
+}
