@@ -24,8 +24,10 @@ import dev.troupe.process.time.SystemClock;
 import dev.troupe.state.service.StateService;
 import dev.troupe.topics.runtime.TopicsService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of one node, put together. The {@link Lifetime} owns each from its making. */
 final class Assembly {
+  private static final Duration FOR_PROTOCOLS_TO_STOP = Duration.ofSeconds(1);
+
   final Engine engine;
   final RemoteProcesses remote;
   final StateService state;
@@ -50,7 +54,9 @@ final class Assembly {
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
-    var replacement = lifetime.own(new Replacement(settings, folder));
+    Files.deleteIfExists(folder.resolve(Endpoint.URL_FILE)); // Left by a start that was killed.
+    var replacement = new Replacement(settings, folder);
+    lifetime.own(replacement, replacement::patience);
     warnOfPublicSecrets(settings);
     EngineSettings sizes = engineSettings(settings);
     ThreadPriorities.lowerCompilers();
@@ -107,7 +113,7 @@ final class Assembly {
             removal,
             rollbacks,
             lifetime);
-    departure = new Departure(names, admission.membership, lifetime);
+    departure = new Departure(names, admission.membership, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -115,11 +121,12 @@ final class Assembly {
 
     // Owned again, to close sooner: protocols before their storage, and before them processes,
     // whose signals must still be able to leave the node.
-    lifetime.own(hosts);
-    lifetime.own(removal);
+    lifetime.own(() -> stopProtocols(hosts), () -> ThreadHosts.STOP_TIME);
+    lifetime.own(removal, removal::patience);
     lifetime.own(engine);
-    roots = lifetime.own(new Roots(engine, lifetime));
-    lifetime.own(departure::stopKeptProcesses);
+    roots = new Roots(engine, lifetime);
+    lifetime.own(roots, roots::patience);
+    lifetime.own(departure::stopKeptProcesses, () -> Departure.TO_STOP_ALL);
     lifetime.own(remote::onClosing);
 
     if (transport != null) {
@@ -143,6 +150,17 @@ final class Assembly {
       Path urlFile = folder.resolve(Endpoint.URL_FILE);
       lifetime.own(new Endpoint(settings.admin().get(), subject, commands, urlFile)).announce();
     }
+  }
+
+  /**
+   * A protocol may be in a call to a disk that hangs. The node must not answer pings meanwhile, or
+   * the others would wait for protocols that have stopped.
+   */
+  private void stopProtocols(ThreadHosts hosts) {
+    if (!hosts.stopWithin(FOR_PROTOCOLS_TO_STOP) && transport != null) {
+      transport.close();
+    }
+    hosts.close();
   }
 
   private Subject subject(Settings settings, Lifetime lifetime) throws IOException {

@@ -20,9 +20,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's folder, which is locked while the node runs and serves no node of another name. */
 final class DataFolder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final String OWNER = "owner";
   private static final String FOUNDERS = "founders";
   private static final String ID = "id";
@@ -113,8 +116,8 @@ final class DataFolder implements AutoCloseable {
   }
 
   /** The incarnation that last stopped here in an orderly way. */
-  Optional<Long> stopped() throws IOException {
-    return read(STOPPED).map(Long::parseLong);
+  Optional<Long> stopped() {
+    return readEvidence(STOPPED).map(Long::parseLong);
   }
 
   /** On closing, notes that this member has stopped, so that the folder may move to any machine. */
@@ -162,7 +165,7 @@ final class DataFolder implements AutoCloseable {
   }
 
   private String readIdentity() throws IOException {
-    if (read(ID).isEmpty()) {
+    if (readEvidence(ID).isEmpty()) {
       write(ID, UUID.randomUUID().toString());
     }
     boolean hasInodes = path.getFileSystem().supportedFileAttributeViews().contains("unix");
@@ -172,6 +175,16 @@ final class DataFolder implements AutoCloseable {
 
   private BasicFileAttributes lockAttributes() throws IOException {
     return Files.readAttributes(path.resolve(LOCK), BasicFileAttributes.class);
+  }
+
+  /** Without such a file the node can prove less of its last start, which costs at most a wait. */
+  private Optional<String> readEvidence(String name) {
+    try {
+      return read(name);
+    } catch (IOException failure) {
+      LOG.warn("Going on without the file '{}': {}", name, explain(failure));
+      return Optional.empty();
+    }
   }
 
   private Optional<String> read(String name) throws IOException {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -18,17 +19,19 @@ final class Departure {
   /** A program may close its node as soon as a process has ended. This allows for a look-up. */
   private static final Duration FOR_LAST_SENDS = Duration.ofSeconds(1);
 
-  private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
+  static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
 
   private final NamesService names;
   private final Membership membership;
+  private final Executor workers;
   private final Lifetime lifetime;
   private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
   private volatile boolean begun;
 
-  Departure(NamesService names, Membership membership, Lifetime lifetime) {
+  Departure(NamesService names, Membership membership, Executor workers, Lifetime lifetime) {
     this.names = names;
     this.membership = membership;
+    this.workers = workers;
     this.lifetime = lifetime;
   }
 
@@ -56,8 +59,22 @@ final class Departure {
     }
   }
 
+  /** The drain waits for the cluster's agreement, and runs tasks of the application's. */
   CompletableFuture<Void> leave() {
-    return membership.mayLeave().thenCompose(_ -> drain()).thenCompose(_ -> membership.leave());
+    return membership
+        .prepareToLeave()
+        .thenComposeAsync(_ -> drainOrStay(), workers)
+        .thenCompose(_ -> membership.leave());
+  }
+
+  private CompletableFuture<Void> drainOrStay() {
+    return drain()
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                membership.stay();
+              }
+            });
   }
 
   /**

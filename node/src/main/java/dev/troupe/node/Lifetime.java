@@ -1,5 +1,6 @@
 package dev.troupe.node;
 
+import dev.troupe.node.stall.SideLog;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.OwnThreads;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops a node once, whoever asks and why. It does so on a thread of its own, since the one that
  * asks may belong to a part that must stop. That thread also keeps the JVM alive until then.
+ *
+ * <p>A disk or the log may hang, so that thread uses neither. Each part closes on yet another, and
+ * is left behind if it takes longer than its limit.
  */
 final class Lifetime {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -25,8 +30,13 @@ final class Lifetime {
   private static final Duration PATIENCE_AFTER_BREAKDOWN = Duration.ofSeconds(5);
   private static final int RESERVE_BYTES = 1 << 20;
 
+  /** As long as a disk may take before it is said to hang. */
+  private static final Duration USUAL_LIMIT = Duration.ofSeconds(20);
+
+  private record Part(AutoCloseable resource, Supplier<Duration> limit) {}
+
   private final String name;
-  private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
+  private final Deque<Part> parts = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Optional<NodeFailedException>> asked = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -45,19 +55,41 @@ final class Lifetime {
 
   /** Parts close in the reverse order of these calls. */
   <T extends AutoCloseable> T own(T part) {
-    parts.push(part);
+    return own(part, () -> Duration.ZERO);
+  }
+
+  /** For a part whose closing waits for others by design, for so long at most. */
+  <T extends AutoCloseable> T own(T part, Supplier<Duration> waits) {
+    parts.push(new Part(part, () -> USUAL_LIMIT.plus(waits.get())));
     return part;
   }
 
   /** Undoes a start that went wrong. */
   void closeParts() {
-    for (AutoCloseable part; (part = parts.poll()) != null; ) {
-      try {
-        part.close();
-      } catch (Exception | Error failure) {
-        LOG.warn("A part of node {} did not close cleanly", name, failure);
-      }
+    boolean interrupted = false;
+    for (Part part; (part = parts.poll()) != null; ) {
+      interrupted |= Thread.interrupted(); // Or it would not wait, and all would close at once.
+      AutoCloseable resource = part.resource;
+      Duration limit = part.limit.get();
+      String what = "Closing %s of node %s".formatted(resource.getClass().getSimpleName(), name);
+      await(onAnotherThread(() -> close(resource)), limit, what);
     }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void close(AutoCloseable part) {
+    try {
+      part.close();
+    } catch (Exception | Error failure) {
+      LOG.warn("A part of node {} did not close cleanly", name, failure);
+    }
+  }
+
+  private CompletableFuture<Void> onAnotherThread(Runnable step) {
+    Thread.Builder closer = Thread.ofPlatform().daemon().name("troupe-closer-" + name);
+    return CompletableFuture.runAsync(OwnThreads.marked(step), closer::start);
   }
 
   /**
@@ -113,9 +145,10 @@ final class Lifetime {
     try {
       step.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (TimeoutException _) {
-      LOG.warn("{} took more than {} s; going on without it", what, timeout.toSeconds());
+      SideLog.write(
+          () -> LOG.warn("{} took more than {} s; going on without it", what, timeout.toSeconds()));
     } catch (ExecutionException failure) {
-      LOG.warn("{} failed: {}", what, String.valueOf(failure.getCause()));
+      SideLog.write(() -> LOG.warn("{} failed: {}", what, String.valueOf(failure.getCause())));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
@@ -140,7 +173,8 @@ final class Lifetime {
     // Even with a full heap, the handler must be reached.
     try {
       if (failure.isPresent()) {
-        LOG.error("{}. It is stopping.", failure.get().getMessage(), failure.get().getCause());
+        NodeFailedException why = failure.get();
+        SideLog.write(() -> LOG.error("{}. It is stopping.", why.getMessage(), why.getCause()));
       }
     } finally {
       try {
@@ -158,11 +192,7 @@ final class Lifetime {
 
   /** The failure is reported in time even if a part waits for a lock that will never be free. */
   private void tryToCloseParts() {
-    Thread.Builder closer = Thread.ofPlatform().daemon().name("troupe-closer-" + name);
-    await(
-        CompletableFuture.runAsync(OwnThreads.marked(this::closeParts), closer::start),
-        PATIENCE_AFTER_BREAKDOWN,
-        "Stopping node " + name);
+    await(onAnotherThread(this::closeParts), PATIENCE_AFTER_BREAKDOWN, "Stopping node " + name);
   }
 
   private void report(

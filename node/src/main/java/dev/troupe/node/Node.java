@@ -112,8 +112,9 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
   void onDrain(Supplier<? extends CompletableFuture<?>> task);
 
   /**
-   * Drains, then hands over its seats and data too and leaves for good. Close it afterwards. Fails,
-   * having done nothing, if fewer than 3 nodes would stay.
+   * Drains, hands over its seats and data too, and leaves for good. Close it afterwards. It begins
+   * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
+   * would stay. Like the other orders, it also fails if the node stops first.
    */
   CompletableFuture<Void> leave();
 

@@ -3,6 +3,7 @@ package dev.troupe.node;
 import dev.troupe.node.settings.Setting;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.settings.SettingsSheet;
+import dev.troupe.node.stall.SideLog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,10 +134,13 @@ public final class NodeBuilder {
   /** Prints as well, since an application may have no logger. */
   private static void exit(NodeFailedException failure) {
     try {
-      System.err.println(failure.getMessage());
-      if (failure.getCause() != null) {
-        failure.getCause().printStackTrace();
-      }
+      SideLog.write(
+          () -> {
+            System.err.println(failure.getMessage());
+            if (failure.getCause() != null) {
+              failure.getCause().printStackTrace();
+            }
+          });
       System.exit(FAILED_STATUS);
     } catch (OutOfMemoryError _) {
       Runtime.getRuntime().halt(FAILED_STATUS);

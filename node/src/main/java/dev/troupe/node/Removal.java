@@ -59,6 +59,11 @@ final class Removal implements Handover, AutoCloseable {
     lifetime.fail(why, null);
   }
 
+  /** The longest that {@link #close} waits. */
+  Duration patience() {
+    return begun ? PATIENCE : Duration.ZERO;
+  }
+
   @Override
   public void close() {
     if (begun) {

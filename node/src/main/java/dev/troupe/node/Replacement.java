@@ -44,6 +44,11 @@ final class Replacement implements AutoCloseable {
     this.folder = folder;
   }
 
+  /** The longest that {@link #close} waits. */
+  Duration patience() {
+    return replaced.isDone() ? PATIENCE.plus(ThreadHosts.STOP_TIME) : Duration.ZERO;
+  }
+
   /** This start of the node has been replaced, or the earlier one whose folder it has. */
   void onReplaced(NodeId self, Codec codec) {
     replaced.complete(new Former(self, codec));

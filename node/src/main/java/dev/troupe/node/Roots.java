@@ -40,6 +40,11 @@ final class Roots implements AutoCloseable {
     return root;
   }
 
+  /** The longest that {@link #close} waits. */
+  Duration patience() {
+    return STOP_TIME.multipliedBy(roots.size());
+  }
+
   @Override
   public void close() {
     for (Root root : roots) {

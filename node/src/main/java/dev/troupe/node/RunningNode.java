@@ -45,11 +45,13 @@ final class RunningNode implements Node {
 
   private final Assembly parts;
   private final Lifetime lifetime;
+  private final Orders orders;
   private @Nullable Meters meters;
 
   private RunningNode(Assembly parts, Lifetime lifetime) {
     this.parts = parts;
     this.lifetime = lifetime;
+    orders = new Orders(parts.engine.id().name(), parts.engine, lifetime);
   }
 
   static Node start(
@@ -102,7 +104,7 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> drain() {
-    return parts.departure.drain();
+    return orders.track(parts.departure.drain());
   }
 
   @Override
@@ -112,22 +114,17 @@ final class RunningNode implements Node {
 
   @Override
   public CompletableFuture<Void> leave() {
-    return onAWorker(parts.departure.leave());
+    return orders.track(parts.departure.leave());
   }
 
   @Override
   public CompletableFuture<Void> declareDown(String name) {
-    return onAWorker(parts.admission.membership.declareDown(name));
-  }
-
-  /** The application's callbacks on a future must not run on the thread of a protocol. */
-  private <T> CompletableFuture<T> onAWorker(CompletableFuture<T> future) {
-    return future.whenCompleteAsync((_, _) -> {}, parts.engine);
+    return orders.track(parts.admission.membership.declareDown(name));
   }
 
   @Override
   public CompletableFuture<Void> found(int nodes) {
-    return parts.admission.found(nodes);
+    return orders.track(parts.admission.found(nodes));
   }
 
   @Override

@@ -1,8 +1,9 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.cluster.Cluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.supervision.ChildSpec;
@@ -12,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -24,7 +26,6 @@ class FailingOnAHungDiskTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("D2")
   void theFailureIsReported() throws Exception {
     // Opening a pipe that nobody writes to stands in for a disk that hangs.
     Path hung = Files.createDirectories(folder.resolve("state")).resolve("CURRENT");
@@ -37,13 +38,38 @@ class FailingOnAHungDiskTest {
       node.supervise(
           SupervisorSpec.of("top", Strategy.ONE_FOR_ONE, ChildSpec.worker("worker", Doomed::new)));
 
-      // Closing gives the protocols' helpers 30 s.
+      // Closing gives the protocols' helpers 15 s, and the store 20 s.
       assertThat(failure).succeedsWithin(Duration.ofSeconds(55));
     } finally {
       try (var _ = new RandomAccessFile(hung.toFile(), "rw")) {
         Files.delete(hung);
       }
       node.close();
+    }
+  }
+
+  @Test
+  void theOthersLoseSightOfItWhileItWaitsForItsDisk() throws Exception {
+    var plans = Plans.threeOnLoopback();
+    var cluster = ClusterFolder.init(folder, plans);
+    Path hung = Files.createDirectories(folder.resolve("n0/data/state")).resolve("CURRENT");
+    assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
+    List<Node> nodes =
+        plans.stream()
+            .map(plan -> Node.fromFile(cluster.configuration(plan.name())).start())
+            .toList();
+    try {
+      Cluster other = nodes.getLast().cluster();
+      await().atMost(Duration.ofSeconds(40)).until(() -> other.reachable().size() == 2);
+
+      Thread.ofPlatform().start(nodes.getFirst()::close);
+
+      await().atMost(Duration.ofSeconds(12)).until(() -> other.reachable().size() == 1);
+    } finally {
+      try (var _ = new RandomAccessFile(hung.toFile(), "rw")) {
+        Files.delete(hung);
+      }
+      nodes.forEach(Node::close);
     }
   }
 

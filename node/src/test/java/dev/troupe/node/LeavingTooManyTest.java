@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +23,7 @@ class LeavingTooManyTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   private final List<Node> nodes = new ArrayList<>();
+  private final AtomicInteger drains = new AtomicInteger();
 
   @TempDir Path folder;
 
@@ -43,6 +44,8 @@ class LeavingTooManyTest {
               .start());
     }
     nodes.forEach(node -> node.awaitReady(PATIENCE));
+    nodes.forEach(
+        node -> node.onDrain(() -> CompletableFuture.completedFuture(drains.incrementAndGet())));
   }
 
   @AfterEach
@@ -51,18 +54,17 @@ class LeavingTooManyTest {
   }
 
   @Test
-  @KnownBug("D8")
   void ofTwoThatLeaveAtOnceOneIsRefused() {
     List<CompletableFuture<Void>> leaves = List.of(nodes.get(2).leave(), nodes.get(3).leave());
 
     await()
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(leaves).allMatch(CompletableFuture::isDone, "has an end"));
-    assertThat(leaves).filteredOn(CompletableFuture::isCompletedExceptionally).isNotEmpty();
+    assertThat(leaves).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(1);
+    assertThat(drains).as("the one that was refused has done nothing").hasValue(1);
   }
 
   @Test
-  @KnownBug("D8")
   void aNodeThatIsAwayDoesNotCountAsOneThatStays() {
     nodes.get(3).close();
     await().until(() -> nodes.get(2).cluster().reachable().size() == 2);
@@ -70,5 +72,6 @@ class LeavingTooManyTest {
     CompletableFuture<Void> leave = nodes.get(2).leave();
 
     await().atMost(PATIENCE).untilAsserted(() -> assertThat(leave).isCompletedExceptionally());
+    assertThat(drains).hasValue(0);
   }
 }

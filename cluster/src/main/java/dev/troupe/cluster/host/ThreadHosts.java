@@ -13,6 +13,7 @@ import dev.troupe.cluster.stream.Streams;
 import dev.troupe.cluster.view.View;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,10 @@ import org.slf4j.LoggerFactory;
 
 /** Runs each protocol of a real node on a thread of its own. Install them all, then start. */
 public final class ThreadHosts implements Hosts, AutoCloseable {
+  /** How long {@link #close} waits for all the protocols together. */
+  public static final Duration STOP_TIME = Duration.ofSeconds(15);
+
   private static final Logger LOG = LoggerFactory.getLogger(ThreadHosts.class);
-  private static final Duration STOP_TIME = Duration.ofSeconds(30);
 
   private final Streams streams;
   private final Codec codec;
@@ -118,15 +121,30 @@ public final class ThreadHosts implements Hosts, AutoCloseable {
     if (closed.getAndSet(true)) {
       return; // A thread that is stuck is waited for only once.
     }
+    for (ThreadHost<?> host : stillRunningAfter(STOP_TIME)) {
+      LOG.warn("{} did not stop within {}", host.protocol().getClass().getName(), STOP_TIME);
+    }
+  }
+
+  /** Stops the protocols, and returns whether all their work has ended in time. */
+  public boolean stopWithin(Duration timeout) {
+    halt();
+    return stillRunningAfter(timeout).isEmpty();
+  }
+
+  private List<ThreadHost<?>> stillRunningAfter(Duration timeout) {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    List<ThreadHost<?>> running = new ArrayList<>();
     try {
       for (ThreadHost<?> host : hosts.values()) {
-        if (!host.thread().awaitStopped(STOP_TIME)) {
-          LOG.warn("{} did not stop within {}", host.protocol().getClass().getName(), STOP_TIME);
+        if (!host.thread().awaitStopped(Duration.ofNanos(deadline - System.nanoTime()))) {
+          running.add(host);
         }
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+    return running;
   }
 
   /** Hands each frame of one stream to the protocol whose tag opens it. */

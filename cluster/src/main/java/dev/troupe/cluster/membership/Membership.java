@@ -113,7 +113,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     peers = new Peers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
-    standing = new Standing(host, views, handover, removed);
+    standing = new Standing(host, peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Steward steward = new Steward(self, heartbeats, settings.repairAfter());
@@ -137,9 +137,21 @@ public final class Membership implements Protocol<MembershipMessage> {
     host.execute(() -> convener.expect(expectedNodes));
   }
 
-  /** Fails as {@link #leave} would, but changes nothing. */
-  public CompletableFuture<Void> mayLeave() {
-    return asStep(() -> standing.mayLeave(agreements.released().view()));
+  /**
+   * Asks the leader for one of the places among those who leave, before this node does anything
+   * that cannot be taken back. Its seats then begin to move, but it stays a member until {@link
+   * #leave}.
+   *
+   * @return completes once a view has it as leaving. Fails, and calls the request off, if fewer
+   *     than 3 nodes in reach would stay before that
+   */
+  public CompletableFuture<Void> prepareToLeave() {
+    return asStep(() -> standing.prepareToLeave(agreements.released().view()));
+  }
+
+  /** Takes back {@link #prepareToLeave}, unless {@link #leave} has followed it. */
+  public void stay() {
+    host.execute(standing::stay);
   }
 
   /**
@@ -274,6 +286,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     heartbeats.forgetStaleReports();
     agreements.retrySaving();
     declarations.review();
+    standing.reviewRequest(agreements.released().view());
     gossip.report();
     peers.any().ifPresent(gossip::tell);
     if (standing.takesPart()) {

@@ -75,7 +75,8 @@ final class Notices {
     return switch (stage) {
       case FOUNDING -> Optional.of(convener.missing().orElse("the founding of the cluster"));
       case JOINING -> Optional.of(whyNotJoined(hasLeader));
-      case MEMBER, LEAVING -> hasLeader ? whyUnconfirmed() : Optional.of(whyNoLeader());
+      case MEMBER, PREPARING_TO_LEAVE, LEAVING ->
+          hasLeader ? whyUnconfirmed() : Optional.of(whyNoLeader());
       case HANDING_OVER ->
           Optional.of("all three homes of each shard to copy what it stores; then it will exit");
       case HANDED_OVER, OUT -> Optional.empty();

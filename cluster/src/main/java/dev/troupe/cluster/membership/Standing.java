@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +33,16 @@ final class Standing {
 
   private final NodeId self;
   private final LongSupplier clock;
+  private final Peers peers;
   private final Handover handover;
   private final Consumer<View> views;
   private final Consumer<String> removed;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private long published;
+
+  /** Its request to leave. It is done once that is granted, and null after a refusal. */
+  private @Nullable CompletableFuture<Void> request;
+
   private boolean wantsToLeave;
   private @Nullable Stage afterRemoval;
   private long removedIn;
@@ -45,9 +51,15 @@ final class Standing {
   private @Nullable NodeId turnedAwayFor;
   private long turnedAwaySince;
 
-  Standing(Host<?> host, Consumer<View> views, Handover handover, Consumer<String> removed) {
+  Standing(
+      Host<?> host,
+      Peers peers,
+      Consumer<View> views,
+      Handover handover,
+      Consumer<String> removed) {
     self = host.self().id();
     clock = host::nanoTime;
+    this.peers = peers;
     this.handover = handover;
     this.views = views;
     this.removed = removed;
@@ -60,7 +72,10 @@ final class Standing {
     if (published == 0) {
       return Stage.JOINING;
     }
-    return wantsToLeave ? Stage.LEAVING : Stage.MEMBER;
+    if (wantsToLeave) {
+      return Stage.LEAVING;
+    }
+    return request != null ? Stage.PREPARING_TO_LEAVE : Stage.MEMBER;
   }
 
   /** Whether it is a member, or may yet become one. */
@@ -73,24 +88,62 @@ final class Standing {
     return published;
   }
 
-  CompletableFuture<Void> mayLeave(View view) {
-    int others = view.members().size() - view.leaving().size() - 1;
-    if (!wantsToLeave && others < Group.HOMES) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException(
-              "%s cannot leave: fewer than %d nodes would be left to hold the data. Add one first"
-                  .formatted(self.name(), Group.HOMES)));
+  CompletableFuture<Void> prepareToLeave(View view) {
+    if (wantsToLeave) {
+      return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.completedFuture(null);
+    CompletableFuture<Void> asked = request != null ? request : new CompletableFuture<>();
+    request = asked;
+    reviewRequest(view);
+    return asked;
+  }
+
+  /** Grants the request to leave once the leader has, and refuses it if the leader cannot. */
+  void reviewRequest(View view) {
+    CompletableFuture<Void> asked = request;
+    if (asked == null || asked.isDone()) {
+      return;
+    }
+    if (!takesPart()) {
+      refuse(asked, new IllegalStateException(whyRemoved()));
+    } else if (view.holds(self) && view.leaving().contains(self.name())) {
+      asked.complete(null);
+    } else if (others(view).filter(peers::reaches).count() < Group.HOMES) {
+      refuse(asked, tooFew());
+    }
+  }
+
+  void stay() {
+    if (request != null && request.isDone()) {
+      request = null;
+    }
   }
 
   CompletableFuture<Void> leave(View view) {
-    return mayLeave(view)
-        .thenCompose(
-            _ -> {
-              wantsToLeave |= takesPart();
-              return left;
-            });
+    boolean isAgreed = wantsToLeave || (request != null && request.isDone());
+    if (!isAgreed && others(view).count() < Group.HOMES) {
+      return CompletableFuture.failedFuture(tooFew());
+    }
+    wantsToLeave |= takesPart();
+    return left;
+  }
+
+  private void refuse(CompletableFuture<Void> asked, IllegalStateException why) {
+    request = null;
+    asked.completeExceptionally(why);
+  }
+
+  /** The other members that mean to stay. */
+  private Stream<String> others(View view) {
+    return view.members().keySet().stream()
+        .filter(name -> !name.equals(self.name()) && !view.leaving().contains(name));
+  }
+
+  private IllegalStateException tooFew() {
+    return new IllegalStateException(
+        ("%s cannot leave: fewer than %d nodes would be left to hold the data. Add one first, or"
+                + " bring back those that are away")
+            .formatted(self.name(), Group.HOMES));
   }
 
   void review(Agreements agreements) {

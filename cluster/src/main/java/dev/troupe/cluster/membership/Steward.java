@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader wants changed next: members, seats and voters, all in one batch. */
@@ -56,7 +57,7 @@ final class Steward {
     Set<String> declared = new HashSet<>(conditions.declared());
     var replacements = new Replacements(current, view.number() + 1);
     replacements.review(conditions, heartbeats);
-    if (!leaving.isEmpty() && staying(members, leaving, declared) < Group.HOMES) {
+    if (!leaving.isEmpty() && staying(members, leaving, declared).count() < Group.HOMES) {
       // The third copy has nowhere else to go. They go on asking, and leave when there is room.
       return new View(
           view.number() + 1,
@@ -67,19 +68,24 @@ final class Steward {
           view.groups());
     }
     List<Group> groups = place(view, conditions);
-    members.keySet().removeAll(departed(current, conditions));
+    Set<String> departed = departed(current, conditions);
+    departed.removeIf(name -> !conditions.isGone(name) && !reports(view, name, Stage.LEAVING));
+    members.keySet().removeAll(departed);
     leaving.retainAll(members.keySet());
     for (Report report : heartbeats.reports()) {
       Member member = report.member();
+      boolean isMember = member.equals(members.get(member.name()));
       if (mayJoin(report, view)) {
         members.put(member.name(), member);
         leaving.remove(member.name());
         replacements.admit(member.id(), report.evidence());
-      } else if (report.stage() == Stage.LEAVING && member.equals(members.get(member.name()))) {
+      } else if (isMember && asksToLeave(report.stage())) {
         // Several may ask at once, each believing that the others stay.
-        if (staying(members, leaving, declared) > Group.HOMES) {
+        if (staying(members, leaving, declared).filter(this::isHeard).count() > Group.HOMES) {
           leaving.add(member.name());
         }
+      } else if (isMember && report.stage() == Stage.MEMBER && report.released() == view.number()) {
+        leaving.remove(member.name()); // It has called its request off.
       }
     }
     declared.retainAll(members.keySet());
@@ -92,11 +98,26 @@ final class Steward {
         groups);
   }
 
-  private static long staying(
+  private static Stream<Member> staying(
       Map<String, Member> members, Set<String> leaving, Set<String> declared) {
-    return members.keySet().stream()
-        .filter(name -> !leaving.contains(name) && !declared.contains(name))
-        .count();
+    return members.values().stream()
+        .filter(member -> !leaving.contains(member.name()) && !declared.contains(member.name()));
+  }
+
+  private static boolean asksToLeave(Stage stage) {
+    return stage == Stage.PREPARING_TO_LEAVE || stage == Stage.LEAVING;
+  }
+
+  private boolean isHeard(Member member) {
+    return heartbeats.hears(member.id());
+  }
+
+  /** Whether that member says that it is at this stage. */
+  private boolean reports(View view, String name, Stage stage) {
+    return Optional.ofNullable(view.members().get(name))
+        .flatMap(member -> heartbeats.report(member.id()))
+        .filter(report -> report.stage() == stage)
+        .isPresent();
   }
 
   /**

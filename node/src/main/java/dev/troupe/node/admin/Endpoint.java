@@ -20,8 +20,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +41,7 @@ public final class Endpoint implements AutoCloseable {
   private final EventLoopGroup loop;
   private final InetSocketAddress address;
   private final Path urlFile;
+  private @Nullable UrlFile announced;
 
   /** Starts serving. */
   public Endpoint(Settings.Admin settings, Subject subject, Commands commands, Path urlFile)
@@ -90,7 +91,7 @@ public final class Endpoint implements AutoCloseable {
     String url =
         "http://%s:%d/"
             .formatted(literal.contains(":") ? "[" + literal + "]" : literal, address.getPort());
-    Files.writeString(urlFile, url + "\n");
+    announced = new UrlFile(urlFile, url);
     LOG.info("The admin endpoint is at {}", url);
     if (!bound.isLoopbackAddress()) {
       LOG.warn(
@@ -101,8 +102,13 @@ public final class Endpoint implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    loop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(PATIENCE_SECONDS, SECONDS);
-    routes.close();
-    Files.deleteIfExists(urlFile);
+    try {
+      if (announced != null) {
+        announced.close(); // While the port is still this node's.
+      }
+    } finally {
+      loop.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(PATIENCE_SECONDS, SECONDS);
+      routes.close();
+    }
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Scanner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,6 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /** A command that talks to a running node. */
 abstract class Operation implements Callable<Integer> {
+  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
   @Mixin final Target target = new Target();
   @Spec CommandSpec command = CommandSpec.create();
 
@@ -31,7 +34,7 @@ abstract class Operation implements Callable<Integer> {
 
   final void show(JsonNode answer, Runnable inWords) {
     if (json) {
-      out().println(answer);
+      out().println(escapeControls(answer.toString()));
     } else {
       inWords.run();
     }
@@ -39,7 +42,7 @@ abstract class Operation implements Callable<Integer> {
 
   /** Prints a line. Names and values come from clients, so they must not steer the terminal. */
   final void say(String format, Object... values) {
-    out().println(format.formatted(values).replaceAll("\\p{Cc}", "?"));
+    out().println(CONTROL.matcher(format.formatted(values)).replaceAll("?"));
   }
 
   final void say(Table table) {
@@ -56,6 +59,13 @@ abstract class Operation implements Callable<Integer> {
     if (!input.hasNextLine() || !input.nextLine().strip().equals(text)) {
       throw new IllegalArgumentException("Not confirmed, so nothing was done");
     }
+  }
+
+  /** JSON lets some control characters stand in its strings, and a terminal obeys them. */
+  private static String escapeControls(String json) {
+    return CONTROL
+        .matcher(json)
+        .replaceAll(found -> "\\\\u%04X".formatted((int) found.group().charAt(0)));
   }
 
   private PrintWriter out() {

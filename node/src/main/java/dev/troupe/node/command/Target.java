@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
 import dev.troupe.node.admin.Token;
+import dev.troupe.node.admin.UrlFile;
 import dev.troupe.node.settings.Settings;
 import dev.troupe.node.settings.SettingsSheet;
 import java.io.IOException;
@@ -69,10 +70,11 @@ final class Target {
     }
     Path file = settings().dataFolder().orElseThrow(this::noEndpoint).resolve(Endpoint.URL_FILE);
     try {
-      return URI.create(Files.readString(file).strip());
+      return UrlFile.read(file);
     } catch (IOException failure) {
       throw new UncheckedIOException(
-          "The node of %s is not running here: %s cannot be read".formatted(config, file), failure);
+          "The node of %s is not running here: %s is missing or stale".formatted(config, file),
+          failure);
     }
   }
 

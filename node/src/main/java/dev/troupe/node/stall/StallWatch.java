@@ -42,6 +42,7 @@ public final class StallWatch implements AutoCloseable {
   private final TurnWatch turns;
   private final Breakdown breakdown;
   private final Thread thread;
+  private final SideLog log;
   private final AtomicLongArray counts = new AtomicLongArray(Cause.values().length);
 
   /** For each subject apart, since one thread that is stuck often holds up another. */
@@ -53,6 +54,7 @@ public final class StallWatch implements AutoCloseable {
   public StallWatch(String node, Scheduler scheduler, Breakdown breakdown) {
     this.turns = new TurnWatch(scheduler);
     this.breakdown = breakdown;
+    log = new SideLog("troupe-stalls-" + node + "-log");
     thread = Thread.ofPlatform().daemon().name("troupe-stalls-" + node).unstarted(this::run);
   }
 
@@ -122,7 +124,8 @@ public final class StallWatch implements AutoCloseable {
     counts.incrementAndGet(stall.cause().ordinal());
     if (now >= nextWarning.getOrDefault(stall.subject(), 0L)) {
       nextWarning.put(stall.subject(), now + BETWEEN_WARNINGS.toNanos());
-      LOG.warn(stall.account().get());
+      String account = stall.account().get();
+      log.post(() -> LOG.warn(account));
     }
   }
 

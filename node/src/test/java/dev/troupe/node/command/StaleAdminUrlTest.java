@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
@@ -37,7 +36,6 @@ class StaleAdminUrlTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("D7")
   void aCommandDoesNotShowTheTokenToWhoeverHasTheDeadNodesPort() throws Exception {
     var address = new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 30_000));
     Path settings =
@@ -71,6 +69,9 @@ class StaleAdminUrlTest {
       await()
           .atMost(Duration.ofSeconds(40))
           .until(() -> Files.exists(file) && Files.readString(file).endsWith("\n"));
+      assertThat(Troupe.commandLine().execute("top", "-c", settings.toString()))
+          .as("a command reaches it while it runs")
+          .isZero();
       return URI.create(Files.readString(file).strip());
     } finally {
       node.destroyForcibly().waitFor();

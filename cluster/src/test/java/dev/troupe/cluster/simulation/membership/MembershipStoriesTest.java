@@ -242,6 +242,42 @@ class MembershipStoriesTest {
   }
 
   @Test
+  void aNodeThatPreparesToLeaveStaysAMemberUntilItSaysSoAndMayCallThatOff() {
+    form(4);
+    Membership leaver = membership(simulation.machine(3));
+    CompletableFuture<Void> agreed = leaver.prepareToLeave();
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(agreed).isCompleted();
+    assertThat(view().leaving()).containsExactly("n3");
+    leaver.stay();
+    simulation.runFor(ofSeconds(60));
+    assertThat(view().leaving()).isEmpty();
+    assertThat(view().groups()).anyMatch(group -> group.homes().contains("n3"));
+
+    CompletableFuture<Void> left = leaver.prepareToLeave().thenCompose(_ -> leaver.leave());
+    simulation.runUntil(ofSeconds(60), left::isDone);
+    assertThat(left).isCompleted();
+  }
+
+  @Test
+  void ofAllWhoPrepareToLeaveOnlyThoseAreLetGoWhoLeaveThreeRunningNodes() {
+    form(5);
+    simulation.machine(4).crash();
+    simulation.runFor(ofSeconds(10));
+    List<CompletableFuture<Void>> requests =
+        simulation.machines().stream()
+            .limit(4)
+            .map(machine -> membership(machine).prepareToLeave())
+            .toList();
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(requests).allMatch(CompletableFuture::isDone);
+    assertThat(requests).filteredOn(CompletableFuture::isCompletedExceptionally).hasSize(3);
+    assertThat(view().leaving()).hasSize(1);
+  }
+
+  @Test
   void oneOfOnlyThreeNodesIsToldWhyItCannotLeave() {
     form(3);
     CompletableFuture<Void> leave = membership(simulation.machine(1)).leave();
