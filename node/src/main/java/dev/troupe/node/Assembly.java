@@ -126,7 +126,7 @@ final class Assembly {
     lifetime.own(engine);
     roots = new Roots(engine, lifetime);
     lifetime.own(roots, roots::patience);
-    lifetime.own(departure::stopKeptProcesses, () -> Departure.TO_STOP_ALL);
+    lifetime.own(departure::stopKeptProcesses, () -> Departure.PATIENCE);
     lifetime.own(remote::onClosing);
 
     if (transport != null) {

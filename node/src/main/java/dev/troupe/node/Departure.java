@@ -19,7 +19,13 @@ final class Departure {
   /** A program may close its node as soon as a process has ended. This allows for a look-up. */
   private static final Duration FOR_LAST_SENDS = Duration.ofSeconds(1);
 
-  static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
+  /** A message does not wait for the start that it causes to be written. */
+  private static final Duration FOR_LAST_STARTS = Duration.ofSeconds(5);
+
+  private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
+
+  /** The longest that {@link #stopKeptProcesses} waits. */
+  static final Duration PATIENCE = FOR_LAST_SENDS.plus(FOR_LAST_STARTS).plus(TO_STOP_ALL);
 
   private final NamesService names;
   private final Membership membership;
@@ -85,6 +91,8 @@ final class Departure {
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(
           names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");
+      Lifetime.await(
+          names.whenStartsAreWritten(), FOR_LAST_STARTS, "Writing the starts of kept processes");
     }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {

@@ -9,7 +9,9 @@ import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.SpawnOptions;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.Children;
 import dev.troupe.process.supervision.DynamicSupervisorSpec;
@@ -119,6 +121,7 @@ class FuturesOfAClosingNodeTest {
     KeepAlive<String> kind = node.keepAlive("kind", _ -> MUTE);
     return List.of(
         mute,
+        node.launch(neverStarting(node), SpawnOptions.DEFAULT),
         node.localName("local", String.class),
         node.name("name", String.class),
         kind,
@@ -140,6 +143,18 @@ class FuturesOfAClosingNodeTest {
         node.supervise(SupervisorSpec.of("top", Strategy.ONE_FOR_ONE)),
         node.supervise(DynamicSupervisorSpec.<String, String>of("many", _ -> MUTE)),
         node);
+  }
+
+  private static Behavior<String> neverStarting(Node node) {
+    return new Behavior<>() {
+      @Override
+      public void onStart(Context<String> self) {
+        node.sleep(FOR_EVER);
+      }
+
+      @Override
+      public void onMessage(Context<String> self, String message) {}
+    };
   }
 
   private static void callAll(

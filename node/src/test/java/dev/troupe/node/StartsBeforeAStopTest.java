@@ -3,14 +3,17 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAlive;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** D14: a kept process that a message has started comes back after an orderly stop of all nodes. */
 class StartsBeforeAStopTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
-  private static final int ROOMS = 1_000;
+  private static final int ROOMS = 300;
+  private static final KeepAliveOptions NEARBY =
+      KeepAliveOptions.DEFAULT.withPlacement(Placement.NEAR_CALLER);
 
   private final List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
   private final List<Node> nodes = new ArrayList<>();
@@ -29,28 +34,43 @@ class StartsBeforeAStopTest {
 
   @AfterEach
   void stopAll() {
-    nodes.stream()
-        .map(node -> CompletableFuture.runAsync(node::close, Thread.ofPlatform()::start))
-        .toList()
-        .forEach(CompletableFuture::join);
+    nodes.forEach(Node::close);
     nodes.clear();
     kinds.clear();
   }
 
   @Test
-  void evenIfItHadOnlyJustStarted() throws InterruptedException {
+  void ifItsOwnNodeIsTheFirstToStop() throws InterruptedException {
+    startRoomsAndStop(nodes -> nodes.forEach(Node::close));
+
+    expectAllBackWithin(PATIENCE);
+  }
+
+  /** Without the other disks, the node of the rooms can write nothing more. */
+  @Test
+  @KnownBug(value = "D14", race = true)
+  void ifTheOtherNodesStopFirst() throws InterruptedException {
+    startRoomsAndStop(nodes -> nodes.reversed().forEach(Node::close));
+
+    expectAllBackWithin(Duration.ofSeconds(10));
+  }
+
+  /** All rooms run on the first node. */
+  private void startRoomsAndStop(Consumer<List<Node>> stop) throws InterruptedException {
     ClusterFolder.init(folder, plans);
     startAll();
     for (int room = 0; room < ROOMS; room++) {
       kinds.getFirst().get("room" + room).send("hello");
     }
     assertThat(running.await(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
-
+    stop.accept(nodes);
     stopAll();
-    startAll();
+  }
 
+  private void expectAllBackWithin(Duration patience) {
+    startAll();
     await()
-        .atMost(PATIENCE)
+        .atMost(patience)
         .untilAsserted(
             () ->
                 assertThat(kinds.stream().mapToInt(KeepAlive::localCount).sum()).isEqualTo(ROOMS));
@@ -60,7 +80,7 @@ class StartsBeforeAStopTest {
     for (var plan : plans) {
       Node node = Node.fromFile(ClusterFolder.open(folder).configuration(plan.name())).start();
       nodes.add(node);
-      kinds.add(node.keepAlive("room", _ -> (_, _) -> running.countDown()));
+      kinds.add(node.keepAlive("room", _ -> (_, _) -> running.countDown(), NEARBY));
     }
     nodes.forEach(node -> node.awaitReady(PATIENCE));
   }

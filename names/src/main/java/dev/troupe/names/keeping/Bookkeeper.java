@@ -46,6 +46,11 @@ final class Bookkeeper {
     this.ledger = ledger;
   }
 
+  /** Whether every start that it was given has had an outcome. */
+  boolean isIdle() {
+    return writing == 0 && unsaved.isEmpty();
+  }
+
   /** Writes a start, and tells the ward. */
   void save(Enrolment ward) {
     unsaved.computeIfAbsent(shardOf(ward.name()), _ -> new ArrayList<>()).add(ward);

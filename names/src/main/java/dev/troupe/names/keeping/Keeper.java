@@ -114,6 +114,11 @@ public final class Keeper {
     return directory.get(name) instanceof Ward ward && ward.hasResource() && directory.holds(ward);
   }
 
+  /** Whether no start is on its way to the ledger. */
+  public boolean hasWrittenStarts() {
+    return bookkeeper.isIdle();
+  }
+
   /** Whether no kept process runs here any more, and all their writes have had an outcome. */
   public boolean hasStoppedAll() {
     return closingWards == 0

@@ -301,6 +301,12 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         : CompletableFuture.completedFuture(true);
   }
 
+  /** Completes when the starts of the kept processes here are on disk, or have failed to be. */
+  public CompletableFuture<Boolean> whenStartsAreWritten() {
+    return desk.request(
+        request -> when(protocol.keeper::hasWrittenStarts, () -> request.succeed(true)));
+  }
+
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */
   public void beginClosing() {
     desk.beginClosing();

@@ -24,7 +24,8 @@ class ControlCharactersTest {
     Path settings =
         Files.writeString(folder.resolve("troupe.properties"), "data = data\nadmin.token = token");
     var said = new StringWriter();
-    try (Node node = Node.fromFile(settings).start().awaitReady(Duration.ofMinutes(1))) {
+    try (Node node =
+        Node.fromFile(settings).unsafeSingleCopy().start().awaitReady(Duration.ofMinutes(1))) {
       node.state().set("names", String.class).add(CONTROL_SEQUENCE_INTRODUCER + "2J").join();
 
       Troupe.commandLine()

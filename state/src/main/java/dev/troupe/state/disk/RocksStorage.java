@@ -65,6 +65,9 @@ public final class RocksStorage implements Storage, Table {
     if (!isNew && Files.notExists(directory.resolve("CURRENT"))) {
       throw damaged("its file CURRENT is missing");
     }
+    if (!isNew && !hasFiles("MANIFEST-*")) {
+      throw damaged("its manifest is missing");
+    }
     // The database takes its own references to all three.
     try (var cache = new LRUCache(128 * MIB);
         var filter = new BloomFilter(10);
@@ -91,7 +94,11 @@ public final class RocksStorage implements Storage, Table {
 
   /** A first start that was cut short leaves some files, but no log and no table. */
   private boolean hasData() throws IOException {
-    try (var files = Files.newDirectoryStream(directory, "*.{log,sst}")) {
+    return hasFiles("*.{log,sst}");
+  }
+
+  private boolean hasFiles(String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(directory, glob)) {
       return files.iterator().hasNext();
     } catch (DirectoryIteratorException failure) {
       throw failure.getCause();
