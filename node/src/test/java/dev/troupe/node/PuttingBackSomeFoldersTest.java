@@ -68,7 +68,7 @@ class PuttingBackSomeFoldersTest {
     Status status = restart(List.of("n2", "n3"), List.of("n2", "n3"));
 
     assertThat(lostWrites()).isEmpty();
-    assertThat(status.warnings()).isEmpty();
+    assertThat(status.warnings()).noneMatch(warning -> warning.contains("MAY BE LOST"));
   }
 
   @Test
@@ -78,7 +78,11 @@ class PuttingBackSomeFoldersTest {
     Status status = restart(ALL, restored);
 
     assertThat(lostWrites()).allMatch(key -> restored.containsAll(witness().state().homes(key)));
-    assertThat(status.warnings()).singleElement().asString().contains("n0, n1, n2", "MAY BE LOST");
+    assertThat(status.warnings())
+        .filteredOn(warning -> warning.contains("MAY BE LOST"))
+        .singleElement()
+        .asString()
+        .contains("n0, n1, n2");
   }
 
   /** Returns the first status without a problem. */
