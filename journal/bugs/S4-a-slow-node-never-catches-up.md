@@ -6,8 +6,8 @@
 
 **Fix.** `Puller` now lets every pass add shards to a node's next pull, and asks for the oldest first. Only pulls that fill a shard count against the three, and what catching up still awaits from a node goes ahead of what it has had already. A node that has had something to offer for 4 s gets a pull for its oldest shards whatever else waits, so no preference can starve it; that also holds for the hints of a node that leaves. A census may be repeated after each pull.
 
-**Test.** `ComingBackTest#aNodeWithASlowDiskCatchesUpWhileTheOthersGoOnWriting`.
+**Test.** `ComingBackTest#aNodeWithASlowDiskCatchesUpWhileTheOthersGoOnWriting`, and the same with 30 nodes and 250 ms.
 
-**What failed on the way.** Adding hints to the pulls from homes would have passed that test. By reading it leaves out the members that are home to none of the node's shards, which are most of a large cluster.
+**What failed on the way.** Adding hints to the pulls from homes passes the first test but not the second. It leaves out the members that are home to none of the node's shards, which are most of a large cluster.
 
 **Cost.** A pull out of turn may fetch what another is bringing: at most one answer, about 2 MB, from each node every 4 s. Not measured.
