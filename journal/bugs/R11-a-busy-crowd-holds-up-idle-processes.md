@@ -12,6 +12,7 @@
 
 **What is left.** Nothing tells a quick turn from a busy one before it runs. One with the crowd's class and type of message, which comes *among* the crowd's own, may wait until those around it have been started: at worst a second for each.
 A class with thousands of quick turns between two busy ones uses up its suspects, so such a crowd still gathers unbraked.
+On a single core, where nothing can be confined, a call beside a crowd can still take over a second.
 
 **Test.** `BesideACrowdTest`, which has a new case for quick turns with the crowd's own type of message.
 

@@ -207,7 +207,7 @@ final class BusyCarriers {
       var threads = new LinuxThreads();
       int self = LinuxThreads.idOfCaller();
       threads.setCores(self, threads.cores(self));
-      var _ = threads.cpuNanos(self);
+      var _ = LinuxThreads.cpuNanosOf(self);
       linked = LinuxThreads.isRunnable(self);
       new BusyCarriers(true).sort(true);
     } catch (LinkageError | RuntimeException _) {

@@ -113,6 +113,17 @@ final class LinuxThreads {
   }
 
   long cpuNanos(int id) {
+    return cpuNanos(id, buffer);
+  }
+
+  /** Like {@link #cpuNanos(int)}, from any thread. */
+  static long cpuNanosOf(int id) {
+    try (var arena = Arena.ofConfined()) {
+      return cpuNanos(id, arena.allocate(JAVA_LONG, 2));
+    }
+  }
+
+  private static long cpuNanos(int id, MemorySegment buffer) {
     // This is how Linux numbers the CPU clock of a thread; see clock_getcpuclockid(3).
     int clock = (~id << 3) | 6;
     try {

@@ -20,6 +20,8 @@ final class Watchdog {
    */
   private static final int TICKS_TO_CALL_IT_SPINNING = 10;
 
+  static final long SPINNING_NANOS = TICKS_TO_CALL_IT_SPINNING * TICK_NANOS;
+
   /** A worker that gets through more is not worth asking the kernel about. A task is two steps. */
   private static final int STEPS_OF_A_SLOW_TICK = 20;
 

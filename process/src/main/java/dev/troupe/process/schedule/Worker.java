@@ -300,15 +300,29 @@ public final class Worker extends TaskThread {
     scheduler.slowTasks.onRunning();
     long start = System.nanoTime();
     Class<?> kind = only.kind();
+    carrier = BusyCarriers.carrierOfCaller();
+    long cpuAtStart = carrier == 0 ? 0 : LinuxThreads.cpuNanosOf(carrier);
     only.setSlow(true);
     run(only);
     long took = System.nanoTime() - start;
-    only.setSlow(took > SLOW_NANOS);
+    only.setSlow(took > SLOW_NANOS && !hasComputedBriefly(cpuAtStart));
     BusyCarriers.onTaskChange(only);
     scheduler.suspects.onEnded(kind, took);
     done = true;
     scheduler.slowTasks.startMore();
     scheduler.onDetachedRests();
+  }
+
+  /**
+   * Such a task belongs on a seat, although it was once taken for stuck. On threads of their own, a
+   * few that always have work would take the cores from those who have a share of a seat's time.
+   */
+  private boolean hasComputedBriefly(long cpuAtStart) {
+    if (carrier == 0 || carrier != BusyCarriers.carrierOfCaller()) {
+      return false;
+    }
+    long cpu = LinuxThreads.cpuNanosOf(carrier) - cpuAtStart;
+    return cpu > SLOW_NANOS && cpu < Watchdog.SPINNING_NANOS;
   }
 
   private void run(Task next) {
