@@ -4,7 +4,7 @@
 
 **Cause.** The brake on a crowd started one slow task of its class a second, whether or not that task belonged to the crowd. And a handler that began on a seat passed no brake at all.
 
-**Fix.** - The pause after a start ends when that task does, so quick turns cost nothing.
+**Fix.** - The pause after a start ends when that task ends or parks, so turns that do not compute cost next to nothing.
 - Each class *and type of message* has a lane, so a signal does not wait behind poisoned posts. A turn that comes after the crowd has a brake of its own.
 - A class stays suspect, for up to 1,023 turns after each find, while a crowd of it is busy. So a crowd that gathers slowly is braked too.
 - On a large machine the brake comes sooner: at 16 busy handlers of a class once the cores are split, and on 32 cores at 90 threads that allocate, not 256.
@@ -14,9 +14,10 @@
 A class with thousands of quick turns between two busy ones uses up its suspects, so such a crowd still gathers unbraked.
 On a single core, where nothing can be confined, a call beside a crowd can still take over a second.
 
-**Test.** `BesideACrowdTest`, which has a new case for quick turns with the crowd's own type of message.
+**Test.** `BesideACrowdTest`, which has new cases for quick turns, and for turns that block, with the crowd's own type of message.
 
-**What failed on the way.** Our first version did not help on 32 cores, where a call beside a crowd that allocates still took 0.6 to 1.1 s. The crowd had grown to over 200 before it was braked.
+**What failed on the way.** At first only its end let the next task go, so handlers of the crowd's class that block began at two a second.
+And our first version did not help on 32 cores, where a call beside a crowd that allocates still took 0.6 to 1.1 s. The crowd had grown to over 200 before it was braked.
 With the earlier brake, the slowest call in the first 3 s took 0.35, 0.36 and 0.47 s, against 1.03, 0.97 and 0.69 s for the old code, in turn on a machine that was busy with other work.
 
-**Cost.** While a crowd of a class is busy, its suspects run one at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.
+**Cost.** While a crowd of a class is busy, its suspects compute one or two at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.

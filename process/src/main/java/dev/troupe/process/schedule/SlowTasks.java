@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the lanes take turns, and within a lane the oldest and the newest do.
  *
  * <p>While a crowd of one kind is busy, its lanes are braked: after each start there is a pause,
- * unless that task ends first. So only the tasks that join the crowd cost any time.
+ * unless that task ends or parks first. So only the tasks that join the crowd cost any time.
  *
  * <p>The watchdog takes no lock here. A lock can be promised to a virtual thread that has no
  * carrier, and only the watchdog could give it one.
@@ -49,7 +49,11 @@ final class SlowTasks {
   /** The last start from one end of a lane. */
   private record Start(Worker worker, long time) {
     boolean holdsBack(long now, long pause) {
-      return now - time < pause && !worker.isDone();
+      return now - time < pause && runs();
+    }
+
+    boolean runs() {
+      return !worker.isDone() && !worker.isParked();
     }
   }
 
@@ -94,7 +98,7 @@ final class SlowTasks {
         if (ofNewcomer.holdsBack(now, pause)) {
           return null;
         }
-        lastJoined = ofNewcomer.worker().isDone() ? lastJoined : ofNewcomer.time();
+        lastJoined = ofNewcomer.runs() ? ofNewcomer.time() : lastJoined;
       }
       Entry newest = tasks.peekLast();
       ofNewcomer =

@@ -52,8 +52,9 @@ class BesideACrowdTest {
 
     @Override
     public void onMessage(Context<String> self, String poison) {
-      if (poison.equals("harmless")) {
+      if (!poison.equals("poison")) {
         untold.countDown();
+        self.processes().sleep(poison.equals("wait") ? Duration.ofMinutes(1) : Duration.ZERO);
         return;
       }
       spinning.incrementAndGet();
@@ -99,6 +100,18 @@ class BesideACrowdTest {
 
     var _ = untold.await(10, SECONDS);
     assertThat(untold.getCount()).as("messages that were not handled after 10 s").isZero();
+  }
+
+  @Test
+  void norDoTurnsOfItsClassThatBlock() throws Exception {
+    List<Pid<String>> waiting = spawn(WATCHERS, () -> new Session(true));
+    spawn(CROWD, () -> new Session(false)).forEach(pid -> pid.send("poison"));
+    Thread.sleep(3_000);
+
+    waiting.forEach(pid -> pid.send("wait"));
+
+    var _ = untold.await(10, SECONDS);
+    assertThat(untold.getCount()).as("handlers that had not begun after 10 s").isZero();
   }
 
   @Test
