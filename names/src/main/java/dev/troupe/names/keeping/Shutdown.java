@@ -72,6 +72,10 @@ final class Shutdown {
   private boolean recalled;
   private boolean cancelled;
   private boolean wasEnding;
+
+  /** It may stop of idleness at any moment, until it has come to a request of this shutdown. */
+  private boolean passivating;
+
   private Host.@Nullable Scheduled timer;
   private Host.@Nullable Scheduled neededTimer;
 
@@ -101,6 +105,11 @@ final class Shutdown {
    */
   void makeOptional(Runnable onCalledOff) {
     this.onCalledOff = onCalledOff;
+  }
+
+  /** Says whether the process is acting on a passivation that it was too late to call off. */
+  void setPassivating(boolean passivating) {
+    this.passivating = passivating;
   }
 
   void onDeath() {
@@ -174,7 +183,7 @@ final class Shutdown {
     if (onCalledOff != null
         && (isOutOfTime || isOverdueAfter(SLOWEST_CHECKS))
         && !ward.keeper.isClosing()
-        && request.withdraw()) {
+        && withdraw()) {
       request.callOff();
       cancel();
       onCalledOff.run();
@@ -199,7 +208,7 @@ final class Shutdown {
       whenWaiting.run();
     }
     boolean overdue = isOverdueAfter(betweenChecks);
-    if ((stalled || overdue) && ward.hasWaitingSenders() && request.withdraw()) {
+    if ((stalled || overdue) && ward.hasWaitingSenders() && withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
@@ -220,11 +229,17 @@ final class Shutdown {
     boolean hasWork = request != null && request.workLeft() != StopRequest.IN_MAILBOX;
     if ((hasWork || site.now() - neededSince > FIRST_CHECK)
         && ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
-        && (request == null || request.withdraw())) {
+        && withdraw()) {
       admit(false);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
+  }
+
+  /** Returns true if the process is sure to handle messages that are let in now. */
+  private boolean withdraw() {
+    passivating &= request == null || request.workLeft() == StopRequest.IN_MAILBOX;
+    return !passivating && (request == null || request.withdraw());
   }
 
   private void admit(boolean all) {

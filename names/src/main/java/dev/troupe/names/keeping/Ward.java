@@ -250,6 +250,9 @@ final class Ward extends KeptName {
 
   /** With a reason, the process has asked to stop, but has work to finish first. */
   void onNotPassivated(Passivation passivation, @Nullable Reason stopsLater) {
+    if (phase instanceof Departure departure) {
+      departure.shutdown().setPassivating(false);
+    }
     if (phase != passivation) {
       return;
     }
@@ -364,8 +367,8 @@ final class Ward extends KeptName {
   }
 
   private void depart(Departure departure, Duration timeout, Runnable whenWaiting) {
-    if (phase instanceof Passivation passivation) {
-      var _ = passivation.callOff();
+    if (phase instanceof Passivation passivation && !passivation.callOff()) {
+      departure.shutdown().setPassivating(true);
     }
     leaveFailure();
     phase = departure;

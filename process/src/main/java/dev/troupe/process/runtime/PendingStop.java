@@ -32,7 +32,8 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
 
   @Override
   public final boolean withdraw() {
-    return state.compareAndExchange(State.OPEN, State.WITHDRAWN) != State.ACCEPTED;
+    return !process.isInStopHook()
+        && state.compareAndExchange(State.OPEN, State.WITHDRAWN) != State.ACCEPTED;
   }
 
   @Override

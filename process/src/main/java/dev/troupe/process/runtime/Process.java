@@ -33,7 +33,7 @@ final class Process<M> extends Mortal<M> {
   private boolean started;
   private boolean changedBehavior;
   private boolean slow;
-  private boolean inStopHook;
+  private volatile boolean inStopHook;
 
   /** Wraps around; only differences mean anything. */
   private int handled;
@@ -134,7 +134,7 @@ final class Process<M> extends Mortal<M> {
     return agenda instanceof Agenda held && held.isFinishing();
   }
 
-  /** From any thread, which may get an old value. */
+  /** From any thread. */
   boolean isInStopHook() {
     return inStopHook;
   }

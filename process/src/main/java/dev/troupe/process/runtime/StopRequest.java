@@ -34,7 +34,7 @@ public interface StopRequest {
   /** Puts the request behind what is in the mailbox now. Call it once, even after a withdrawal. */
   void submit();
 
-  /** Takes the request back. Returns false if that is too late. */
+  /** Takes the request back. Returns false if that is too late, or the process is ending anyway. */
   boolean withdraw();
 
   /** After a withdrawal, tells the process that no other request will follow. */
