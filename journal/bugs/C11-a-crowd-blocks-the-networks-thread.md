@@ -15,12 +15,14 @@
 | `NodeEvents` | each subscriber | gated |
 | `Outbox`, shedding | each send | a `BriefLock`, as before |
 | `HeldFrames`, `PendingSignals`, `LastWords`, `UnreadableMessages`, the statistics | the workers that decode or signal, and timers | monitors, as before: no crowd comes there, and their holders skip the gates |
-| a local process's own | each local call, monitor and link of that process | a monitor, as before: see below |
+| a local process's own | each local call, monitor and link of that process | a monitor, with a gate once it is contended (`LocalPid.inTurn`) |
 
 The network's thread also woke every sender that waited for credit or for a stream. It now wakes 64, and leaves the rest to a worker (`Crowd`).
 
-**Test.** `CrowdOfOffersTest`, on three real nodes.
+**Test.** `CrowdOfOffersTest`, on three real nodes. `CrowdAtOneProcessTest` for a process's own lock.
 
-**What failed on the way.** An earlier trial put a plain `BriefLock` into `Credits`, and was worse.
+**What failed on the way.** An earlier trial put a plain `BriefLock` into `Credits`, and was worse. A process's own lock was at first left as it was. Then 30,000 processes that each monitored one local process a hundred times a second, while another node kept linking to it, blocked the network's thread there for over half a second.
 
-**Cost.** A second lock for each link, unlink, first monitor and offer across nodes, and one small object for each watched remote process. Not measured.
+**What is left.** The protocols' threads were not gone through. That of the names takes a lobby's monitor, as all who send to that name do.
+
+**Cost.** A second lock for each link, unlink, first monitor and offer across nodes, and one small object for each watched remote process. Two volatile writes at each end of a local call, monitor or link. Not measured.

@@ -1,5 +1,6 @@
 package dev.troupe.process.runtime;
 
+import dev.troupe.process.Reason;
 import dev.troupe.process.index.Index;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,19 @@ final class Links {
       return pids.size() == 1 ? pids.values().findAny().orElseThrow() : links;
     }
     return null;
+  }
+
+  /** Tells the other end of a link of a death. A crowd may be dying that is linked to it. */
+  static void signal(AnyPid<?> other, AnyPid<?> dead, Reason reason) {
+    if (other instanceof LocalPid<?> local) {
+      local.inTurn(
+          () -> {
+            local.linkBroken(dead, reason);
+            return true;
+          });
+    } else {
+      other.linkBroken(dead, reason);
+    }
   }
 
   static void forEach(@Nullable Object links, Consumer<AnyPid<?>> action) {

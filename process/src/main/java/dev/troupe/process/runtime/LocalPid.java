@@ -3,6 +3,8 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * its watchers and is never held while application code runs.
  */
 abstract class LocalPid<M> extends AnyPid<M> {
+  private static final List<Object> GATES = Stream.generate(Object::new).limit(64).toList();
+
   final Engine engine;
 
   /** Set once, by the table, before anyone else sees this pid. */
@@ -17,6 +21,9 @@ abstract class LocalPid<M> extends AnyPid<M> {
 
   private @Nullable Watch watchers;
   private boolean buried;
+
+  /** Somebody is at the lock, without having passed a gate. Racy: a mistake lets one more by. */
+  private volatile boolean wanted;
 
   LocalPid(Engine engine) {
     this.engine = engine;
@@ -39,13 +46,36 @@ abstract class LocalPid<M> extends AnyPid<M> {
 
   @Override
   public void watch(Watch watch) {
-    synchronized (this) {
-      if (!buried) {
-        watchers = watch.addTo(watchers);
-        return;
+    if (!inTurn(() -> addWatch(watch))) {
+      fireLate(watch);
+    }
+  }
+
+  /**
+   * Runs a section that takes this lock, and that any number of processes may want at once. The
+   * network's thread takes the lock too, and must not queue behind them. So once it is contended
+   * they queue at a gate, as for a {@link dev.troupe.process.schedule.GatedLock}. Gates are shared,
+   * so the caller must hold the lock of no process.
+   */
+  final boolean inTurn(BooleanSupplier section) {
+    if (wanted && Thread.currentThread().isVirtual()) {
+      synchronized (GATES.get(Math.floorMod(hashCode(), GATES.size()))) {
+        return section.getAsBoolean();
       }
     }
-    fireLate(watch);
+    wanted = true;
+    try {
+      return section.getAsBoolean();
+    } finally {
+      wanted = false;
+    }
+  }
+
+  private synchronized boolean addWatch(Watch watch) {
+    if (!buried) {
+      watchers = watch.addTo(watchers);
+    }
+    return !buried;
   }
 
   /** Answers a watch that has come after the burial. */
@@ -54,10 +84,15 @@ abstract class LocalPid<M> extends AnyPid<M> {
   }
 
   @Override
-  public final synchronized void unwatch(Watch watch) {
+  public final void unwatch(Watch watch) {
+    inTurn(() -> removeWatch(watch));
+  }
+
+  private synchronized boolean removeWatch(Watch watch) {
     if (!buried) {
       watchers = watch.removeFrom(watchers);
     }
+    return !buried;
   }
 
   final synchronized List<Watch> watchers() {

@@ -221,7 +221,7 @@ abstract class Mortal<M> extends Mailbox<M> {
     }
     boolean alive =
         other instanceof Mortal<?> local
-            ? withBothLocks(local, true)
+            ? local.inTurn(() -> withBothLocks(local, true))
             : !addLink(other) || other.linkFrom(this);
     if (!alive) {
       linkBroken(other, Reason.NO_PROCESS);
@@ -231,7 +231,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   /** The process's own request. */
   final void unlink(AnyPid<?> other) {
     if (other instanceof Mortal<?> local) {
-      withBothLocks(local, false);
+      local.inTurn(() -> withBothLocks(local, false));
     } else if (removeLink(other)) {
       other.unlinkFrom(this);
     }
@@ -401,7 +401,7 @@ abstract class Mortal<M> extends Mailbox<M> {
     Object linked = links;
     links = null;
     if (last == null) {
-      Links.forEach(linked, other -> other.linkBroken(this, reason));
+      Links.forEach(linked, other -> Links.signal(other, this, reason));
       Watch.fireAll(watchers, this, reason);
     } else {
       signalAfterLastSends(last, linked, watchers, reason);
@@ -428,7 +428,7 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   private Watch linkSignalFor(AnyPid<?> other) {
-    return new LinkSignal(other.number(), told -> other.linkBroken(this, told));
+    return new LinkSignal(other.number(), told -> Links.signal(other, this, told));
   }
 
   /** As a task, since the caller may hold a lock that the sequencer's deliveries take. */
