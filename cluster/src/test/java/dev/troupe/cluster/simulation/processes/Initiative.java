@@ -4,6 +4,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -34,6 +35,9 @@ final class Initiative {
   private static final Duration NEVER = Duration.ofHours(1);
 
   private static final Duration BLOCKS_AT_MOST = Duration.ofMillis(200);
+
+  private static final Duration DECODED_WITHIN = Duration.ofMillis(50);
+  private static final Message.Bulk BULK = new Message.Bulk(Bytes.copyOf(new byte[33 << 10]));
 
   private static final class Contact {
     final Target target;
@@ -169,8 +173,21 @@ final class Initiative {
   }
 
   private void send(Target target) {
-    recipient(target).send(new Message.Note(history.deliveries.onSend(me, target).id, null));
+    recipient(target).send(note(history.deliveries.onSend(me, target), null));
     history.onAct(me);
+  }
+
+  private Message.Note note(Send send, @Nullable Pid<Message.Reply> reply) {
+    int choice = random.nextInt(1000);
+    Message.Ballast ballast = null;
+    if (choice < 20) {
+      simulation.count("messages that are slow to decode");
+      ballast = new Message.Delay(simulation.between(Duration.ofNanos(10_000), DECODED_WITHIN));
+    } else if (choice == 20) {
+      simulation.count("large messages");
+      ballast = BULK;
+    }
+    return new Message.Note(send.id, reply, ballast);
   }
 
   private void sendToAll(Context<Message> self) {
@@ -188,7 +205,7 @@ final class Initiative {
               .toList();
       sends.forEach(send -> send.fanOut = sends);
       List<Pid<Message>> pids = receivers.stream().map(it -> it.pidOn(me.node)).toList();
-      self.sendAll(pids, new Message.Note(sends.getFirst().id, null));
+      self.sendAll(pids, note(sends.getFirst(), null));
     }
   }
 
@@ -199,7 +216,7 @@ final class Initiative {
     send.unanswered = true;
     self.<Message, Message.Reply>ask(
         recipient(target),
-        reply -> new Message.Note(send.id, reply),
+        reply -> note(send, reply),
         NEVER,
         outcome -> asHandler.accept(() -> onOutcome(watch, send, outcome)));
   }
@@ -223,9 +240,7 @@ final class Initiative {
     Send send = history.deliveries.onCall(me, target);
     try {
       checkAnswers(
-          recipient(target)
-              .<Message.Reply>call(reply -> new Message.Note(send.id, reply), BLOCKS_AT_MOST),
-          send);
+          recipient(target).<Message.Reply>call(reply -> note(send, reply), BLOCKS_AT_MOST), send);
     } catch (CallFailedException _) {
       simulation.count("blocking calls that failed");
     }

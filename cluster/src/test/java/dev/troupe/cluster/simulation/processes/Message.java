@@ -1,12 +1,30 @@
 package dev.troupe.cluster.simulation.processes;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
+import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.schedule.Wait;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Correspondent} gets. */
 public sealed interface Message {
   /** From another process. The id is its place in the {@link History}; a call has a reply. */
-  record Note(int id, @Nullable Pid<Reply> reply) implements Message {}
+  record Note(int id, @Nullable Pid<Reply> reply, @Nullable Ballast ballast) implements Message {}
+
+  /** What makes a note one that a worker has to decode, so that other frames can overtake it. */
+  sealed interface Ballast {}
+
+  /** Too large for the network's thread. */
+  record Bulk(Bytes bytes) implements Ballast {}
+
+  /** Not plain. Its constructor takes so long on the worker that decodes it. */
+  record Delay(long nanos) implements Ballast {
+    public Delay {
+      if (Engine.currentProcess() == null) {
+        new Wait().await(nanos);
+      }
+    }
+  }
 
   /** From its own timer: time to do something. */
   record Tick() implements Message {}

@@ -71,7 +71,11 @@ final class Entity extends Correspondent {
         "P1: %s stops with %s, and drops postponed messages or callbacks",
         participant(),
         reason);
-    if (simulation.random().nextInt(4) == 0) {
+    int choice = simulation.random().nextInt(100);
+    if (choice == 0) {
+      simulation.count("slow stop hooks");
+      self.processes().sleep(Duration.ofMillis(simulation.random().nextInt(1_000, 2_000)));
+    } else if (choice < 25) {
       self.processes().sleep(upTo(Duration.ofMillis(20)));
     }
   }
