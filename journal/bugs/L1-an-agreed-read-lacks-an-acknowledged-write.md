@@ -10,17 +10,19 @@
 - An agreed read begins with a roll call of all members, which the reads of 20 ms share. Whoever has not answered after 100 ms counts as a holder.
 - If there are holders, it asks them which rows they have of the value, and whether they have removed any that the homes show. The homes must then have seen all that.
   So it waits for repair only if this very value needs it, and for as long as that takes, up to its 4 s.
-- A write is on three nodes, so two may stay silent. If three cannot be asked, `byAllHomes` is false, and just after a heal the read waits for them instead.
+- A write is on three nodes, so two may stay silent, less one for each disk that is listed as missing. If three cannot be asked, `byAllHomes` is false, and just after a heal the read waits for them instead.
 
 Each side of a cut with three nodes still takes writes.
 
 **Test.** `AgreedReadAfterAHealTest`, which now also has a repair that does not come, a removal that only stand-ins know of, and the flag. `JoinInACutTest` on real nodes.
+The new scenario `stand-ins` checks the flag under random faults, and catches the planted `agreed-without-stand-ins`.
 
 **What failed on the way.** Two designs were dropped before they were built. To ask every node that has any hint would cost a query to nearly every member for each sign-in after a heal.
 To wait until a shard has no holder would hold up all its keys, and for good where one node keeps writing without reaching the homes.
 
 **Cost.** Two new messages, and a flag in `Put`. An agreed read takes one more round trip, to all members, and three more where there are holders. While a member is dead and not yet noticed it takes 100 ms more, and up to 300.
 It fails while a holder in reach has a row of the value that it cannot bring to any home. `byAllHomes` is false more often: during the loss of a zone, and until
-its nodes have handed over or are given up. A post to a room that the user is not in is then refused as `unavailable`. Speed was not measured.
+its nodes have handed over or are given up. A post to a room that the user is not in is then refused as `unavailable`, and a client that signs in is not yet told of a room that was left meanwhile. Speed was not measured.
 
 **Left.** A plain `read` may be behind, as before. A fence that only stand-ins have does not yet hide a late add that has reached the homes.
+If one of three stand-ins has had its folder rolled back in place and the other two are out of reach, the flag is true and should not be.

@@ -6,7 +6,7 @@
 
 **Fix.** It now asks the shard's holders; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). A roll call for each removal would be too dear, so a node that becomes a holder tells all members in its reach,
 and confirms the write only once they have answered, or after 100 ms. A writer that finds itself with three copies and no home among them sends again those that did not ask for this.
-A member that has not spoken on its present stream, or in the present view, counts as a holder. That replaces the fixed 3 s.
+A member that has not spoken on its present stream, or since the shard got its present homes, counts as a holder. That replaces the fixed 3 s.
 
 **Test.** `StrandedWritesTest`: `aRemoveUndoesAnAcknowledgedAddThatNodesInItsReachHave`, and `aRemoveUndoesAnAddWhoseHomesFellSilentWhileItWasMade`.
 

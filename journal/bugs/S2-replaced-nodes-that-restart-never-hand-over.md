@@ -8,7 +8,7 @@
 The wait is for a holder that has just lost power, and seems to answer for a moment. A twin with an empty disk, or with a copy of the running holder's, waits as before.
 Every start whose name goes to one on another disk is listed with the removed nodes. A later start takes it off the list by handing over only with evidence of its end, since a snapshot lacks the later writes.
 
-**Test.** `StrandedWritesTest.replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile`, and `ReplacedMachineTest` with real machines. The scenario `replaced-zone` now restarts some replaced nodes.
+**Test.** `StrandedWritesTest.replacedNodesHandOverEvenIfTheyHaveRestartedMeanwhile`, and `ReplacedMachineTest` with real machines. The scenario `replaced-zone` now restarts some replaced nodes, and catches the planted `restarted-without-handover`.
 `ReplacedNodesTest` expected that replaced nodes are not listed, and now expects that they are.
 
 **What failed on the way.** Nothing.

@@ -11,8 +11,9 @@ the new row has no stamp, or both are of one entity. Any other stays at its disp
 An add that displaces a row also looks at the rows that were displaced before, so entities that add one element in turn keep one row each and no more.
 
 **Test.** `LateWritesTest.anotherWritersAcknowledgedAddWinsEvenIfTheEntityAddedTheSameElement`, and `FencesTest.entitiesThatAddOneElementInTurnKeepOneRowEach`.
+The new scenario `two-writers` catches the planted `fence-takes-anothers-add`.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The scenario missed the planted bug at first. It reported the loss with `Simulation.fail` in the very last check of a trial, after which nothing looked.
 
 **Cost.** One row for each entity of a node that has added an element, where there was one for the node. A repeated add makes one more look into the store.
 Beyond 1,024 entities of one node that keep adding one element, rows can pile up until it is removed. Speed was not measured.

@@ -13,6 +13,7 @@ import dev.troupe.state.message.StateMessage.RollCall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -30,8 +31,8 @@ import java.util.function.Consumer;
  * home changes or restarts. It clears the shard again once it has handed all of it over.
  *
  * <p>Nodes trade what they have cleared in roll calls. One that has not said, on its present stream
- * and in the present view, counts as a holder of everything. One that becomes a holder calls the
- * roll before it confirms the write.
+ * and since the shard got its present homes, counts as a holder of everything. One that becomes a
+ * holder calls the roll before it confirms the write.
  */
 public final class Holders {
   /** Less than a writer's {@link Peers#PATIENCE}, or it would pass over a node that announces. */
@@ -73,6 +74,10 @@ public final class Holders {
   private final Map<NodeId, Word> words = new HashMap<>();
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
+
+  /** By shard, the view in which this node learnt of its present homes. */
+  private long[] homesSince = {};
+
   private long lastMade;
   private long lastMadeAt;
   private long announcedBy;
@@ -160,9 +165,11 @@ public final class Holders {
   /** The view has changed from {@code last}. A new start of a home may have lost its disk. */
   public void onView(View last) {
     View view = peers.view();
-    for (int shard = 0; shard < last.groups().size(); shard++) {
-      if (!homes(last, shard).equals(homes(view, shard))) {
+    homesSince = Arrays.copyOf(homesSince, view.groups().size());
+    for (int shard = 0; shard < homesSince.length; shard++) {
+      if (last.groups().isEmpty() || !homes(last, shard).equals(homes(view, shard))) {
         cleared.clear(shard);
+        homesSince[shard] = view.number();
       }
     }
     byShard.clear();
@@ -223,7 +230,7 @@ public final class Holders {
     Word word = words.get(node);
     return word != null
         && word.answeredCall >= sinceCall
-        && word.view >= peers.view().number()
+        && word.view >= homesSince[shard]
         && word.cleared.get(shard);
   }
 
