@@ -75,7 +75,7 @@ final class Steward {
     for (Report report : heartbeats.reports()) {
       Member member = report.member();
       boolean isMember = member.equals(members.get(member.name()));
-      if (mayJoin(report, view)) {
+      if (mayJoin(report, current)) {
         members.put(member.name(), member);
         leaving.remove(member.name());
         replacements.admit(member.id(), report.evidence());
@@ -124,7 +124,8 @@ final class Steward {
    * Only a node that has seen the current view may join. Otherwise a late report could bring back
    * an incarnation that has been a member, and was removed or replaced.
    */
-  private boolean mayJoin(Report report, View view) {
+  private boolean mayJoin(Report report, Agreement current) {
+    View view = current.view();
     if (report.stage() != Stage.JOINING || report.released() != view.number()) {
       return false;
     }
@@ -132,8 +133,15 @@ final class Steward {
     Member namesake = view.members().get(joiner.name());
     // This only keeps a running node from being displaced by mistake. Safety is up to Replacements.
     return namesake == null
-        || namesake.address().equals(joiner.address())
+        || (namesake.address().equals(joiner.address())
+            && !wasReplacedBy(namesake, report, current))
         || heartbeats.isAbsent(namesake.id());
+  }
+
+  /** An address can move to another machine, so the old one may restart with it, and be relayed. */
+  private static boolean wasReplacedBy(Member namesake, Report joiner, Agreement current) {
+    return joiner.predecessor().filter(earlier -> !earlier.equals(namesake.id())).isPresent()
+        && !joiner.evidence().rulesOut(namesake.id(), current);
   }
 
   /**
