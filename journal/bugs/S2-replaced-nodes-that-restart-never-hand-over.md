@@ -13,6 +13,7 @@ Every start whose name goes to one on another disk is listed with the removed no
 
 **What failed on the way.** With those restarts, 6 of 160 seeds failed. The old node had its successor's address, and a neighbour relayed its request to join.
 The leader took that for a restart, and put it in the place of its healthy successor. A start whose disk is not the member's, and that has no evidence of the member's end, now waits until that is silent.
+Two of 320 seeds then failed by an older mistake of the scenario: it healed its last cut just after starting a successor, which was rightly turned away as a twin. That cut now lasts 8 s beyond a replacement, as all others did.
 
 **Cost.** A refusal is 8 bytes longer. After a lost disk or machine, `status` warns until `bin/troupe down` is given the old start's id.
 A replaced node that its supervisor keeps starting exits after a few seconds each time, where it used to wait.

@@ -40,6 +40,8 @@ public final class ReplacedZoneScenario implements Scenario {
   /** Three in each zone, so that one zone can acknowledge a write. */
   static final int MACHINES = 9;
 
+  private static final Duration TO_ADMIT = Duration.ofSeconds(8);
+
   private final Simulation simulation;
   private final AgreedSeats seats;
   private final StateCluster state;
@@ -49,6 +51,7 @@ public final class ReplacedZoneScenario implements Scenario {
   private final Set<Integer> mustBeGone = new TreeSet<>();
   private final List<Machine> originals = new ArrayList<>();
   private int lastElement;
+  private long lastReplacedAt;
   private boolean healed;
   private Damage cut = () -> {};
   private @Nullable CompletableFuture<?> survey;
@@ -132,7 +135,8 @@ public final class ReplacedZoneScenario implements Scenario {
     cut = isolation;
     int lastingMillis = simulation.random().nextInt(10_000, 40_000);
     for (Machine machine : zone) {
-      var delay = Duration.ofMillis(simulation.random().nextInt(lastingMillis - 8_000));
+      var delay =
+          Duration.ofMillis(simulation.random().nextInt(lastingMillis - (int) TO_ADMIT.toMillis()));
       if (simulation.random().nextInt(8) > 0) {
         simulation.after(delay, () -> replace(machine));
       }
@@ -144,6 +148,7 @@ public final class ReplacedZoneScenario implements Scenario {
   private void replace(Machine original) {
     if (!healed && !original.isRetired()) {
       originals.add(original);
+      lastReplacedAt = simulation.now();
       Machine successor = simulation.replace(original);
       if (simulation.random().nextBoolean()) {
         successor.restoreSnapshotOf(original);
@@ -175,7 +180,9 @@ public final class ReplacedZoneScenario implements Scenario {
   @Override
   public void onHealed() {
     healed = true;
-    cut.heal();
+    // Like every cut, the last outlasts the admission of its successors. Else they are mere twins.
+    long left = lastReplacedAt + TO_ADMIT.toNanos() - simulation.now();
+    simulation.after(Duration.ofNanos(Math.max(0, left)), cut::heal);
     layers.forEach(Scenario::onHealed);
   }
 
@@ -186,6 +193,7 @@ public final class ReplacedZoneScenario implements Scenario {
 
   @Override
   public void checkProgress() {
+    check(simulation.network().isHealthy(), "a cut lasts");
     layers.reversed().forEach(Scenario::checkProgress);
     check(isAtRest(), "some of %s have not handed over", originals);
     List<NodeId> listed = simulation.nodes().getFirst().part(Membership.class).status().removed();
