@@ -6,7 +6,7 @@
 
 **Fix.** The aggregator writes nothing of its own, also not for `Expect`. A request with a body gets one 413 from `Handshake`, and every response is followed by a close that does not wait for the peer.
 
-**Test.** `UnreadResponsesTest`, with one more flood, of chunked requests that expect a `100 Continue`.
+**Test.** `UnreadResponsesTest`, with one more control: chunked requests that expect a `100 Continue`, which did no harm before either.
 
 **What failed on the way.** Nothing.
 

@@ -4,11 +4,13 @@
 
 **Cause.** A new session looked for its user for ever, and the connection's deadline had ended with the `sign_in`.
 
-**Fix.** `SignIn` watches over a new session. From 6 s on it calls the client *stranded* if the node reaches no majority of the members, or if the user runs on a node out of reach; and after 60 s in any case. The gateway then closes with 1013.
+**Fix.** `SignIn` watches over a new session. From 6 s on it calls the client *stranded* if the node reaches no majority of the members, and after 60 s in any case.
+If just some node is out of reach, it tries once to look up the user and to read its rooms, as live work that does not stand in a recovery's line. The client is stranded if that fails or takes 2 s, or finds the user out of reach. The gateway then closes with 1013.
 A sign-in that is merely slow is left alone, since after a node's death it would only join the end of the line again.
 
-**Test.** `CutOffNodeTest`, which now also demands the code 1013.
+**Test.** `CutOffNodeTest`, which now also demands the code 1013, and has a node that is cut off from the user's alone.
 
-**What failed on the way.** Answering `/ready` with 503 on such a node was dropped on paper: in an even split no node reaches a majority, and each side still serves many users.
+**What failed on the way.** The first version only counted the nodes in reach and asked where the user is. An outside checker then split five nodes three to two just as one of the three restarted, and sign-ins on that side waited 14 s, until the heal.
+Answering `/ready` with 503 on such a node was dropped on paper: in an even split no node reaches a majority, and each side still serves many users.
 
-**Cost.** One timer for each sign-in, and one look-up for each that takes over 6 s while a node is out of reach; not measured. A node that reaches most others, but too few of one user's seats or homes, keeps that user's client waiting for the 60 s.
+**Cost.** One timer for each sign-in, and one look-up and one read for each that takes over 6 s while a node is out of reach; not measured. The try is made once, so a second cut after it has passed can keep a client waiting for the 60 s.

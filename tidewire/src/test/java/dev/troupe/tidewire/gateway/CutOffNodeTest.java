@@ -4,6 +4,7 @@ import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.tidewire.chat.Hooks;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,19 @@ class CutOffNodeTest {
           .atMost(Duration.ofSeconds(30))
           .until(() -> !ada.isOpen() || !ada.heard().isEmpty());
       assertThat(ada.heard()).isEmpty();
+      assertThat(ada.closeCode()).isEqualTo(1013);
+    }
+  }
+
+  @Test
+  void soDoesOneThatReachesAllButTheNodeOfItsUser(@TempDir Path folder) throws Exception {
+    try (var servers = new StallingServers(folder, 5, Hooks.none())) {
+      servers.signIn(1, "ada", "hall");
+      servers.stall(PATIENCE, 0, 1);
+
+      Talker ada = Talker.connect(servers.server(0).gateway().uri()).offer(servers.token("ada"));
+
+      await("a close").atMost(Duration.ofSeconds(20)).until(() -> !ada.isOpen());
       assertThat(ada.closeCode()).isEqualTo(1013);
     }
   }
