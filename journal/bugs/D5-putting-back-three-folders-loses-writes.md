@@ -22,7 +22,7 @@ Nothing.
 
 ## What is left
 Writes are still lost if an operator puts back three folders against the guide. The warning is kept in memory, so it ends when one of the homes restarts. There is none if a file system
-was rolled back in place to a snapshot of the node's latest start, which looks like a crash, or if no node that remembers the later starts is in reach. It can be a false alarm after a full restore of backups that were taken one stopped node after another.
+was rolled back in place to a snapshot of the node's latest start, which looks like a crash, or if no node that remembers the later starts is in reach. It can be a false alarm after a full restore of backups that were taken one stopped node after another, and after a power cut of machines that nothing identifies.
 
 ## Cost
 One more field in the vitals that nodes exchange for `status`.

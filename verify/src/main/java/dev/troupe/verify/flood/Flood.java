@@ -3,6 +3,7 @@ package dev.troupe.verify.flood;
 import static dev.troupe.cluster.simulation.Violation.check;
 import static java.util.stream.Collectors.joining;
 
+import dev.troupe.cluster.view.Address;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.testkit.cluster.JavaCommand;
 import dev.troupe.testkit.cluster.Jvm;
@@ -25,12 +26,16 @@ import picocli.CommandLine.Option;
 @Command(
     name = "flood",
     description = {
-      "Floods the cluster port and the admin port of three real nodes, in a private network.",
+      "Floods the cluster, admin and chat ports of three real nodes, in a private network.",
       "Memory must level off, no stream may end, every probe must be answered, and a node must join."
     })
 public final class Flood implements Callable<Integer> {
   private static final int SAMPLES = 10;
   private static final long ALLOWED_GROWTH_BYTES = 16 << 20;
+
+  /** What piles up only until a deadline levels off too, but higher. */
+  private static final long ALLOWED_FOR_STRANGERS_BYTES = 32 << 20;
+
   private static final Duration TO_JOIN = Duration.ofSeconds(30);
 
   @Option(names = "--seconds", description = "How long the floods last. Default: 300.")
@@ -56,7 +61,8 @@ public final class Flood implements Callable<Integer> {
 
   private void run(RealCluster cluster) throws InterruptedException {
     List<RealNode> flooded = cluster.nodes();
-    IO.println("before: %d MiB live".formatted(most(flooded, "memory") >> 20));
+    long before = most(flooded, "memory");
+    IO.println("before: %d MiB live".formatted(before >> 20));
     Jvm stranger =
         cluster
             .network()
@@ -65,7 +71,8 @@ public final class Flood implements Callable<Integer> {
                 JavaCommand.of(
                     Flooder.class,
                     flooded.stream().map(node -> node.machine().address()).collect(joining(",")),
-                    flooded.stream().map(Flood::adminAddress).collect(joining(","))));
+                    flooded.stream().map(Flood::adminAddress).collect(joining(",")),
+                    flooded.stream().map(Flood::chatAddress).collect(joining(","))));
     List<Long> memory = new ArrayList<>();
     for (int sample = 1; sample <= SAMPLES; sample++) {
       Thread.sleep(Duration.ofSeconds(seconds).dividedBy(SAMPLES));
@@ -73,17 +80,19 @@ public final class Flood implements Callable<Integer> {
       flooded.forEach(node -> node.ask("write"));
       String[] counts = stranger.ask("counts", RealNode.PATIENCE).split(" ");
       IO.println(
-          "%4d s: %d MiB live, %d files; %s hellos, %s half requests; %s probes, %s failed, slowest %s ms"
+          "%4d s: %d MiB live, %d files; %s hellos, %s half requests, %s MiB from the deaf; %s probes, %s failed, slowest %s ms"
               .formatted(
                   sample * seconds / SAMPLES,
                   memory.getLast() >> 20,
                   most(flooded, "files"),
                   counts[0],
                   counts[1],
+                  counts[5],
                   counts[2],
                   counts[3],
                   counts[4]));
       check(Long.parseLong(counts[2]) > 0 && counts[3].equals("0"), "probes were not answered");
+      check(memory.getLast() < before + ALLOWED_FOR_STRANGERS_BYTES, "strangers hold too much");
       cluster.nodes().forEach(it -> check(it.events().isEmpty(), "%s saw %s", it, it.events()));
       if (sample == SAMPLES / 3) {
         join(cluster);
@@ -107,6 +116,10 @@ public final class Flood implements Callable<Integer> {
 
   private static long most(List<RealNode> nodes, String measure) {
     return nodes.stream().mapToLong(node -> Long.parseLong(node.ask(measure))).max().orElseThrow();
+  }
+
+  private static String chatAddress(RealNode node) {
+    return new Address(Address.parse(node.machine().address()).host(), Target.CHAT_PORT).toString();
   }
 
   private static String adminAddress(RealNode node) {

@@ -18,9 +18,9 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
 /**
- * The stranger, in a JVM of its own. Its arguments are the addresses of the cluster ports and of
- * the admin ports, each with commas between. It also probes, as an orchestrator would. It answers
- * each line on its input with its counts, and ends with that input.
+ * The stranger, in a JVM of its own. Its arguments are the addresses of the cluster ports, the
+ * admin ports and the chat's ports, each with commas between. It also probes, as an orchestrator
+ * would. It answers each line on its input with its counts, and ends with that input.
  */
 public final class Flooder {
   private static final int HELLOS_PER_SECOND = 6_000;
@@ -39,19 +39,28 @@ public final class Flooder {
 
   /** Floods until its input ends. */
   public static void main(String[] arguments) throws Exception {
-    new Flooder().run(addresses(arguments[0]), addresses(arguments[1]));
+    new Flooder().run(addresses(arguments[0]), addresses(arguments[1]), addresses(arguments[2]));
   }
 
-  private void run(List<InetSocketAddress> nodes, List<InetSocketAddress> admins) throws Exception {
+  private void run(
+      List<InetSocketAddress> nodes, List<InetSocketAddress> admins, List<InetSocketAddress> chats)
+      throws Exception {
     byte[] hello = clientHello();
     byte[] half = "GET /live HT".getBytes(US_ASCII);
     Thread.Builder threads = Thread.ofPlatform().daemon();
     threads.start(() -> flood(nodes, hello, HELLOS_PER_SECOND, hellos));
     threads.start(() -> flood(admins, half, HALF_REQUESTS_PER_SECOND, halfRequests));
     threads.start(() -> probeForEver(admins));
+    var deaf = new DeafStrangers();
+    deaf.start(nodes, List.of(hello));
+    deaf.start(admins, DeafStrangers.REQUESTS);
+    deaf.start(chats, DeafStrangers.REQUESTS);
     while (IO.readln() != null) {
       long slowest = slowestProbeNanos.get() / 1_000_000;
-      IO.println("%s %s %s %s %d".formatted(hellos, halfRequests, probes, failedProbes, slowest));
+      IO.println(
+          "%s %s %s %s %d %d"
+              .formatted(
+                  hellos, halfRequests, probes, failedProbes, slowest, deaf.sentBytes() >> 20));
     }
   }
 
