@@ -50,9 +50,16 @@ class BriefLockTest {
       Thread waiter = Thread.ofPlatform().daemon().start(() -> lock.run(() -> hasBeenIn.set(true)));
       await().pollInterval(Duration.ofMillis(1)).until(lock::hasOverdueWaiter);
 
-      lock.unlock();
+      // On a virtual thread, as a worker is. A platform thread could become overdue itself.
+      var foundItHadBeenIn = new AtomicBoolean();
+      Thread.startVirtualThread(
+              () -> {
+                lock.unlock();
+                foundItHadBeenIn.set(lock.get(hasBeenIn::get));
+              })
+          .join();
 
-      assertThat(lock.get(hasBeenIn::get)).isTrue();
+      assertThat(foundItHadBeenIn).isTrue();
       waiter.join();
     }
   }
