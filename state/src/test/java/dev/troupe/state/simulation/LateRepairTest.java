@@ -29,7 +29,8 @@ class LateRepairTest {
     assertThat(slow.metrics().rows()).isLessThan(ELEMENTS);
     assertThat(slow.isRepairing()).isTrue();
 
-    simulation.runUntil(ofSeconds(9), () -> !slow.isRepairing());
+    simulation.runUntil(ofSeconds(10), () -> !slow.isRepairing());
+    assertThat(slow.isConverging()).as("it has ended by itself, and not by time").isTrue();
     simulation.runFor(ofSeconds(2));
     assertThat(slow.metrics().rows()).isEqualTo(ELEMENTS);
   }
