@@ -4,7 +4,7 @@
 
 **Cause.** A successor waits for its predecessor's last sends, for up to 10 s. Only a move or a stop cut that short, so after a passivation or a crash the waiting messages expired first.
 
-**Fix.** A `Vigil` looks after the senders whenever a process ends. It keeps their messages from expiring (see N12), and drops the last sends once senders have waited 7 s, as a move does.
+**Fix.** A `Vigil` looks after the senders whenever a process ends. It drops the last sends once senders have waited 7 s, as a move does.
 
 **Test.** `RestartBehindLastSendsTest#norIfItIsNot`.
 

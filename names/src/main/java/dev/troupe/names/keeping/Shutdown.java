@@ -112,6 +112,10 @@ final class Shutdown {
     this.passivating = passivating;
   }
 
+  boolean isRecalling() {
+    return !recalled;
+  }
+
   void onDeath() {
     cancelTimers();
     if (recalled) {

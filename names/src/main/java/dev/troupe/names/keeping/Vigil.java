@@ -11,14 +11,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after the senders that wait while a kept process ends, in a move, a stop, a passivation or
- * a crash. Their messages would expire, so their nodes are told every second to keep them, for as
- * long as the process may take to stop.
+ * a crash. If the application makes that slow, their messages would expire. So their nodes are told
+ * at each look to keep them, for as long as the process may take to stop. The delays of a fault
+ * earn no such reprieve, since a message must then still have its fate within 15 s.
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
  * name that is out of reach. Those are then dropped, as in a {@link Shutdown}.
  */
 final class Vigil {
-  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
+  /** Senders may have waited 7 s when the hook begins, so one of under 2 s ends in time. */
+  private static final int LOOKS_AT_A_HOOK = 5;
+
+  /** No stream holds a message up for 5 s, so after that it is the message itself that is slow. */
+  private static final int LOOKS_AT_TRANSIT = 11;
 
   private final Ward ward;
   private final Site site;
@@ -28,6 +35,8 @@ final class Vigil {
 
   private long since;
   private boolean wasDead;
+  private int looksAtHook;
+  private int looksAtTransit;
 
   Vigil(Ward ward) {
     this.ward = ward;
@@ -56,7 +65,10 @@ final class Vigil {
     }
     follow(senders);
     long waited = site.now() - since;
-    if (waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout())
+    looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
+    looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
+    if ((looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT)
+        && waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout())
         && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name());
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
@@ -67,5 +79,11 @@ final class Vigil {
       }
       wasDead = !last.isAlive();
     }
+  }
+
+  /** Whether it waits for messages to the process, or for what the process has sent or written. */
+  private boolean awaitsTransit() {
+    return ward.phase instanceof Departure departure
+        && (ward.worker() == null || departure.shutdown().isRecalling());
   }
 }

@@ -36,6 +36,11 @@ public interface Worker extends Occupant {
    */
   void afterArrivals(Runnable then);
 
+  /** Whether it is running its stop hook, and so can be offered to no sender any more. */
+  default boolean isInStopHook() {
+    return false;
+  }
+
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * until its own deadline, however many searches that takes. No parcel is called under the lock.
  *
  * <p>Messages leave only as fast as the holder takes them ({@link Ration}). They outwait their
- * deadlines while it does, and while the holder's node says that its predecessor is stopping.
+ * deadlines while it does, and while the holder's node says that its predecessor is in its stop
+ * hook.
  */
 final class Lobby implements Slot {
   private static final int MOST_MESSAGES = 50_000;
@@ -419,6 +420,10 @@ final class Lobby implements Slot {
 
   private void endFlush(Binding binding) {
     found = null;
+    if (binding.isLost() && reprievedUntil != openedAt) {
+      reprievedUntil = openedAt;
+      expireAt(router.engine.nanoTime());
+    }
     if (size() == 0 && recalls.isEmpty()) {
       close();
       routes.bind(id, binding);

@@ -144,6 +144,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
+  public boolean isInStopHook() {
+    return isAlive() && AnyPid.of(pid()).isInStopHook();
+  }
+
+  @Override
   public void stopAfterBacklog(Reason reason) {
     desk.engine.stopAfterBacklog(pid(), reason);
   }

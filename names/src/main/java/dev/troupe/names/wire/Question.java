@@ -36,7 +36,7 @@ public sealed interface Question {
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
 
-  /** The process that you are waiting for is still stopping here, so let your messages wait on. */
+  /** The process that you are waiting for is slow to end, so let your messages wait on. */
   record Reprieve(String name) implements Question {}
 
   /** Do you still want an answer to your question of this number? */

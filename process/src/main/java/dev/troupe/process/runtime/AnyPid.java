@@ -69,6 +69,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     return false;
   }
 
+  /** Whether it is a local process that has begun its stop hook. */
+  public boolean isInStopHook() {
+    return false;
+  }
+
   /** False while its node is out of reach, so that a message to it would be dropped. */
   public boolean isReachable() {
     return true;

@@ -135,7 +135,8 @@ final class Process<M> extends Mortal<M> {
   }
 
   /** From any thread. */
-  boolean isInStopHook() {
+  @Override
+  public boolean isInStopHook() {
     return inStopHook;
   }
 
