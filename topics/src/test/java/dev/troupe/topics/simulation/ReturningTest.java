@@ -8,7 +8,6 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Retention;
 import java.util.Collections;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whoever returns with a position gets what it missed, or a gap, and never wrong messages. */
@@ -35,7 +34,11 @@ class ReturningTest {
     ample.place(LOBBY, 0);
     ample.forward(2, LOBBY);
     Position had = ample.post(0, LOBBY, "one");
-    IntStream.range(0, 30).forEach(_ -> ample.post(0, LOBBY, burst));
+    for (int round = 0; round < 30; round++) {
+      ample.post(0, LOBBY, burst);
+      // All at once they would congest the only subscribing node's stream, and be refused.
+      ample.simulation().runFor(ofMillis(1));
+    }
     ample.simulation().network().delay(ample.machine(2), ofMillis(10));
 
     Subscriber behind = ample.addReader(ample.machine(2).node(), LOBBY, From.after(had));
