@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * until its own deadline, however many searches that takes. No parcel is called under the lock.
  *
  * <p>Messages leave only as fast as the holder takes them ({@link Ration}). They outwait their
- * deadlines while it does, and while the holder's node says that its predecessor is in its stop
- * hook.
+ * deadlines while it does, and while the holder's node says that its predecessor is slow to end.
  */
 final class Lobby implements Slot {
   private static final int MOST_MESSAGES = 50_000;
