@@ -10,6 +10,7 @@ Snapshots that are begun against this advice can still lack a write: no fixed ti
 
 **Test.** The test that showed it took its backup at a moment that the guide now forbids. It is replaced by
 `StrandedWritesTest.aBackupThatBeginsWhenNoDataIsOnItsWayHomeHasWhatWasAcknowledgedBeforeIt`, which has the same cut and the same order of snapshots, and begins as soon as the nodes' figures allow.
+No test looks at the line that `status` prints.
 
 **What failed on the way.** Nothing.
 

@@ -16,4 +16,5 @@ The scenario `entity-writes` waited an hour and then demanded that all fences be
 **Cost.** While any node is listed, each shard may keep 8,192 fences, and more in the first hour. If every member restarts more often than hourly there is no bound until `down`. The answer to a survey has two more lists. Speed was not measured.
 
 **Left.** After an hour, and beyond 8,192 fences in its shard, a late add counts as concurrent. Without its fence nothing tells it from an acknowledged add, and to drop one of those is the worse error.
+`LateWritesTest.norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals` shows that, and is expected to fail.
 A node that an operator has given up is no longer waited for at all.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Behavior;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Fences must outlast every late write of their entity, and must drop nobody else's. */
@@ -53,6 +55,30 @@ class LateWritesTest {
   void norDoesItAfterMoreThanAnHour() {
     assertThat(afterARemovedNodeReturns(false, Duration.ofMinutes(61)))
         .containsOnly("first", "kept");
+  }
+
+  /** What is left of S9: the fences that are kept for a node that is overdue have a bound. */
+  @Test
+  @KnownBug("S9")
+  void norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals() {
+    Damage cut = strandAnAdd();
+    cluster.machine(OLD).crash();
+    cut.heal();
+    acknowledged(NEW, state -> rooms(state).remove("left"));
+    for (int part = 0; part < 9; part++) {
+      String prefix = part + "/";
+      acknowledged(
+          NEW,
+          state ->
+              IntStream.range(0, 1_000)
+                  .mapToObj(room -> rooms(state).remove(prefix + room))
+                  .toList()
+                  .getLast());
+    }
+    simulation.runFor(Duration.ofMinutes(63));
+    cluster.machine(OLD).start();
+
+    assertThat(settledRooms()).containsOnly("first", "kept");
   }
 
   @Test
