@@ -8,6 +8,7 @@
 - Each class *and type of message* has a lane, so a signal does not wait behind poisoned posts. A turn that comes after the crowd has a brake of its own.
 - A class stays suspect, for up to 1,023 turns after each find, while a crowd of it is busy. So a crowd that gathers slowly is braked too.
 - On a large machine the brake comes sooner: at 16 busy handlers of a class once the cores are split, and on 32 cores at 90 threads that allocate, not 256.
+- A carrier is confined only after 5 ms of CPU in one task, not 1 ms.
 - The code that looks at a crowd is rehearsed at start-up. Cold, it had kept the watchdog for 0.2 to 0.3 s.
 
 **What is left.** Nothing tells a quick turn from a busy one before it runs. One with the crowd's class and type of message, which comes *among* the crowd's own, may wait until those around it have been started: at worst a second for each.
@@ -19,5 +20,7 @@ On a single core, where nothing can be confined, a call beside a crowd can still
 **What failed on the way.** At first only its end let the next task go, so handlers of the crowd's class that block began at two a second.
 And our first version did not help on 32 cores, where a call beside a crowd that allocates still took 0.6 to 1.1 s. The crowd had grown to over 200 before it was braked.
 With the earlier brake, the slowest call in the first 3 s took 0.35, 0.36 and 0.47 s, against 1.03, 0.97 and 0.69 s for the old code, in turn on a machine that was busy with other work.
+`BusyHandlersTest` and `BusyNodeTest` then each failed once on 4 cores, with nearly all of the crowd spinning. A probe showed stalls of 0.62 and 0.67 s at that stage, and one of 0.54 s with the old code.
+We infer that a new carrier was confined while it started the next, and so kept a lock of the JVM until it got a core again. With 5 ms of evidence, the slowest call of three whole runs was the first, at 0.19 to 0.25 s.
 
 **Cost.** While a crowd of a class is busy, its suspects compute one or two at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.

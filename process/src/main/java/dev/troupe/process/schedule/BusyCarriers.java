@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class BusyCarriers {
   private static final Logger LOG = LoggerFactory.getLogger(BusyCarriers.class);
   private static final long BUSY_NANOS = 1_000_000;
+  private static final long PROOF_NANOS = 5_000_000;
   private static final long LISTING_NANOS = 5_000_000;
   private static final long LINGER_NANOS = 1_000_000_000;
 
@@ -71,6 +72,7 @@ final class BusyCarriers {
 
     long cpuAtChange;
     boolean busy;
+    boolean proved;
     boolean held;
     @Nullable BitSet cores;
 
@@ -258,7 +260,7 @@ final class BusyCarriers {
     // Enough stay free to use the other cores. One on each delays a worker by milliseconds at most.
     int free = cores - crowdedCores.cardinality();
     for (Carrier carrier : busy) {
-      confine(carrier, free-- <= 0);
+      confine(carrier, free-- <= 0 && isProved(carrier));
     }
     crowds = commonKinds();
     pause = allocators.most(now) > mostAllocators() ? ALLOCATORS_PAUSE_NANOS : PAUSE_NANOS;
@@ -286,6 +288,7 @@ final class BusyCarriers {
       carrier.changedTask = false;
       carrier.cpuAtChange = threads.cpuNanos(carrier.id);
       carrier.busy = false;
+      carrier.proved = false;
       carrier.held = false;
     } else if (!carrier.busy && threads.cpuNanos(carrier.id) - carrier.cpuAtChange > BUSY_NANOS) {
       carrier.busy = true;
@@ -297,6 +300,16 @@ final class BusyCarriers {
     if (!carrier.busy) {
       confine(carrier, false);
     }
+  }
+
+  /**
+   * Starting a thread can take a millisecond too. A carrier that is confined in the midst of that
+   * holds locks of the JVM until it next gets a core, so confining takes more evidence.
+   */
+  private boolean isProved(Carrier carrier) {
+    carrier.proved =
+        carrier.proved || threads.cpuNanos(carrier.id) - carrier.cpuAtChange > PROOF_NANOS;
+    return carrier.proved;
   }
 
   private void confine(Carrier carrier, boolean confined) {
