@@ -10,10 +10,10 @@ Netty's `HttpObjectAggregator` answered oversized and odd requests by itself, so
 No request has a body, so the aggregator is gone. The first request gets the only reply, and the connection then closes. A `DecoderException` is logged at debug level.
 
 ## Test
-`StrangerWhoReadsNothingTest`, two tests.
+`StrangerWhoReadsNothingTest`, two tests. `bin/verify flood` now has strangers who send and never read, on all three ports. With the aggregator put back, it fails: they held 100 MB.
 
 ## What failed on the way
-Nothing.
+The first two forms of that flood missed the bug. The crowd of half requests pushes other strangers out too soon, so the deaf ones now come first. And it takes about 250 MB of requests, not 64, for the replies to fill a socket.
 
 ## Cost
 A request with a large body is answered like any other, and no longer with 413.

@@ -17,12 +17,17 @@ final class DeafStrangers {
   private static final long WRITE_GAP_NANOS = 10_000_000;
   private static final long REDIAL_GAP_NANOS = 100_000_000;
 
+  private static final int WRITES_TO_FILL_A_SOCKET = 4_000;
+  private static final String TOO_LARGE =
+      "GET / HTTP/1.1\r\nContent-Length: 4097\r\n\r\n" + "x".repeat(4097);
+  private static final String ODD = "GET / HTTP/1.1\r\nExpect: x\r\n\r\n";
+
   /** A server's library may answer each of these by itself, and then read on. */
   static final List<byte[]> REQUESTS =
       Stream.of(
-              "GET / HTTP/1.1\r\nContent-Length: 4097\r\n\r\n" + "x".repeat(4097),
+              TOO_LARGE,
               "GET / HTTP/1.1\r\nContent-Length:1\r\n\r\nx",
-              "GET / HTTP/1.1\r\nExpect: x\r\n\r\n",
+              ODD,
               "GET / HTTP/1.1\r\nExpect:100-continue\r\nTransfer-Encoding:chunked\r\n\r\n0\r\n\r\n",
               "GET /ready HTTP/1.1\r\n\r\n")
           .map(request -> request.getBytes(US_ASCII))
@@ -34,20 +39,34 @@ final class DeafStrangers {
   void start(List<InetSocketAddress> ports, List<byte[]> sayings) {
     for (InetSocketAddress port : ports) {
       for (byte[] saying : sayings) {
-        Thread.ofPlatform().daemon().start(() -> sendForEver(port, repeated(saying)));
+        Thread.ofPlatform().daemon().start(() -> sendForEver(port, new byte[0], repeated(saying)));
       }
     }
+  }
+
+  /**
+   * Starts one more for each port. A server that would hang up after its reply to the second
+   * request cannot, since the replies to the first have filled the socket.
+   */
+  void startBehindUnreadReplies(List<InetSocketAddress> ports) {
+    byte[] first = repeated(TOO_LARGE.getBytes(US_ASCII));
+    byte[] second = repeated(ODD.getBytes(US_ASCII));
+    ports.forEach(
+        port -> Thread.ofPlatform().daemon().start(() -> sendForEver(port, first, second)));
   }
 
   long sentBytes() {
     return sentBytes.get();
   }
 
-  private void sendForEver(InetSocketAddress port, byte[] bytes) {
+  private void sendForEver(InetSocketAddress port, byte[] opening, byte[] bytes) {
     while (true) {
       try (var socket = new Socket()) {
         socket.setReceiveBufferSize(1024);
         socket.connect(port, TIMEOUT_MILLIS);
+        for (int write = 0; write < WRITES_TO_FILL_A_SOCKET; write++) {
+          socket.getOutputStream().write(opening);
+        }
         while (true) {
           socket.getOutputStream().write(bytes);
           sentBytes.addAndGet(bytes.length);

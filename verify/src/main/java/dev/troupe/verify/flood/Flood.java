@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
     })
 public final class Flood implements Callable<Integer> {
   private static final int SAMPLES = 10;
+  private static final int LOOKS_BEFORE_THE_CROWDS = 6;
   private static final long ALLOWED_GROWTH_BYTES = 16 << 20;
 
   /** What piles up only until a deadline levels off too, but higher. */
@@ -73,6 +74,13 @@ public final class Flood implements Callable<Integer> {
                     flooded.stream().map(node -> node.machine().address()).collect(joining(",")),
                     flooded.stream().map(Flood::adminAddress).collect(joining(",")),
                     flooded.stream().map(Flood::chatAddress).collect(joining(","))));
+    // The crowds would push the deaf strangers out before anything could pile up for them.
+    for (int look = 0; look < LOOKS_BEFORE_THE_CROWDS; look++) {
+      Thread.sleep(Duration.ofSeconds(2));
+      long held = most(flooded, "memory") - before;
+      check(held < ALLOWED_FOR_STRANGERS_BYTES, "deaf strangers hold %d bytes", held);
+    }
+    stranger.ask("crowds", RealNode.PATIENCE);
     List<Long> memory = new ArrayList<>();
     for (int sample = 1; sample <= SAMPLES; sample++) {
       Thread.sleep(Duration.ofSeconds(seconds).dividedBy(SAMPLES));

@@ -48,13 +48,17 @@ public final class Flooder {
     byte[] hello = clientHello();
     byte[] half = "GET /live HT".getBytes(US_ASCII);
     Thread.Builder threads = Thread.ofPlatform().daemon();
-    threads.start(() -> flood(nodes, hello, HELLOS_PER_SECOND, hellos));
-    threads.start(() -> flood(admins, half, HALF_REQUESTS_PER_SECOND, halfRequests));
-    threads.start(() -> probeForEver(admins));
     var deaf = new DeafStrangers();
     deaf.start(nodes, List.of(hello));
     deaf.start(admins, DeafStrangers.REQUESTS);
     deaf.start(chats, DeafStrangers.REQUESTS);
+    deaf.startBehindUnreadReplies(admins);
+    deaf.startBehindUnreadReplies(chats);
+    IO.readln();
+    IO.println("The crowds are coming");
+    threads.start(() -> flood(nodes, hello, HELLOS_PER_SECOND, hellos));
+    threads.start(() -> flood(admins, half, HALF_REQUESTS_PER_SECOND, halfRequests));
+    threads.start(() -> probeForEver(admins));
     while (IO.readln() != null) {
       long slowest = slowestProbeNanos.get() / 1_000_000;
       IO.println(
