@@ -5,9 +5,9 @@
 **Cause.** The user had one doubt for all its rooms. It ended only if no repeated join of any room was open during a read, and until then nothing was passed on.
 
 **Fix.** `Memberships` keeps a doubt for each room, and settles it by an agreed read of that room alone. Only a join of the same room can put that off, and such a join has passed the hook.
-A read of all rooms would not do, since the homes never agree on a list that a client keeps changing. That read is still made after a heal and for a session that expects other rooms, but it now holds up only sign-ins.
+A read of all rooms is not relied on, since a client that keeps changing the list could, by reading, keep the homes from agreeing on it. That read is still made after a heal and for a session that expects other rooms, but it now holds up only sign-ins.
 
-**Test.** `RemovedMemberTest`, with one more story, in which she keeps joining and leaving thirty rooms. `LateLeaveTest` now holds up the read of one room in place of that of all, with the same stories.
+**Test.** `RemovedMemberTest`, with one more control, in which she keeps joining and leaving thirty rooms; that passed before the fix too. `LateLeaveTest` now holds up the read of one room in place of that of all, with the same stories.
 
 **What failed on the way.** Nothing.
 
