@@ -22,5 +22,7 @@ And our first version did not help on 32 cores, where a call beside a crowd that
 With the earlier brake, the slowest call in the first 3 s took 0.35, 0.36 and 0.47 s, against 1.03, 0.97 and 0.69 s for the old code, in turn on a machine that was busy with other work.
 `BusyHandlersTest` and `BusyNodeTest` then each failed once on 4 cores, with nearly all of the crowd spinning. A probe showed stalls of 0.62 and 0.67 s at that stage, and one of 0.54 s with the old code.
 We infer that a new carrier was confined while it started the next, and so kept a lock of the JVM until it got a core again. With 5 ms of evidence, the slowest call of three whole runs was the first, at 0.19 to 0.25 s.
+`BusyNodeTest`, with all three nodes on the same 4 cores, still failed in two more runs, in a call from another node. We had kept the watchdog from dozing beside a crowd, to see parked tasks sooner.
+With that undone it passed the one run that we finished. That is thin evidence, and we do not know the mechanism.
 
 **Cost.** While a crowd of a class is busy, its suspects compute one or two at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.

@@ -71,7 +71,6 @@ final class Watchdog {
     long[] steps = new long[scheduler.seatCount()];
     int[] stuckTicks = new int[steps.length];
     int quietTicks = 0;
-    long progress = 0;
     while (!scheduler.isClosed()) {
       LockSupport.parkNanos(this, TICK_NANOS);
       refillSeats();
@@ -103,9 +102,6 @@ final class Watchdog {
         scheduler.slowTasks.startMore();
       }
       boolean starved = carriers.adjust(scheduler.progress(), scheduler.unaccounted());
-      // A braked lane goes on when its last task parks, which only a tick can see.
-      worked |= scheduler.progress() != progress && BusyCarriers.isWatching();
-      progress = scheduler.progress();
       quietTicks = worked || starved ? 0 : quietTicks + 1;
       if (quietTicks >= QUIET_TICKS_BEFORE_REST) {
         quietTicks = rest() ? 0 : QUIET_TICKS_BEFORE_REST;
