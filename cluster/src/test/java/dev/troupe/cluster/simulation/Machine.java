@@ -196,6 +196,13 @@ public final class Machine {
     replaceDisk("old disk", copyOf(backup));
   }
 
+  /** Like {@link #restoreOldDisk}, but what it had until now becomes the backup. */
+  public void swapDiskWithBackup() {
+    var older = backup;
+    backUpDisk();
+    replaceDisk("old disk", older);
+  }
+
   /** Gives a stopped machine an empty disk. */
   public void emptyDisk() {
     replaceDisk("empty disk", new LinkedHashMap<>());

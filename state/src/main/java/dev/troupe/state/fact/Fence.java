@@ -46,6 +46,11 @@ public record Fence(int shard, String key, Bytes scope, long entity, Point befor
     return KEYS + HexFormat.of().toHexDigits(entity) + key;
   }
 
+  /** The key that the fences under {@code key} are put on. Any other key is its own subject. */
+  public static String subjectOf(String key) {
+    return key.startsWith(KEYS) ? key.substring(KEYS.length() + HEX_DIGITS) : key;
+  }
+
   /** Whether a row is one. */
   public static boolean is(Row row) {
     return row.key().startsWith(KEYS);

@@ -5,7 +5,11 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.message.Answer;
 import dev.troupe.state.peer.Holders;
 import dev.troupe.state.peer.Holders.Roll;
 import dev.troupe.state.peer.Reach;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -31,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If there are holders, it then asks them which rows they have, and whether they have removed
  * any that the homes showed. Last it reads the homes once more, since a holder may have handed over
- * in between. They must have seen the holders' rows, and show none that was not asked about.
+ * in between. They must have seen the holders' rows, and show none that was not asked about. A
+ * {@link Fence} names no row, so those of the entities whose rows are shown count among the rows.
  *
  * <p>Invariant: a home has at most one read open, so a slow one is given no more work.
  */
@@ -42,15 +48,20 @@ final class AgreedRead<V> {
   /** A home has at least this long, however much time the holders have taken. */
   private static final long LEAST_WAIT = Duration.ofMillis(50).toNanos();
 
-  private record Reading<V>(V value, Dots dots) {}
+  /** Each entity costs a query to each holder. A value with more than this is not sure. */
+  private static final int MOST_ENTITIES = 64;
+
+  /** {@code entities} wrote some of its rows, and is cut off just beyond the most. */
+  private record Reading<V>(V value, Dots dots, List<Long> entities) {}
 
   /**
    * What the holders have said. They have removed none of the rows that they were asked about.
    *
    * @param held the encoded dots of their rows
    * @param isEnough whether enough of them have answered
+   * @param hasAllFences whether they were asked for all fences that may matter
    */
-  private record Hints(Dots askedAbout, Bytes held, boolean isEnough) {}
+  private record Hints(Dots askedAbout, Bytes held, boolean isEnough, boolean hasAllFences) {}
 
   /** What is known of the holders. A home's answer counts only if it was asked for after that. */
   private record Stage(int number, Roll roll, @Nullable Hints hints, long since) {}
@@ -137,12 +148,19 @@ final class AgreedRead<V> {
     Bytes expected = at.hints == null ? Bytes.EMPTY : at.hints.held;
     var _ =
         gateway
-            .readIfSeen(
-                scan,
-                home,
-                expected,
-                slice -> new Reading<>(toValue.apply(slice), Dots.of(slice.rows())))
+            .readIfSeen(scan, home, expected, this::reading)
             .whenComplete((reading, failure) -> onAnswer(home, at, reading, failure));
+  }
+
+  private Reading<V> reading(Slice slice) {
+    List<Long> entities =
+        slice.rows().stream()
+            .filter(Row::isStamped)
+            .map(row -> Stamp.of(row).entity())
+            .distinct()
+            .limit(MOST_ENTITIES + 1)
+            .toList();
+    return new Reading<>(toValue.apply(slice), Dots.of(slice.rows()), entities);
   }
 
   private void onAnswer(
@@ -175,12 +193,15 @@ final class AgreedRead<V> {
       answers.values().forEach(answer -> answer.ifPresent(it -> shown.addAll(it.dots)));
       if (hints == null || !hints.askedAbout.containsAll(shown)) {
         isAskingHolders = true;
-        return () -> canvass(roll, shown);
+        var entities = new TreeSet<Long>();
+        answers.values().forEach(answer -> answer.ifPresent(it -> entities.addAll(it.entities)));
+        return () -> canvass(roll, shown, entities);
       }
     }
     boolean lacksHolders = hints != null && !hints.isEnough;
     if (roll.isConclusive(0) && !lacksHolders) {
-      return () -> result.complete(agreed);
+      boolean isSure = agreed.byAllHomes() && (hints == null || hints.hasAllFences);
+      return () -> result.complete(new Agreed<>(agreed.value(), isSure));
     }
     if (reach.hasJustHealed() || (lacksHolders && reach.isConverging())) {
       stage = null; // The next round finds out who has come back since.
@@ -189,17 +210,31 @@ final class AgreedRead<V> {
     return () -> result.complete(new Agreed<>(agreed.value(), false));
   }
 
-  private void canvass(Roll roll, Dots shown) {
+  private void canvass(Roll roll, Dots shown, Set<Long> entities) {
+    boolean waitsForSlow = reach.isConverging();
+    boolean hasAllFences = entities.size() <= MOST_ENTITIES;
+    CompletableFuture<Answer> all = gateway.canvass(scan, roll, waitsForSlow, shown);
+    for (long entity : hasAllFences ? entities : Set.<Long>of()) {
+      Scan fences = Scan.all(Fence.keyFor(entity, scan.key()), Bytes.EMPTY);
+      all =
+          all.thenCombine(
+              gateway.canvass(fences, roll, waitsForSlow, new Dots()), AgreedRead::both);
+    }
     afterHolders(
-        gateway.canvass(scan, roll, reach.isConverging(), shown),
+        all,
         answer -> {
           if (answer.removed().length() > 0) {
             enter(roll, null);
             return false;
           }
           Bytes held = Dots.of(answer.slice().rows()).encode();
-          return enter(roll, new Hints(shown, held, answer.caughtUp()));
+          return enter(roll, new Hints(shown, held, answer.caughtUp(), hasAllFences));
         });
+  }
+
+  /** Enough holders have answered only if that is so for each question. */
+  private static Answer both(Answer one, Answer other) {
+    return one.join(other).withStanding(one.caughtUp() ? other.standing() : one.standing());
   }
 
   private @Nullable Agreed<V> agreement(Stage current) {

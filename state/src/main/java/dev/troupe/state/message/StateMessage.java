@@ -60,6 +60,9 @@ public sealed interface StateMessage {
    */
   record Cleared(long view, Bytes shards) {}
 
+  /** These former members hold no acknowledged write that all homes lack, and never will. */
+  record Excused(List<NodeId> nodes) implements StateMessage {}
+
   /** Asks for rows. */
   record Ask(List<Query> queries) implements StateMessage {}
 

@@ -8,6 +8,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.Cleared;
+import dev.troupe.state.message.StateMessage.Excused;
 import dev.troupe.state.message.StateMessage.Present;
 import dev.troupe.state.message.StateMessage.RollCall;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows who may hold an acknowledged write that is on no home. Whoever must not overlook such a
@@ -33,6 +36,10 @@ import java.util.function.Consumer;
  * <p>Nodes trade what they have cleared in roll calls. One that has not said, on its present stream
  * and since the shard got its present homes, counts as a holder of everything. One that becomes a
  * holder calls the roll before it confirms the write.
+ *
+ * <p>Former members cannot be asked. But while they are too few to have acknowledged a write among
+ * themselves, a member has a copy of each that they hold, and none stands in for them again. So
+ * once every member has cleared every shard, they are {@linkplain FormerMembers excused}.
  */
 public final class Holders {
   /** Less than a writer's {@link Peers#PATIENCE}, or it would pass over a node that announces. */
@@ -43,12 +50,15 @@ public final class Holders {
   /** To ask a node that is no holder any more only costs a query. */
   private static final long BETWEEN_REFRESHES = Duration.ofSeconds(1).toNanos();
 
+  /** Longer than any delivery, which may have begun before its writer learnt of a removal. */
+  private static final Duration BETWEEN_REVIEWS = Duration.ofSeconds(15);
+
   /**
    * What a roll call has shown for one shard.
    *
    * @param holders the members in reach that may have more than the homes
    * @param unasked how many nodes may have more and cannot be asked: members that are out of reach,
-   *     and former ones that have not handed over
+   *     and former ones that have not handed over and are not excused
    * @param copies an acknowledged write is on so many nodes, less those whose disks are missing
    */
   public record Roll(List<NodeId> holders, int unasked, int copies) {
@@ -67,6 +77,9 @@ public final class Holders {
   /** Its callers bound what waits for it. */
   private record Call(long number, List<Runnable> waiting) {}
 
+  /** All members had cleared all shards in this view, in which those former ones counted. */
+  private record Calm(long view, List<NodeId> counted) {}
+
   private final Host<StateMessage> host;
   private final Peers peers;
   private final int copies;
@@ -74,6 +87,8 @@ public final class Holders {
   private final Map<NodeId, Word> words = new HashMap<>();
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
+  private final FormerMembers former = new FormerMembers();
+  private final Alarm nextReview;
 
   /** By shard, the view in which this node learnt of its present homes. */
   private long[] homesSince = {};
@@ -81,8 +96,7 @@ public final class Holders {
   private long lastMade;
   private long lastMadeAt;
   private long announcedBy;
-  private int formerMembers;
-  private int missingDisks;
+  private @Nullable Calm lastReview;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
   public Holders(Host<StateMessage> host, Peers peers, int copies) {
@@ -90,6 +104,7 @@ public final class Holders {
     this.peers = peers;
     this.copies = copies;
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
+    nextReview = new Alarm(host, BETWEEN_REVIEWS, this::callReview);
   }
 
   /** The members in reach that are a shard's holders, as far as they have told. */
@@ -108,11 +123,13 @@ public final class Holders {
         () -> {
           View view = peers.view();
           int away = view.members().size() - peers.membersInReach().size();
+          int running = former.countedAsRunning();
+          int missingDisks = former.counted().size() - running;
           done.accept(
               peers.hasJoined()
                   ? new Roll(
                       holders(view.shardOf(key), call.number),
-                      away + formerMembers,
+                      away + running,
                       copies - missingDisks)
                   : new Roll(List.of(), copies, copies));
         });
@@ -156,10 +173,67 @@ public final class Holders {
     }
   }
 
-  /** So many former members have not handed over, and so many of those may still run. */
-  public void onFormerMembers(int all, int running) {
-    formerMembers = running;
-    missingDisks = all - running;
+  /** These former members have not handed over, and some of them may still run. */
+  public void onFormerMembers(List<NodeId> all, List<NodeId> running) {
+    former.onListed(all, running);
+    planReview();
+  }
+
+  /** Whether this node may store a write of {@code writer} in place of all its homes. */
+  public boolean mayStandInFor(NodeId writer) {
+    return !former.includes(writer);
+  }
+
+  /** Another node knows that these former members hold nothing alone. */
+  public void onExcused(Excused excused) {
+    former.excuse(excused.nodes());
+    planReview();
+  }
+
+  private boolean mayExcuse() {
+    return !former.counted().isEmpty() && former.counted().size() < copies;
+  }
+
+  private void planReview() {
+    if (mayExcuse()) {
+      nextReview.set();
+    }
+  }
+
+  private void callReview() {
+    Call call = nextCall();
+    call.waiting.add(() -> review(call));
+  }
+
+  /** The first calm review shows that all have the list, and the second that they have cleared. */
+  private void review(Call call) {
+    Calm calm =
+        mayExcuse() && isCalm(call) ? new Calm(peers.view().number(), former.counted()) : null;
+    if (calm != null && calm.equals(lastReview)) {
+      former.excuse(calm.counted);
+      var excused = new Excused(former.excused());
+      othersInReach().forEach(member -> host.send(member, Lane.LIVE, excused));
+    }
+    lastReview = calm;
+    planReview();
+  }
+
+  private boolean isCalm(Call call) {
+    View view = peers.view();
+    return peers.hasJoined()
+        && peers.membersInReach().size() == view.members().size()
+        && othersInReach().stream()
+            .map(words::get)
+            .allMatch(word -> word != null && word.view == view.number())
+        && IntStream.range(0, view.groups().size())
+            .allMatch(shard -> holders(shard, call.number).isEmpty());
+  }
+
+  private List<NodeId> othersInReach() {
+    return peers.membersInReach().stream()
+        .map(Member::id)
+        .filter(node -> !node.equals(peers.self()))
+        .toList();
   }
 
   /** The view has changed from {@code last}. A new start of a home may have lost its disk. */
@@ -176,8 +250,11 @@ public final class Holders {
     announcedBy = nextCall().number;
   }
 
-  /** It may have stored anything while it was out of reach. */
-  public void onPeerUp() {
+  /** It may have stored anything while it was out of reach, or have started afresh. */
+  public void onPeerUp(NodeId peer) {
+    if (!former.excused().isEmpty()) {
+      host.send(peer, Lane.LIVE, new Excused(former.excused()));
+    }
     byShard.clear();
     announcedBy = nextCall().number;
   }
@@ -253,11 +330,7 @@ public final class Holders {
     lastMade = call.number;
     lastMadeAt = host.nanoTime();
     var message = new RollCall(call.number, ownWord());
-    for (Member member : peers.membersInReach()) {
-      if (!member.id().equals(peers.self())) {
-        host.send(member.id(), Lane.LIVE, message);
-      }
-    }
+    othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
     host.schedule(PATIENCE, () -> endCallsUpTo(call.number));
     endAnsweredCalls();
   }

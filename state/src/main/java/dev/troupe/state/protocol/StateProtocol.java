@@ -15,6 +15,7 @@ import dev.troupe.state.message.StateMessage.Ask;
 import dev.troupe.state.message.StateMessage.Census;
 import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.message.StateMessage.Covered;
+import dev.troupe.state.message.StateMessage.Excused;
 import dev.troupe.state.message.StateMessage.Follow;
 import dev.troupe.state.message.StateMessage.Holdings;
 import dev.troupe.state.message.StateMessage.Keys;
@@ -217,7 +218,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** These former members have yet to hand over, and some of them may still run. */
   public void onAwaited(List<NodeId> removed, List<NodeId> running) {
     surveys.onAwaited(removed);
-    holders.onFormerMembers(removed.size(), running.size());
+    holders.onFormerMembers(removed, running);
   }
 
   /** The newest view. Thread-safe. */
@@ -277,6 +278,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
       case NotStored failure -> writer.onNotStored(from, failure);
       case RollCall call -> holders.onRollCall(from, call);
       case Present answer -> holders.onPresent(from, answer);
+      case Excused excused -> holders.onExcused(excused);
       case CloseShares request -> mutator.onCloseShares(from, request);
       case SharesClosed answer -> baselines.onClosed(answer);
       case Ask(var queries) -> queries.forEach(query -> replica.onQuery(from, query));
@@ -314,7 +316,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public void onPeerUp(Member peer) {
     peers.onUp(peer);
     reach.onUp(peer.id(), peers.view());
-    holders.onPeerUp();
+    holders.onPeerUp(peer.id());
     mirrors.onPeerUp();
     baselines.onPeerUp(peer.id());
     offerer.onPeerUp(peer.id());

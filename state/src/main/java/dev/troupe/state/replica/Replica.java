@@ -7,6 +7,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Ledger;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.message.Answer;
@@ -86,17 +87,25 @@ public final class Replica {
   }
 
   private void confirm(NodeId to, Put put, Stored stored) {
+    BitSet stranded = stranded(put);
+    if (stranded.isEmpty()) {
+      host.send(to, Lane.LIVE, stored);
+    } else if (holders.mayStandInFor(to)) {
+      holders.announce(stranded, () -> host.send(to, Lane.LIVE, stored));
+    } else {
+      host.send(to, Lane.LIVE, new NotStored(put.batch()));
+    }
+  }
+
+  /** The shards for which this node is asked to stand in for all homes. */
+  private BitSet stranded(Put put) {
     var stranded = new BitSet(0);
     for (Put.Entry entry : put.entries()) {
       if (entry.announced() && !peers.isHome(entry.delta().shard())) {
         stranded.set(entry.delta().shard());
       }
     }
-    if (stranded.isEmpty()) {
-      host.send(to, Lane.LIVE, stored);
-    } else {
-      holders.announce(stranded, () -> host.send(to, Lane.LIVE, stored));
-    }
+    return stranded;
   }
 
   private static Stored merge(Store store, Put put) {
@@ -127,7 +136,7 @@ public final class Replica {
       decline.run();
       return;
     }
-    int shard = peers.view().shardOf(query.key());
+    int shard = peers.view().shardOf(Fence.subjectOf(query.key()));
     boolean isRead = caughtUp.test(shard);
     if (!isRead && !query.observing()) {
       decline.run();

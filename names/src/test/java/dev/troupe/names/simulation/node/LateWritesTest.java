@@ -97,6 +97,27 @@ class LateWritesTest {
     assertThat(afterItsDiskReturns(false)).containsOnly("first", "kept");
   }
 
+  /** What is left of S10: nothing tells the start on the older content from one after a crash. */
+  @Test
+  @KnownBug("S10")
+  void norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain() {
+    start(5);
+    Machine old = cluster.machine(OLD);
+    old.backUpDisk();
+    Damage cut = strandAnAddOfTheRunningEntity();
+    old.kill();
+    cut.heal();
+    acknowledged(NEW, state -> rooms(state).remove("left"));
+    old.swapDiskWithBackup();
+    old.start();
+    simulation.runFor(ofSeconds(40));
+    old.kill();
+    old.swapDiskWithBackup();
+    old.start();
+
+    assertThat(settledRooms()).containsOnly("first", "kept");
+  }
+
   /** S3. The entity's add takes the place of the other writer's row, and its fence drops that. */
   @Test
   void anotherWritersAcknowledgedAddWinsEvenIfTheEntityAddedTheSameElement() {
@@ -182,6 +203,10 @@ class LateWritesTest {
   /** Cuts the entity's node off with a write on its disk alone, until the name has moved on. */
   private Damage strandAnAdd() {
     start(5);
+    return strandAnAddOfTheRunningEntity();
+  }
+
+  private Damage strandAnAddOfTheRunningEntity() {
     Damage cut = simulation.network().isolate(cluster.machine(OLD));
     Write add = make(OLD, state -> rooms(state).addAll(List.of("left", "kept")));
     assertThat(cluster.await(add.outcome())).isInstanceOf(WriteOutcome.Unknown.class);

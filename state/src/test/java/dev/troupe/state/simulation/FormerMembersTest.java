@@ -1,0 +1,154 @@
+package dev.troupe.state.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.membership.Membership;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network.Damage;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.Agreed;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.service.StateService;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** L1. Machines and disks die over the years, and no operator gives them up. */
+class FormerMembersTest {
+  private static final String KEY = "rooms/ada";
+
+  private final Simulation simulation = new Simulation(1);
+
+  @Test
+  void machinesThatWereReplacedOneByOneLeaveAgreedReadsSure() {
+    start();
+    for (int index = 0; index < 4; index++) {
+      replace(simulation.machine(index));
+      simulation.runFor(ofSeconds(60));
+    }
+    assertThat(simulation.machine(8).node().part(Membership.class).status().removed()).hasSize(4);
+    simulation.machines().forEach(reader -> assertThat(read(reader).byAllHomes()).isTrue());
+
+    Machine restarted = simulation.machine(8);
+    restarted.kill();
+    restarted.start();
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(read(restarted).byAllHomes()).isTrue();
+  }
+
+  @Test
+  void norDoDisksThatWereLostOneByOneMakeThemHangOnEveryMember() {
+    start();
+    for (Machine machine : List.of(simulation.machine(0), simulation.machine(1))) {
+      machine.kill();
+      machine.emptyDisk();
+      machine.start();
+      simulation.runFor(ofSeconds(60));
+    }
+
+    others().getFirst().kill();
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(read(homes().getFirst()).byAllHomes()).isTrue();
+  }
+
+  /** The first is replaced long before the others, but they were beyond the cut with it. */
+  @Test
+  void thoseThatWereAwayTogetherGoOnCounting() {
+    start();
+    List<Machine> side = others().subList(0, 3);
+    Machine reader = homes().getFirst();
+    simulation.network().isolate(side.toArray(Machine[]::new));
+    simulation.runFor(ofSeconds(5));
+    await(rooms(side.getFirst()).add("hall"));
+    for (Machine original : side) {
+      simulation.replace(original).start();
+      simulation.runFor(ofSeconds(60));
+    }
+
+    assertThat(read(reader)).isEqualTo(new Agreed<>(Set.of(), false));
+  }
+
+  /** A member that has the write of a dead machine, and cannot bring it home, may die in turn. */
+  @Test
+  void soDoesOneWhoseWriteOtherStandInsStillHold() {
+    start();
+    List<Machine> side = others().subList(0, 3);
+    Machine reader = homes().getFirst();
+    simulation.network().cut(List.of(side, homes()));
+    simulation.runFor(ofSeconds(5));
+    Damage cut = simulation.network().isolate(side.toArray(Machine[]::new));
+    simulation.runFor(ofSeconds(5));
+    await(rooms(side.getFirst()).add("hall"));
+    cut.heal();
+    replace(side.getFirst());
+    simulation.runFor(ofSeconds(60));
+    List<Machine> holders =
+        simulation.machines().stream().filter(side.subList(1, 3)::contains).toList();
+    holders.forEach(Machine::crash);
+    simulation.runFor(ofSeconds(20));
+
+    for (Machine machine : List.of(reader, others().getLast())) {
+      assertThat(read(machine)).isNotEqualTo(new Agreed<>(Set.of(), true));
+    }
+  }
+
+  /** Or it and two members could have a write alone, long after it had ceased to count. */
+  @Test
+  void noMemberStandsInForAFormerOne() {
+    var story = new Story(1, 7);
+    Machine former = story.others(KEY).getFirst();
+    List<NodeId> listed = List.of(former.node().id());
+    story.simulation.nodes().stream()
+        .filter(node -> node != former.node())
+        .forEach(node -> node.part(StateService.class).handover().onAwaited(listed, listed));
+    story.isolate(story.homes(KEY));
+    story.pass(5_000);
+
+    assertThat(story.await(rooms(former).add("hall").outcome()))
+        .isInstanceOf(WriteOutcome.Unknown.class);
+  }
+
+  private void start() {
+    var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
+    simulation.start(scenario, ReplacedZoneScenario.MACHINES);
+    simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+  }
+
+  private void replace(Machine dead) {
+    dead.crash();
+    simulation.replace(dead).start();
+  }
+
+  private List<Machine> homes() {
+    return StateCluster.state(simulation.nodes().getFirst()).homes(KEY).stream()
+        .map(simulation::machine)
+        .toList();
+  }
+
+  private List<Machine> others() {
+    return IntStream.range(0, ReplacedZoneScenario.MACHINES)
+        .mapToObj(simulation::machine)
+        .filter(machine -> !homes().contains(machine))
+        .toList();
+  }
+
+  private Agreed<Set<String>> read(Machine reader) {
+    return await(rooms(reader).readAgreed());
+  }
+
+  private static SharedSet<String> rooms(Machine machine) {
+    return StateCluster.state(machine.node()).set(KEY, String.class);
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.runUntil(ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}
