@@ -11,3 +11,5 @@
 **What failed on the way.** With the first change alone, 60 of 100 returned: not those whose shard had both n3 and n4 as homes.
 
 **Cost.** The protocol of names has one more question. If no node reaches all members, processes still wait until one does, or until they are used.
+
+**Review.** By reading `Calm`, a witness vouches only for what it has seen itself, in the same view. The change to `CatchUp` was not reviewed.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** `close()` waits for the outcome of those writes, and so for their deadline if the node is cut off. Not measured.
+
+**Review.** By reading, the mechanism is mended, and its wait is bounded by the deadline of a write.

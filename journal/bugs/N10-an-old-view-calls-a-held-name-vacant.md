@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** The protocol of names has changed: the answer has one more field.
+
+**Review.** By reading, both orders of a grant and its denial leave out a replica with a newer view.

@@ -11,3 +11,5 @@
 **What failed on the way.** The delay itself is only partly cured. The process is still down for 7 to 8 s if somebody waits for it, and for up to 10 s if nobody does. A shorter wait would drop last sends whose receiver is only moving or being revived.
 
 **Cost.** Last sends that would have found their holder between the seventh and the tenth second are now dropped, if others are waiting.
+
+**Review.** `RestartBehindLastSendsTest#norDoesItKeepTheCallerWaiting` shows what is left, and is expected to fail. By reading, a cure must let the successor start at once, and queue its sends behind its predecessor's. That has not been tried.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** At least one look-up for each process that is moved, and at most 2,048 moves in 40 ms, so 250,000 take at least 5 s. Not measured on real nodes.
+
+**Review.** By reading, every wait for an arrival is bounded. A large drain on real nodes was not run.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Callers and `status` see only the beginning of a long reason.
+
+**Review.** By reading, every sort of reason is cut, and no surrogate pair is split.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** One look-up more for each move. Not measured.
+
+**Review.** By reading, nothing was found.

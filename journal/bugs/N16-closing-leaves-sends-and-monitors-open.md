@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None known.
+
+**Review.** By reading, nothing was found.

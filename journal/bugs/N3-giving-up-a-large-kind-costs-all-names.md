@@ -11,3 +11,5 @@
 **What failed on the way.** One task for each process would have let further failures pass the fresh limit, and queue the whole kind again each time. That was seen by reading.
 
 **Cost.** The last processes of a large kind run a little longer. Listing the kind is still one step. Not measured.
+
+**Review.** By reading, no second sweep can begin during one, and nothing was found.

@@ -8,6 +8,10 @@
 
 **Test.** `BacklogAfterAMoveTest`: a small mailbox, the default one, twelve nodes with a small one, a successor that needs 16 s for its backlog, and a finishing process that lets a backlog in.
 
-**What failed on the way.** The credit of offers alone would not do: it grants every node the whole room, and it blocks its caller.
+**What failed on the way.** The credit of offers alone would not do, since it blocks its caller.
 
-**Cost.** A large backlog takes more round trips; not measured. If a holder has no room for 10 s (5 s for a registered name), the messages whose time is up are dropped, and their senders are told. What was queued in its sender, behind a send by name, still leaves in one burst.
+**Cost.** A large backlog takes more round trips; not measured.
+
+**Left.** What was queued in its sender, behind a send by name, still leaves in one burst. That takes a lag of the sender's names or of the receiver's. It can overflow the mailbox of a receiver that keeps up, which then dies. `WaitingForRoomTest#whatHasWaitedInItsSenderDoesNotOverflowAMailbox` shows it, and is expected to fail. No cure has been tried.
+
+**Review.** Six senders, threads and processes, on three real nodes sent a million messages through about 45 moves, with a small mailbox and the default one. None was lost or out of order; that run had the three fixes below. In the simulator the fix dropped messages without any fault ([N20](N20-a-holder-that-is-behind-loses-a-new-senders-messages.md), [N21](N21-a-move-drops-what-has-waited-for-room.md)) and made `send` throw ([N22](N22-a-backlog-never-drains-and-its-sender-is-refused.md)). Those are mended.

@@ -11,3 +11,5 @@
 **What failed on the way.** To restart after every orderly signal would have brought back each process whose stop hook ends its linked workers.
 
 **Cost.** Two flags in each process. Not measured.
+
+**Review.** By reading, only a link that ends the process sets the flag, and nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None known.
+
+**Review.** A resting singleton also came back after its node had crashed, after a restart of all nodes, and after its node had stopped its kept processes and gone. One that was stopped during its rest stayed stopped.

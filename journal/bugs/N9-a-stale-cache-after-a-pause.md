@@ -11,3 +11,5 @@
 **What failed on the way.** To recall the whole cache when the names hear of the stream's end would have let the waiting messages go to the former holder first. That was seen by reading.
 
 **Cost.** A search that has waited through a cut is made once more after the heal. Not measured.
+
+**Review.** By reading, the check follows the watch, so a stream that ends on either side of it closes the binding.

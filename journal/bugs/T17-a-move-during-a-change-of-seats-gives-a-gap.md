@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A claim that has some signatures but too few, as when a seat has just died, can take 2.5 s and no longer 1.25 s. Not measured.
+
+**Review.** By reading, the longer wait is bounded by a lease, and nothing was found.

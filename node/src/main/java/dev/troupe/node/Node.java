@@ -99,7 +99,8 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
 
   /**
    * Prepares for a restart: hands its kept-alive processes to other nodes, and takes no new ones.
-   * It keeps its seats and its data. Close it afterwards.
+   * It keeps its seats and its data. Close it afterwards. It fails if some processes stay because
+   * the members that host their kind have been out of reach for 30 s.
    */
   CompletableFuture<Void> drain();
 

@@ -48,13 +48,13 @@ final class Credits {
       return messages <= granted.messages() / 2 || bytes <= granted.bytes() / 2;
     }
 
-    boolean spend(int count, long weight) {
+    boolean spend(int weight) {
       used = true;
       if (messages <= 0 || bytes <= 0) {
         return false;
       }
-      messages -= count;
-      messagesSinceAsking += count;
+      messages--;
+      messagesSinceAsking++;
       bytes -= weight;
       bytesSinceAsking += weight;
       return true;
@@ -117,9 +117,9 @@ final class Credits {
     }
   }
 
-  /** Takes credit for one message from each of so many nodes, if there is some now. */
-  boolean spendShare(long receiver, int weight, int nodes) {
-    return lock.get(() -> closed || open(receiver).spend(nodes, (long) weight * nodes));
+  /** Takes credit for one message, if there is some now. */
+  boolean spendAtOnce(long receiver, int weight) {
+    return lock.get(() -> closed || open(receiver).spend(weight));
   }
 
   void onRoom(Control.Room room) {
@@ -147,7 +147,7 @@ final class Credits {
 
   private Attempt attempt(long receiver, int weight, boolean mayWait) {
     Account account = open(receiver);
-    if (closed || account.spend(1, weight)) {
+    if (closed || account.spend(weight)) {
       return new Attempt.Decided(true);
     }
     if (account.isFull() || account.overdue || !mayWait) {

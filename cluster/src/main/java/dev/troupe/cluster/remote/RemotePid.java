@@ -175,9 +175,9 @@ sealed class RemotePid<M> extends AnyPid<M> {
    * it.
    */
   @Override
-  public boolean admitShare(int bytes, int nodes) {
+  public boolean admitShare(int bytes) {
     Session session = session();
-    return session == null || session.credits.spendShare(number, bytes, nodes);
+    return session == null || session.credits.spendAtOnce(number, bytes);
   }
 
   @Override

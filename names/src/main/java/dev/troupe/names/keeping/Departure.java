@@ -35,6 +35,7 @@ final class Departure implements Phase {
   private final Consumer<Boolean> then;
   private @Nullable NodeId heir;
   private @Nullable NameRelease release;
+  private boolean awaitsTransit;
   private boolean over;
 
   Departure(
@@ -54,6 +55,11 @@ final class Departure implements Phase {
 
   Shutdown shutdown() {
     return shutdown;
+  }
+
+  /** Whether the process is dead, and only what it has sent or written is still on its way. */
+  boolean awaitsTransit() {
+    return awaitsTransit;
   }
 
   /** One that has {@code ended} by its own wish is not started again. */
@@ -78,10 +84,12 @@ final class Departure implements Phase {
   }
 
   private void letGo() {
+    awaitsTransit = true;
     keeper.writes.afterAll(ward.name(), this::release);
   }
 
   private void release() {
+    awaitsTransit = false;
     if (over) {
       return;
     }

@@ -22,7 +22,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Starts, supervises and stops the kept processes of this node. */
@@ -86,8 +88,11 @@ public final class Keeper {
     offer();
   }
 
-  /** Hosts nothing from now on. {@code then} runs once all that could be handed over has been. */
-  public void drain(Runnable then) {
+  /**
+   * Hosts nothing from now on. {@code then} runs once all that could be handed over has been. It is
+   * told of a problem if some stay only because their hosts are out of reach.
+   */
+  public void drain(Consumer<Optional<String>> then) {
     stopHosting();
     mover.drain(then);
   }
@@ -169,7 +174,7 @@ public final class Keeper {
   public void onView(View view) {
     mover.onView(view);
     if (!draining && view.leaving().contains(site.self().name())) {
-      drain(() -> {});
+      drain(_ -> {});
     }
   }
 

@@ -72,7 +72,7 @@ final class Market {
   }
 
   void tick() {
-    absences.values().removeIf(absence -> site.now() >= absence.until());
+    absences.keySet().removeIf(node -> !isMember(node));
     for (List<Stall> stalls : byKind.values()) {
       for (Stall stall : stalls) {
         boolean wasOpen = stall.open;
@@ -134,8 +134,17 @@ final class Market {
   /** Whether a member offers to host this kind, even one that is silent or has lately been lost. */
   boolean isOffered(String kind) {
     return byKind.getOrDefault(kind, List.of()).stream().anyMatch(it -> isMember(it.node.name()))
-        || absences.entrySet().stream()
-            .anyMatch(it -> it.getValue().kinds().contains(kind) && isMember(it.getKey()));
+        || absences.values().stream()
+            .anyMatch(absence -> absence.kinds().contains(kind) && site.now() < absence.until());
+  }
+
+  /** The members that offered to host this kind when their streams ended, and are not back. */
+  List<String> absentHosts(String kind) {
+    return absences.entrySet().stream()
+        .filter(it -> it.getValue().kinds().contains(kind))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   boolean hosts(NodeId node, String kind) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -77,7 +78,7 @@ final class Mover {
   private final Keeper keeper;
   private final ArrayDeque<Move> planned = new ArrayDeque<>();
   private final List<Share> owed = new ArrayList<>();
-  private final List<Runnable> awaitingDrain = new ArrayList<>();
+  private final List<Consumer<Optional<String>>> awaitingDrain = new ArrayList<>();
   private Set<String> members = Set.of();
   private int moving;
 
@@ -91,7 +92,7 @@ final class Mover {
     this.keeper = keeper;
   }
 
-  void drain(Runnable then) {
+  void drain(Consumer<Optional<String>> then) {
     awaitingDrain.add(then);
     planned.removeIf(move -> move.heir() != null);
   }
@@ -160,7 +161,7 @@ final class Mover {
 
   /**
    * A process that no other node offers to host stays, and ends with this node. One whose hosts are
-   * only out of touch waits for them.
+   * only out of touch waits for them, and if they stay away, the drain says so.
    */
   private void planDrain() {
     List<Kind> hosted = kindsThatAre(keeper.market::isHosted);
@@ -173,9 +174,20 @@ final class Mover {
     }
     if (keeper.wards().noneMatch(ward -> offered.contains(ward.kind))
         && keeper.kinds().stream().allMatch(Kind::isDrained)) {
-      awaitingDrain.forEach(Runnable::run);
+      Optional<String> problem = whyAnyIsStranded();
+      awaitingDrain.forEach(then -> then.accept(problem));
       awaitingDrain.clear();
     }
+  }
+
+  private Optional<String> whyAnyIsStranded() {
+    return kindsThatAre(kind -> !keeper.market.absentHosts(kind).isEmpty()).stream()
+        .filter(kind -> keeper.wards(kind).anyMatch(Ward::isKept))
+        .findFirst()
+        .map(
+            kind ->
+                "Processes of the kind '%s' are still here, since its other hosts are out of reach: %s"
+                    .formatted(kind.name, String.join(", ", keeper.market.absentHosts(kind.name))));
   }
 
   private List<Kind> kindsThatAre(Predicate<String> which) {

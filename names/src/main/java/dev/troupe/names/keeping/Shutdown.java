@@ -112,10 +112,6 @@ final class Shutdown {
     this.passivating = passivating;
   }
 
-  boolean isRecalling() {
-    return !recalled;
-  }
-
   void onDeath() {
     cancelTimers();
     if (recalled) {

@@ -24,7 +24,7 @@ final class Vigil {
   /** Senders may have waited 7 s when the hook begins, so one of under 2 s ends in time. */
   private static final int LOOKS_AT_A_HOOK = 5;
 
-  /** No stream holds a message up for 5 s, so after that it is the message itself that is slow. */
+  /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
 
   private final Ward ward;
@@ -81,9 +81,8 @@ final class Vigil {
     }
   }
 
-  /** Whether it waits for messages to the process, or for what the process has sent or written. */
+  /** Whether it waits for what the process has sent or written. */
   private boolean awaitsTransit() {
-    return ward.phase instanceof Departure departure
-        && (ward.worker() == null || departure.shutdown().isRecalling());
+    return ward.phase instanceof Departure departure && departure.awaitsTransit();
   }
 }

@@ -25,14 +25,18 @@ import org.jspecify.annotations.Nullable;
  * until its own deadline, however many searches that takes. No parcel is called under the lock.
  *
  * <p>Messages leave only as fast as the holder takes them ({@link Ration}). They outwait their
- * deadlines while it does, and while the holder's node says that its predecessor is slow to end.
+ * deadlines while they wait for its room, and while the holder's node says that its predecessor is
+ * slow to end.
  */
 final class Lobby implements Slot {
   private static final int MOST_MESSAGES = 50_000;
 
   static final int HIGH_MARK = 10_000;
 
-  /** A fast sender waits this long for the holder, and only then runs on into the bound. */
+  /**
+   * A fast sender waits this long for the holder to be found, and only then runs on into the bound.
+   * Once that is found, the sender waits up to this long after each send.
+   */
   private static final long HOLD_BACK = Duration.ofSeconds(5).toNanos();
 
   /** Parcels that are due within this time of each other expire together. */
@@ -45,20 +49,6 @@ final class Lobby implements Slot {
    * The senders on other nodes wait while a holder that has been recalled is still being served.
    */
   private static final long AFTER_A_RECALL = Duration.ofSeconds(1).toNanos();
-
-  /**
-   * One search for the holder. Several questions may be open for it, and the first result counts.
-   */
-  private static final class Search {
-    final long beganAt;
-
-    /** The node that is being asked directly. */
-    @Nullable NodeId likely;
-
-    Search(long beganAt) {
-      this.beganAt = beganAt;
-    }
-  }
 
   final long openedAt;
 
@@ -142,16 +132,17 @@ final class Lobby implements Slot {
   }
 
   void holdBack() {
-    long left = openedAt + HOLD_BACK - router.engine.nanoTime();
-    Wait closing;
+    long left;
+    Wait relief;
     synchronized (this) {
+      left = found != null ? HOLD_BACK : openedAt + HOLD_BACK - router.engine.nanoTime();
       if (closed || left <= 0 || !isCongested() || !OwnThreads.mayHoldCaller()) {
         return;
       }
-      closing = new Wait();
-      heldBack.add(closing);
+      relief = new Wait();
+      heldBack.add(relief);
     }
-    router.engine.await(closing, left);
+    router.engine.await(relief, left);
   }
 
   /**
@@ -170,7 +161,7 @@ final class Lobby implements Slot {
 
   /** Lets the messages wait a little longer, since a holder is known to be on its way. */
   synchronized void reprieve() {
-    reprievedUntil = router.engine.nanoTime() + REPRIEVE;
+    reprieveFor(REPRIEVE);
   }
 
   /** No search or alarm will end any more, so all that waits fails now. */
@@ -182,6 +173,10 @@ final class Lobby implements Slot {
     }
     routes.vacate(id, this);
     failed.forEach(parcel -> parcel.fail(Reason.SHUTDOWN));
+  }
+
+  private void reprieveFor(long nanos) {
+    reprievedUntil = Math.max(reprievedUntil, router.engine.nanoTime() + nanos);
   }
 
   private int size() {
@@ -313,7 +308,7 @@ final class Lobby implements Slot {
     }
   }
 
-  /** Monitors need no room, and go ahead. A holder that has none for too long gets no more time. */
+  /** Monitors need no room, and go ahead. */
   private void awaitRoom(Ration ration) {
     Binding binding = ration.binding;
     if (binding.enter()) {
@@ -323,19 +318,28 @@ final class Lobby implements Slot {
         binding.leave();
       }
     }
-    if (ration.stalledFor() + REPRIEVE
-        < router.resolver.patience(routes.name(id)).toNanos() + BETWEEN_EXPIRIES) {
-      reprieve();
-    }
+    reprieve();
+    relieveSenders();
     if (!endsOverdueRecall(binding)) {
       router.after(ration.pause(), () -> flush(ration));
     }
   }
 
-  /** What is left then waits for the successor. */
+  private synchronized void relieveSenders() {
+    if (!isCongested()) {
+      heldBack.forEach(Wait::open);
+      heldBack.clear();
+    }
+  }
+
+  /**
+   * What is left then waits for the successor. Its time begins anew, since a process that is
+   * finishing counts on that when it makes senders wait.
+   */
   private synchronized boolean endsOverdueRecall(Binding binding) {
     boolean overdue = !recalls.isEmpty() && router.engine.nanoTime() - recalledAt > AFTER_A_RECALL;
     if (overdue) {
+      reprieveFor(router.resolver.patience(routes.name(id)).toNanos());
       endFlush(binding);
     }
     return overdue;

@@ -8,26 +8,30 @@ import java.time.Duration;
  * backlog for that holder, and all of them find it at about the same time.
  *
  * <p>Invariant: beyond its first message, each node sends on trust only its share of a quarter of
- * the mailbox. After that it sends only its share of the room that the holder reports.
+ * the mailbox. After that it sends only its share of the room that the holder reports. But a holder
+ * that reports none for a long time gets all, as it would have if it had been cached.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
 
+  /** As long as a process may take to finish its work. */
+  private static final long LONGEST_STALL = Duration.ofSeconds(30).toNanos();
+
   final Binding binding;
 
   private final Router router;
-  private final int nodes;
   private long messagesOnTrust;
   private long bytesOnTrust;
   private boolean hasAdmitted;
   private boolean hasRefused;
+  private boolean isLifted;
   private long admittedAt;
 
   Ration(Router router, Binding binding, MailboxLimit mailbox) {
     this.router = router;
     this.binding = binding;
-    nodes = router.resolver.members();
+    int nodes = router.resolver.members();
     messagesOnTrust = mailbox.messages() / 4 / nodes;
     bytesOnTrust = mailbox.bytes() / 4 / nodes;
   }
@@ -39,7 +43,7 @@ final class Ration {
     boolean isTrusted =
         !hasAdmitted
             || (messagesOnTrust >= 0 && bytesOnTrust >= 0 && !binding.holder.isCongested());
-    if (!isTrusted && !binding.holder.admitShare(bytes, nodes)) {
+    if (!isTrusted && !binding.holder.admitShare(bytes) && !hasWaitedEnough()) {
       return false;
     }
     hasAdmitted = true;
@@ -53,13 +57,17 @@ final class Ration {
     return !hasRefused;
   }
 
-  /** For how long the holder has had no room, after {@link #admits} has refused. */
-  long stalledFor() {
-    return router.engine.nanoTime() - admittedAt;
-  }
-
   /** How long to wait before asking again. */
   long pause() {
     return Math.clamp(stalledFor(), SHORTEST_PAUSE, LONGEST_PAUSE);
+  }
+
+  private boolean hasWaitedEnough() {
+    isLifted |= stalledFor() > LONGEST_STALL;
+    return isLifted;
+  }
+
+  private long stalledFor() {
+    return router.engine.nanoTime() - admittedAt;
   }
 }

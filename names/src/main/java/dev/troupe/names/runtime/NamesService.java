@@ -264,12 +264,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /**
    * Hands the kept processes to other nodes and hosts none from now on. It completes when they are
-   * gone, but for those that no other node will host, and no message is waiting for a holder.
+   * gone, but for those that no other node will host, and no message is waiting for a holder. It
+   * fails if some stay because their hosts are out of reach.
    */
   public CompletableFuture<Boolean> drain() {
     drainHasBegun.complete(true);
     return desk.request(
-        request -> protocol.keeper.drain(() -> when(router::isIdle, () -> request.succeed(true))));
+        request ->
+            protocol.keeper.drain(problem -> when(router::isIdle, () -> end(request, problem))));
   }
 
   @Override
@@ -330,6 +332,10 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   public void close() {
     desk.close();
     router.close();
+  }
+
+  private static void end(Desk.Request<Boolean> drain, Optional<String> problem) {
+    problem.ifPresentOrElse(it -> drain.fail(it, Reason.NO_CONNECTION), () -> drain.succeed(true));
   }
 
   private int shards() {

@@ -76,7 +76,43 @@ class DrainThroughAHiccupTest {
     CompletableFuture<?> drained = cluster.node(0).drain();
     cluster.simulation().runFor(ofSeconds(40));
 
-    assertThat(drained).isCompleted();
+    assertThat(drained).isCompletedExceptionally();
+    assertThat(drained.exceptionNow()).hasMessageContainingAll("'rare'", "n1");
+  }
+
+  /** N7. It says that it has left something behind, and works once the heir is back. */
+  @Test
+  void aDrainFailsIfTheOnlyHeirHasLongBeenCutOff() {
+    KeepAlive<String> here = declareRareKindOn(0);
+    declareRareKindOn(1);
+    cluster.await(here.get("a").start(Placement.NEAR_CALLER));
+    var cut =
+        cluster
+            .simulation()
+            .network()
+            .cut(List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1))));
+    cluster.simulation().runFor(ofSeconds(60));
+
+    CompletableFuture<?> drained = cluster.node(0).drain();
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(drained).isCompletedExceptionally();
+
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(10));
+    cluster.await(cluster.node(0).drain());
+    assertThat(here.localCount()).as("still on the drained node").isZero();
+  }
+
+  @Test
+  void aKindThatNoOtherNodeHostsIsNoFailure() {
+    KeepAlive<String> here = declareRareKindOn(0);
+    cluster.await(here.get("a").start(Placement.NEAR_CALLER));
+    cluster.machine(1).crash();
+    cluster.simulation().runFor(ofSeconds(60));
+
+    cluster.await(cluster.node(0).drain());
+
+    assertThat(here.localCount()).isOne();
   }
 
   private KeepAlive<String> declareRareKindOn(int node) {

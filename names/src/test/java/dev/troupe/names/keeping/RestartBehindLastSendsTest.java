@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -12,6 +13,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -53,7 +55,23 @@ class RestartBehindLastSendsTest {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3));
   }
 
+  /** Its successor waits until the goodbye is dropped, 7 s after the call. */
+  @Test
+  @KnownBug(value = "N11", failsWith = AssertionError.class)
+  void norDoesItKeepTheCallerWaiting() {
+    assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3), ofSeconds(4));
+  }
+
+  @Test
+  void whichIsSoIfTheRoomIsInReach() {
+    assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far < 2), ofSeconds(4));
+  }
+
   private void assertACallDuringTheStopIsAnswered(String roomId) {
+    assertACallDuringTheStopIsAnswered(roomId, ofSeconds(30));
+  }
+
+  private void assertACallDuringTheStopIsAnswered(String roomId, Duration within) {
     room = roomId;
     var _ =
         cluster
@@ -66,7 +84,7 @@ class RestartBehindLastSendsTest {
 
     cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
     CompletableFuture<Boolean> answer = user.ask(Ping::new, ofSeconds(30));
-    cluster.simulation().runFor(ofSeconds(30));
+    cluster.simulation().runFor(within);
 
     assertThat(answer).isCompletedWithValue(true);
   }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.names.Escalation;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -63,6 +64,38 @@ class SingletonComesBackTest {
     int home = crashUntilGivenUp();
     cluster.await(cluster.node(home).drain());
     assertThatItComesBack();
+  }
+
+  @Test
+  void orCrashes() {
+    int home = crashUntilGivenUp();
+    cluster.machine(home).crash();
+    cluster.machine(home).start();
+    assertThatItComesBack();
+  }
+
+  @Test
+  void orIsClosed() {
+    int home = crashUntilGivenUp();
+    cluster.await(cluster.node(home).stopKeptProcesses());
+    cluster.simulation().runFor(ofMinutes(1));
+    assertThat(whereIsIt().orElseThrow().node().name()).isNotEqualTo("n" + home);
+  }
+
+  @Test
+  void orAllNodesRestart() {
+    crashUntilGivenUp();
+    cluster.simulation().machines().forEach(Machine::crash);
+    cluster.simulation().machines().forEach(Machine::start);
+    assertThatItComesBack();
+  }
+
+  @Test
+  void butNotIfItIsStoppedDuringItsRest() {
+    crashUntilGivenUp();
+    cluster.await(cron().stop());
+    cluster.simulation().runFor(ofMinutes(1));
+    assertThat(whereIsIt()).isEmpty();
   }
 
   @Test

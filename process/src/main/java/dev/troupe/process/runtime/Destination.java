@@ -78,11 +78,8 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
     return !isCongested();
   }
 
-  /**
-   * Like {@link #admit}, but it never waits, and allows for so many nodes in all that may be
-   * sending a backlog at once. So this node takes only its share of the room.
-   */
-  public boolean admitShare(int bytes, int nodes) {
+  /** Like {@link #admit}, within this node's share of the room, but it never waits. */
+  public boolean admitShare(int bytes) {
     return !isCongested();
   }
 

@@ -97,7 +97,7 @@ public final class WholeNode {
   }
 
   /** What a node does first when it is closed without a drain. */
-  CompletableFuture<?> stopKeptProcesses() {
+  public CompletableFuture<?> stopKeptProcesses() {
     names.beginClosing();
     return names.stopKept(Duration.ofSeconds(5));
   }
