@@ -79,7 +79,7 @@ class Growth {
 
     public boolean send(NodeId to, Lane lane, MembershipMessage message) {
       Node peer = byId.get(to);
-      int size = codec.encode(message).length;
+      int size = codec.encodeBriefly(message).length;
       largestMessage = Math.max(largestMessage, size);
       for (Node end : List.of(this, peer)) {
         end.messages++;

@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Classes, fields and enum constants are known by their names, so each may be added, removed or
  * reordered, but not renamed. A field that the reader lacks is skipped. One that the writer lacks
  * reads as zero or false, also in a box, an empty string, {@code Bytes}, collection or {@code
- * Optional}, or else null. Those defaults are not written, so a new field changes no bytes until it
- * is used.
+ * Optional}, or else null. A field whose type has changed is unreadable, and never read as another
+ * value.
+ *
+ * <p>The {@linkplain #encodeBriefly(Object) brief form} leaves those defaults out, so a new field
+ * changes no bytes of a key until it is used.
  */
 public final class Codec {
   /** The most bytes that one value may take. */
@@ -76,6 +79,27 @@ public final class Codec {
     } catch (Flaw flaw) {
       out.resize(start);
       throw flaw.in(value);
+    }
+  }
+
+  /**
+   * The bytes of a value without the fields that hold their default. That is for keys, which a new
+   * field must not change, and for records whose fields never change their type: after such a
+   * change, a field that was left out reads as the default of its new type.
+   */
+  public byte[] encodeBriefly(Object value) {
+    Output out = new Output();
+    encodeBriefly(value, out);
+    return out.toArray();
+  }
+
+  /** Appends the {@linkplain #encodeBriefly(Object) brief form} of a value. */
+  public void encodeBriefly(Object value, Output out) {
+    out.isBrief = true;
+    try {
+      encode(value, out);
+    } finally {
+      out.isBrief = false;
     }
   }
 
@@ -155,14 +179,15 @@ public final class Codec {
    * @throws DecodeException if one has no place there, or the values disagree about one
    */
   public Bytes withUnknownPartsOf(List<Bytes> replaced, Bytes written) {
-    List<Tree> stored = replaced.stream().map(value -> Tree.parse(value.toArray())).toList();
+    List<Tree> stored = replaced.stream().map(this::parseWithoutDefaults).toList();
     if (stored.stream().allMatch(unknownParts::isKnown)) {
       return written;
     }
-    Tree next = Tree.parse(written.toArray());
+    Tree next = parseWithoutDefaults(written);
     List<Bytes> results =
         stored.stream()
             .map(old -> Objects.requireNonNull(unknownParts.carryOver(old, next, "the value")))
+            .map(unknownParts::withDefaults)
             .map(Tree::encode)
             .distinct()
             .toList();
@@ -170,6 +195,10 @@ public final class Codec {
       throw new DecodeException("concurrent values differ in what only another version knows");
     }
     return results.getFirst();
+  }
+
+  private Tree parseWithoutDefaults(Bytes value) {
+    return unknownParts.withoutDefaults(Tree.parse(value.toArray()));
   }
 
   /** The name of the registered type with this {@linkplain DecodeException#unregisteredType id}. */

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.process.Bytes;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
@@ -57,6 +58,25 @@ record Expected(Class<?> type, List<Expected> arguments) {
   /** What a field of a reference type holds when it was not written. */
   static @Nullable Object absent(Class<?> type) {
     return EMPTY.get(type);
+  }
+
+  /** What follows {@link Kind#DEFAULT} in a field of this type, which may be primitive. */
+  static int kindOfDefault(Class<?> type) {
+    return switch (absent(MethodType.methodType(type).wrap().returnType())) {
+      case null -> Kind.NULL;
+      case Boolean _ -> Kind.FALSE;
+      case Character _ -> Kind.CHARACTER;
+      case Float _ -> Kind.FLOAT;
+      case Double _ -> Kind.DOUBLE;
+      case Number _ -> Kind.WHOLE;
+      case String _ -> Kind.UTF8;
+      case Bytes _ -> Kind.BYTES;
+      case Optional<?> _ -> Kind.OPTIONAL;
+      case List<?> _ -> Kind.LIST;
+      case Set<?> _ -> Kind.SET;
+      case Map<?, ?> _ -> Kind.MAP;
+      default -> throw new AssertionError(type);
+    };
   }
 
   static DecodeException mismatch(Class<?> type, @Nullable Object found) {

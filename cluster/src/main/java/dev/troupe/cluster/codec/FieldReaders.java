@@ -22,8 +22,12 @@ final class FieldReaders {
   private static final int ABSENT = -1;
 
   /** A record, so that the JIT takes its fields for constants. */
-  private record Field(int tag, String name, Expected expected, @Nullable Object absent) {
-    /** Passes over unknown fields. Returns the kind of this field's value, which comes next. */
+  private record Field(
+      int tag, String name, Expected expected, @Nullable Object absent, int kindOfDefault) {
+    /**
+     * Passes over unknown fields. Returns the kind of this field's value, which comes next, or
+     * {@link #ABSENT} if it is to have its default.
+     */
     int seek(Input in, int depth) {
       while (in.peekByte() != Kind.END) {
         int header = in.peekInt();
@@ -33,9 +37,16 @@ final class FieldReaders {
         }
         in.advance(Integer.BYTES);
         if (found == tag) {
-          return header & 0xFF;
+          return (header & 0xFF) == Kind.DEFAULT ? readDefault(in) : header & 0xFF;
         }
         Skipper.skip(header & 0xFF, in, depth);
+      }
+      return ABSENT;
+    }
+
+    private int readDefault(Input in) {
+      if (in.readByte() != kindOfDefault) {
+        throw changed();
       }
       return ABSENT;
     }
@@ -54,7 +65,8 @@ final class FieldReaders {
             Kind.tag(component.name()),
             owner.type().getSimpleName() + "." + component.name(),
             Expected.of(component.genericType()),
-            Expected.absent(type));
+            Expected.absent(type),
+            Expected.kindOfDefault(type));
     Class<?> read = type.isPrimitive() ? type : Object.class;
     String name = read.getSimpleName().toLowerCase(Locale.ROOT) + "Field";
     try {

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one field of a record, unless it holds its default. */
+/** Writes one field of a record. */
 @SuppressWarnings("unused") // The methods are found by name.
 final class FieldWriters {
   /** Takes the output, the record, the codec and the depth. */
@@ -34,9 +34,15 @@ final class FieldWriters {
       Set.of(Collection.class, List.class, Set.class, Map.class);
 
   /** A record, so that the JIT takes its fields for constants. */
-  private record Field(int tag, String step, @Nullable Object absent) {
+  private record Field(int tag, String step, @Nullable Object absent, int kindOfDefault) {
     void writeTag(Output out) {
       out.writeInt(tag << Byte.SIZE).resize(out.size() - 1);
+    }
+
+    void writeDefault(Output out) {
+      if (!out.isBrief) {
+        out.writeInt(tag << Byte.SIZE | Kind.DEFAULT).writeByte(kindOfDefault);
+      }
     }
   }
 
@@ -45,7 +51,11 @@ final class FieldWriters {
   static MethodHandle of(Component component) {
     Class<?> type = component.type();
     Field field =
-        new Field(Kind.tag(component.name()), "." + component.name(), Expected.absent(type));
+        new Field(
+            Kind.tag(component.name()),
+            "." + component.name(),
+            Expected.absent(type),
+            Expected.kindOfDefault(type));
     MethodHandle write = writerFor(type, field);
     MethodHandle getter =
         component.getter().asType(methodType(write.type().parameterType(1), Object.class));
@@ -83,6 +93,8 @@ final class FieldWriters {
   private static void whole(Field field, Output out, long value, int kind) {
     if (value != 0) {
       out.writeInt(field.tag << Byte.SIZE | kind).writeSigned(value);
+    } else {
+      field.writeDefault(out);
     }
   }
 
@@ -97,6 +109,8 @@ final class FieldWriters {
   private static void write(Field field, Output out, boolean value) {
     if (value) {
       out.writeInt(field.tag << Byte.SIZE | Kind.TRUE);
+    } else {
+      field.writeDefault(out);
     }
   }
 
@@ -104,6 +118,8 @@ final class FieldWriters {
     int bits = Float.floatToIntBits(value);
     if (bits != 0) {
       out.writeInt(field.tag << Byte.SIZE | Kind.FLOAT).writeInt(bits);
+    } else {
+      field.writeDefault(out);
     }
   }
 
@@ -111,6 +127,8 @@ final class FieldWriters {
     long bits = Double.doubleToLongBits(value);
     if (bits != 0) {
       out.writeInt(field.tag << Byte.SIZE | Kind.DOUBLE).writeLong(bits);
+    } else {
+      field.writeDefault(out);
     }
   }
 
@@ -120,6 +138,8 @@ final class FieldWriters {
     } else if (!value.isEmpty()) {
       field.writeTag(out);
       Text.write(out, value);
+    } else {
+      field.writeDefault(out);
     }
   }
 
@@ -128,6 +148,8 @@ final class FieldWriters {
     if (!Objects.equals(field.absent, value)) {
       field.writeTag(out);
       Writers.writeUnder(field.step, out, value, codec, depth);
+    } else {
+      field.writeDefault(out);
     }
   }
 

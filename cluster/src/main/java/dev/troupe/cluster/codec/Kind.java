@@ -31,8 +31,9 @@ final class Kind {
   static final int ENUM = 10;
 
   /**
-   * The hash of the class's name (4 bytes); then each field that does not hold its default, as a
-   * tag (3 bytes) and a value, by rising tag; then {@link #END}.
+   * The hash of the class's name (4 bytes); then each field, as a tag (3 bytes) and a value or
+   * {@link #DEFAULT}, by rising tag; then {@link #END}. The brief form leaves out the fields that
+   * hold their default.
    */
   static final int RECORD = 11;
 
@@ -53,6 +54,12 @@ final class Kind {
    * the same number has the same bytes after the field has been widened.
    */
   static final int WHOLE = 18;
+
+  /**
+   * In a field that holds its default. One byte follows, the kind of that default, so that a reader
+   * whose field has another type does not take it for its own.
+   */
+  static final int DEFAULT = 19;
 
   /** From here on a length follows, then that many bytes, so an old node can skip a new kind. */
   static final int FIRST_SIZED = 32;

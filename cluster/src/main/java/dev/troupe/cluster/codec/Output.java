@@ -24,6 +24,9 @@ public final class Output {
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int size;
 
+  /** While this is set, fields that hold their default are left out. */
+  boolean isBrief;
+
   /** Empties this, and lets go of the room that an unusually large message took. */
   public Output clear() {
     size = 0;

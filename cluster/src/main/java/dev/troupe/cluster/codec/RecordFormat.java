@@ -101,6 +101,13 @@ final class RecordFormat extends NamedFormat {
     return Expected.absent(Objects.requireNonNull(components.get(tag)).type()) != null;
   }
 
+  /** Gives each field that is not among these its default. */
+  void addDefaultsTo(Map<Integer, Tree> fields) {
+    components.forEach(
+        (tag, field) ->
+            fields.putIfAbsent(tag, new Tree.Default(Expected.kindOfDefault(field.type()))));
+  }
+
   private static int tag(Component component) {
     return Kind.tag(component.name());
   }

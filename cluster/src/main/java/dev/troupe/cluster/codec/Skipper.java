@@ -10,6 +10,7 @@ final class Skipper {
       case Kind.NULL, Kind.FALSE, Kind.TRUE -> {}
       case Kind.BYTE, Kind.SHORT, Kind.CHARACTER, Kind.INTEGER, Kind.LONG, Kind.WHOLE ->
           in.readVarint();
+      case Kind.DEFAULT -> in.readByte();
       case Kind.FLOAT -> in.readInt();
       case Kind.DOUBLE, Kind.ENUM -> in.readLong();
       case Kind.RECORD -> {

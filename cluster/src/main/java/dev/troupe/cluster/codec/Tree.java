@@ -12,10 +12,13 @@ sealed interface Tree {
   /** A number, string, pid or the like, as it is encoded. */
   record Leaf(Bytes encoded) implements Tree {}
 
+  /** What a field holds that has its default, which is of this kind. */
+  record Default(int kind) implements Tree {}
+
   /** A constant of an enum, by the hashes of the two names. */
   record Constant(int type, int name) implements Tree {}
 
-  /** A record, with the fields that do not hold their default, by tag. */
+  /** A record, with the fields that were written, by tag. */
   record Fields(int type, SortedMap<Integer, Tree> fields) implements Tree {}
 
   /** An optional, a list, a set or a map, as {@code kind} says. A map's items are entries. */
@@ -38,6 +41,9 @@ sealed interface Tree {
     int start = in.advance(0);
     int kind = in.readByte();
     switch (kind) {
+      case Kind.DEFAULT -> {
+        return new Default(in.readByte());
+      }
       case Kind.ENUM -> {
         return new Constant(in.readInt(), in.readInt());
       }
@@ -76,6 +82,7 @@ sealed interface Tree {
   private void writeTo(Output out) {
     switch (this) {
       case Leaf(Bytes encoded) -> out.write(encoded);
+      case Default(int kind) -> out.writeByte(Kind.DEFAULT).writeByte(kind);
       case Constant(int type, int name) -> out.writeByte(Kind.ENUM).writeInt(type).writeInt(name);
       case Fields(int type, var fields) -> {
         out.writeByte(Kind.RECORD).writeInt(type);

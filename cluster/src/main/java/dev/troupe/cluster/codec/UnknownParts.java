@@ -1,6 +1,7 @@
 package dev.troupe.cluster.codec;
 
 import dev.troupe.cluster.codec.Tree.Constant;
+import dev.troupe.cluster.codec.Tree.Default;
 import dev.troupe.cluster.codec.Tree.Entry;
 import dev.troupe.cluster.codec.Tree.Fields;
 import dev.troupe.cluster.codec.Tree.Items;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,37 @@ final class UnknownParts {
     this.registry = registry;
   }
 
+  /** A value in the form that {@link #carryOver} takes. A field at its default needs no place. */
+  Tree withoutDefaults(Tree value) {
+    return withFields(value, (_, fields) -> fields.values().removeIf(Default.class::isInstance));
+  }
+
+  /** The way back, as this version would write the fields that it knows. */
+  Tree withDefaults(Tree value) {
+    return withFields(value, RecordFormat::addDefaultsTo);
+  }
+
+  /** Changes the fields of each record that this version reads. What is unknown stays as it is. */
+  private Tree withFields(Tree value, BiConsumer<RecordFormat, Map<Integer, Tree>> change) {
+    return switch (value) {
+      case Fields record when registry.find(record.type()) instanceof RecordFormat format -> {
+        var fields = new TreeMap<>(record.fields());
+        fields.replaceAll((tag, field) -> format.has(tag) ? withFields(field, change) : field);
+        change.accept(format, fields);
+        yield new Fields(record.type(), fields);
+      }
+      case Items(int kind, var items) ->
+          new Items(kind, items.stream().map(item -> withFields(item, change)).toList());
+      case Entry(Tree key, Tree held) ->
+          new Entry(withFields(key, change), withFields(held, change));
+      default -> value;
+    };
+  }
+
   /** Whether this version knows every field, constant and type in a value. */
   boolean isKnown(Tree value) {
     return switch (value) {
-      case Leaf _ -> true;
+      case Leaf _, Default _ -> true;
       case Constant(int type, int name) ->
           registry.find(type) instanceof EnumFormat format && format.has(name);
       case Fields(int type, var fields) ->
@@ -54,7 +83,7 @@ final class UnknownParts {
    */
   @Nullable Tree visible(Tree value) {
     return switch (value) {
-      case Leaf _ -> value;
+      case Leaf _, Default _ -> value;
       case Constant constant ->
           registry.find(constant.type()) == null || isKnown(constant) ? value : null;
       case Fields record ->
@@ -83,7 +112,7 @@ final class UnknownParts {
         .fields()
         .forEach(
             (tag, field) -> {
-              // A collection that has become empty is left out, as the codec leaves out defaults.
+              // A collection that has become empty is left out, as a default is in the brief form.
               if (format.has(tag)
                   && visible(field) instanceof Tree known
                   && !(isEmpty(known) && !isEmpty(field) && format.isEmptyByDefault(tag))) {

@@ -191,7 +191,7 @@ final class ThreadHost<M> implements Host<M> {
   }
 
   private void encode(M message) {
-    codec.encode(message, output.clear().writeInt(tagOf(name)));
+    codec.encodeBriefly(message, output.clear().writeInt(tagOf(name)));
   }
 
   @Override

@@ -1,10 +1,14 @@
 package dev.troupe.cluster.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.EvolutionTest.Version;
 import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.process.Bytes;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,11 +54,88 @@ class ChangedTypesTest {
     assertThat(wide.read(narrow.write(0))).isEqualTo("Limit[value=7]");
   }
 
-  /** A default is not written, so it cannot be told from a field that its writer lacked. */
   @Test
-  @KnownBug("C8")
   void zeroDoesNotBecomeAnEmptyText() throws Exception {
     assertUnreadableOrSame("int", "String", "0");
+  }
+
+  @Test
+  void noDefaultBecomesThatOfAnotherType() throws Exception {
+    String all =
+        """
+        record Limit(%s value) implements Chat {} List<Chat> SAMPLES = List.of(new Limit(%s));
+        """;
+    var versions = new ArrayList<Version>();
+    for (String field :
+        List.of(
+            "long=0",
+            "boolean=false",
+            "char=(char) 0",
+            "float=0",
+            "Double=0d",
+            "String=\"\"",
+            "Optional<UUID>=Optional.empty()",
+            "List<UUID>=List.of()",
+            "Set<UUID>=Set.of()",
+            "Map<UUID, UUID>=Map.of()",
+            "UUID=null")) {
+      Object[] typeAndValue = field.split("=", 2);
+      versions.add(
+          EvolutionTest.compile(
+              folder.resolve("v" + versions.size()), all.formatted(typeAndValue)));
+    }
+
+    for (Version writer : versions) {
+      byte[] bytes = writer.write(0);
+      for (Version reader : versions) {
+        if (reader.equals(writer)) {
+          assertThat(reader.codec().decode(bytes, Object.class))
+              .isEqualTo(writer.samples().getFirst());
+        } else {
+          assertUnreadable(reader, bytes);
+        }
+      }
+    }
+  }
+
+  @Test
+  void norDoesItInAStoredValueThatKeepsAnotherVersionsField() throws Exception {
+    String members = "record Limit(%s) implements Chat {} List<Chat> SAMPLES = List.of(%s);";
+    Version wide =
+        EvolutionTest.compile(
+            folder.resolve("wide"), members.formatted("int value, int more", "new Limit(1, 2)"));
+    Version narrow =
+        EvolutionTest.compile(
+            folder.resolve("narrow"), members.formatted("int value", "new Limit(0)"));
+    Version changed =
+        EvolutionTest.compile(folder.resolve("changed"), members.formatted("String value", ""));
+
+    byte[] stored =
+        narrow
+            .codec()
+            .withUnknownPartsOf(List.of(Bytes.copyOf(wide.write(0))), Bytes.copyOf(narrow.write(0)))
+            .toArray();
+
+    assertThat(wide.read(stored)).isEqualTo("Limit[value=0, more=2]");
+    assertUnreadable(changed, stored);
+  }
+
+  /** In a key a field at its default must look like no field, so its type cannot be told. */
+  @Test
+  @KnownBug("C8")
+  void zeroDoesNotBecomeAnEmptyTextInAKey() throws Exception {
+    String members = "record Limit(%s value) implements Chat {} List<Chat> SAMPLES = List.of(%s);";
+    Version older =
+        EvolutionTest.compile(folder.resolve("old"), members.formatted("int", "new Limit(0)"));
+    Version newer = EvolutionTest.compile(folder.resolve("new"), members.formatted("String", ""));
+
+    assertUnreadable(newer, older.writeKey(0));
+  }
+
+  private static void assertUnreadable(Version reader, byte[] bytes) {
+    assertThatThrownBy(() -> reader.read(bytes)).isInstanceOf(DecodeException.class);
+    assertThatThrownBy(() -> reader.codec().decodeStored(bytes, Object.class))
+        .isInstanceOf(DecodeException.class);
   }
 
   private void assertUnreadableOrSame(String before, String after, String value) throws Exception {

@@ -30,6 +30,7 @@ class CodecTest {
     for (Object sample : Samples.all()) {
       Object decoded = codec.decode(codec.encode(sample), Object.class);
       assertThat(decoded).isEqualTo(sample);
+      assertThat(codec.decode(codec.encodeBriefly(sample), Object.class)).isEqualTo(sample);
       assertThat(Messages.weigh(decoded)).isNotNegative();
     }
   }
@@ -48,9 +49,12 @@ class CodecTest {
   @Test
   void theBytesNeverChangeSinceTheyAreOnDisks() {
     Object value = new Box<>(List.of(new Post(300, "hi", List.of(), null), Mood.CALM));
-    assertThat(HexFormat.of().formatHex(codec.encode(value)))
+    assertThat(HexFormat.of().formatHex(codec.encodeBriefly(value)))
         .isEqualTo(
             "0bc0669d002f75330e020b1b4f0f43170d6612d8045319e120026869ff0a5e0dd259311dbab1ff");
+    assertThat(HexFormat.of().formatHex(codec.encode(value)))
+        .isEqualTo(
+            "0bc0669d002f75330e020b1b4f0f43170d6612d80446b6d913005319e1200268697b226c130eff0a5e0dd259311dbab1ff");
     // A field once had the kind of its own width.
     String earlier =
         "0bc0669d002f75330e020b1b4f0f43170d6607d8045319e120026869ff0a5e0dd259311dbab1ff";

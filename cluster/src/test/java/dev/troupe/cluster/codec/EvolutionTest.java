@@ -46,6 +46,10 @@ class EvolutionTest {
       return codec.encode(samples.get(sample));
     }
 
+    byte[] writeKey(int sample) {
+      return codec.encodeBriefly(samples.get(sample));
+    }
+
     String read(byte[] bytes) {
       return codec.decode(bytes, Object.class).toString();
     }
@@ -79,8 +83,8 @@ class EvolutionTest {
   }
 
   @Test
-  void aNewFieldChangesNoBytesUntilItIsUsed() {
-    assertThat(newer.write(2)).isEqualTo(older.write(2));
+  void aNewFieldChangesNoBytesOfAKeyUntilItIsUsed() {
+    assertThat(newer.writeKey(2)).isEqualTo(older.writeKey(2));
   }
 
   @Test

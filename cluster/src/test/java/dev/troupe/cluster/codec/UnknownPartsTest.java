@@ -37,7 +37,8 @@ class UnknownPartsTest {
           new Box(2, Optional.of(new Part(9, "a")), List.of(new Part(5, ""), new Part(1, "b")),
               Set.of(Mood.QUIET, Mood.LOUD)),
           new Box(1, Optional.of(new Part(1, "z")), List.of(new Part(1, "b")), Set.of(Mood.QUIET)),
-          new Added());
+          new Added(),
+          new Box(1, Optional.of(new Part(1, "")), List.of(new Part(1, "")), Set.of()));
       """;
 
   private static Version older;
@@ -57,7 +58,7 @@ class UnknownPartsTest {
 
   @Test
   void unknownPartsKeepTheirPlacesInTheNewValue() {
-    assertThat(replace(0, 0).toArray()).isEqualTo(newer.write(1));
+    assertThat(asNewer(replace(0, 0))).isEqualTo(newer.write(1));
   }
 
   @Test
@@ -70,8 +71,20 @@ class UnknownPartsTest {
 
   @Test
   void aWriteIsRefusedIfConcurrentValuesDifferInThem() {
-    assertThat(replace(0, 0, 1).toArray()).isEqualTo(newer.write(1));
+    assertThat(asNewer(replace(0, 0, 1))).isEqualTo(newer.write(1));
     assertThatThrownBy(() -> replace(0, 0, 2)).hasMessageContaining("concurrent values differ");
+  }
+
+  @Test
+  void anUnknownFieldThatHoldsItsDefaultNeedsNoPlace() {
+    assertThat(replace(1, 4).toArray()).isEqualTo(older.write(1));
+    assertThat(replace(3, 4).toArray()).isEqualTo(older.write(3));
+  }
+
+  /** Adds the defaults of the fields that the old version lacks, and changes nothing else. */
+  private static byte[] asNewer(Bytes stored) {
+    var parts = new UnknownParts(newer.codec().registry);
+    return parts.withDefaults(Tree.parse(stored.toArray())).encode().toArray();
   }
 
   private static Bytes replace(int written, int... stored) {

@@ -23,7 +23,7 @@ final class Dispatcher implements Receiver {
   static byte[] frame(Codec codec, String protocol, Object message) {
     var frame = new Output();
     codec.encode(protocol, frame);
-    codec.encode(message, frame);
+    codec.encodeBriefly(message, frame);
     return frame.toArray();
   }
 

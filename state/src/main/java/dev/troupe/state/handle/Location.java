@@ -42,7 +42,7 @@ record Location(
     @Nullable Bytes stem) {
   /** The location of a set's element or a map's entry. */
   Location child(Object segment) {
-    Bytes below = Places.child(place, codec.encode(segment));
+    Bytes below = Places.child(place, codec.encodeBriefly(segment));
     Bytes above = stem == null && Spellings.mayDiffer(segment.getClass()) ? place : stem;
     return new Location(gateway, codec, spellings, replica, key, below, above);
   }

@@ -92,7 +92,7 @@ final class Spellings {
     for (int end = stemLength; end < place.length(); ) {
       try {
         Object value = codec.decode(Places.segment(place, end), Object.class);
-        own = Places.child(own, codec.encode(value));
+        own = Places.child(own, codec.encodeBriefly(value));
       } catch (DecodeException _) {
         // What this version cannot read is equal to none of its values.
         return place;

@@ -52,7 +52,7 @@ public final class Entry {
   static void encode(@Nullable Key key, Object message, Codec codec, Output out) {
     out.writeByte(key != null ? 1 : 0);
     if (key != null) {
-      codec.encode(key, out);
+      codec.encodeBriefly(key, out);
     }
     codec.encode(message, out);
   }

@@ -89,7 +89,7 @@ final class StreamLink implements Link, Receiver {
   @Override
   public boolean send(Lane lane, TopicMessage message) {
     Output out = new Output().writeByte(MESSAGE_TAG);
-    codec.encode(message, out);
+    codec.encodeBriefly(message, out);
     return send(lane, out);
   }
 
