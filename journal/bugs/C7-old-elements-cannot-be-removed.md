@@ -3,3 +3,5 @@
 **Fix.** This is [S11](S11-changed-records-as-elements-and-keys.md), found on a real node. That also says what is still open while two versions run.
 
 **Test.** `ChangedElementsTest`.
+
+**Review.** By reading, with S11. Nothing more was found.

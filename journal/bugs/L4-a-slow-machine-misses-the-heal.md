@@ -11,3 +11,5 @@
 **Still open.** A machine that is slow enough still misses the 3 s. `LateRepairTest#aSlowHomeHasWhatItMissedWithinThreeSeconds` shows that with a slow disk, and is expected to fail.
 
 **Cost.** While repair is late, the searches for names that waited through the cut wait for up to 15 s, and not 3 s. Not measured.
+
+**Review.** By reading. The test's wait grew from 14 to 15 s after it was written. No promise stands behind the 14 s, and it now also demands that repair ends by itself, so it is as strict.

@@ -17,3 +17,5 @@
 **Still open.** Two cases remain while both versions are running, and each has a test in `ChangedKeysTest` that is expected to fail. What was found in a collection of over 256 rows is used again for 1 ms a row, or until the next view, so an element that the other version has added since is missed by a remove, by `contains` and by the read of an entry. And a subscription to one entry is not told of what the other version writes there later.
 
 **Cost.** Format and protocol: the new kind, which earlier builds cannot read; their bytes are still read. Where elements or keys are records, a remove, a `set`, a `contains` and the read of an entry take one more read, of up to 256 rows or at times of the whole collection, and a subscriber keeps an entry for each element. An old version's remove or `set` now also takes away what differs only in a field that it does not know. Not measured.
+
+**Review.** By reading, nothing was found beyond the open cases. The given tests are as strict as they were. Elements and keys are now written in the brief form of [C8](C8-a-changed-type-gives-a-wrong-value.md), which has the same bytes.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A multiplication and a remainder for each character of a key. Not measured.
+
+**Review.** By reading. The given test is as strict as it was, and nothing was found.

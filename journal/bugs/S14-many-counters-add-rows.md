@@ -13,3 +13,5 @@
 **Still open.** Beyond 8 million counters on one start of a node, shares are forgotten as before. No test is that large.
 
 **Cost.** Up to 16 bytes of heap for each dormant share. In a shard that has any, a first increment reads all rows of its counter and not just one. Not measured.
+
+**Review.** By reading: a share wakes only from its newest row, and a reset closes it while it is dormant too. Nothing was found.

@@ -13,3 +13,5 @@
 **Still open.** After a power cut the mark may be behind by what the system had not written back. Damage to just that end of the log still looks like a torn commit.
 
 **Cost.** Format: one more file, and up to 1,024 small entries. A write of 16 bytes for each commit, and the log is read twice at a start. Not measured. A folder that is copied file by file while its node runs may now be found damaged.
+
+**Review.** No sound store was judged damaged, and no synced commit was lost, in 361 kills with signal 9, in 1,117 copies of the folder of a frozen writer (both also during openings), or in 220 failures on a full disk. Nor was one with unreadable files, too few file descriptors, or what a power cut may leave: zeros or rubbish after the log or manifest, an empty or zeroed mark, a stray log or table. No power was really cut. By reading, a backup that is copied over a newer folder mixes the files of both, so operations.md now says to replace it whole.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A few small objects for each key with a write of presence in flight. Not measured.
+
+**Review.** By reading. The given test is as strict as it was, and nothing was found.

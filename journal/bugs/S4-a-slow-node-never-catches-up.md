@@ -11,3 +11,5 @@
 **What failed on the way.** Adding hints to the pulls from homes passes the first test but not the second. It leaves out the members that are home to none of the node's shards, which are most of a large cluster.
 
 **Cost.** A pull out of turn may fetch what another is bringing: at most one answer, about 2 MB, from each node every 4 s. Not measured.
+
+**Review.** By reading: a shard leaves the list of what is wanted only when it has been supplied, and is confirmed only with the hash of a complete supply, so the new order can delay a difference but not miss it. The given test has its workload and limits. Nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** To put the rest of a turn off, and not decline it, was dropped on paper: a home would work for a minute on reads whose callers had given up.
 
 **Cost.** Availability: in such a crowd some reads of large values fail with `StateUnavailableException` after 5 s. Speed was not measured.
+
+**Review.** The fix let a `set` go wrong. When 120 registers of 900 KB were set at once on slow disks, the homes declined to hand out the old values, and after 3 s each remaining `set` went ahead as if its homes were away. It was acknowledged, and the register then had both values. A home without room now answers `BUSY`, and a `set` that has heard that and no caught-up home is refused as `UNAVAILABLE`, which `retrying` repeats (`CrowdedHomesTest`). That adds a constant to the protocol. Small sets beside a crowd of large reads were right.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Such removals take more round trips. Not measured.
+
+**Review.** By reading. The given test is as strict as it was, and nothing was found.

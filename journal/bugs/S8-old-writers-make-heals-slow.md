@@ -13,3 +13,5 @@
 **Still open.** The heap is still 327 MB after those 1,000 deploys, and still grows with every start. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` is expected to fail. A pull grows with the square root of the writers, and hashing them is linear.
 
 **Cost.** Protocol: a field more in `Pull.Want` and in `Supply`. With a digest, a pull takes a second round trip whenever a new writer differs.
+
+**Review.** `DigestsTest` pulls between random replicas with changing numbers of buckets, and found no difference that was missed. But a home that had caught up on many writers went on outlining every bucket until the next view, so its next heal cost as much as before: 227 KB for one shard. A request for more buckets than the running nodes can have written to now lasts only until that donor has supplied all (`OldWritersTest#andSoItDoesForAHomeThatHasJustCaughtUpOnManyWriters`).

@@ -21,6 +21,8 @@ public record Answer(
   public enum Standing {
     /** The node cannot answer now. */
     DECLINED,
+    /** The node has the rows, but no room to send them now. */
+    BUSY,
     /** It is all that the node has, which may be any part of the key. */
     PARTIAL,
     /** It comes from a home that has caught up. */
@@ -30,6 +32,16 @@ public record Answer(
   /** From a node that cannot answer now. */
   public static Answer declined(long id) {
     return new Answer(id, Standing.DECLINED, Slice.EMPTY, List.of(), Bytes.EMPTY, Bytes.EMPTY);
+  }
+
+  /** From a node that has no room for its answer now. */
+  public static Answer busy(long id) {
+    return declined(id).withStanding(Standing.BUSY);
+  }
+
+  /** Whether it says nothing about the rows. */
+  public boolean isDeclined() {
+    return standing == Standing.DECLINED || standing == Standing.BUSY;
   }
 
   /** The size of its rows and traces, without framing. */
@@ -44,7 +56,7 @@ public record Answer(
 
   /** Whether it lacks the row of an expected dot only if that has been removed. */
   public boolean hasSeenAll() {
-    return standing != Standing.DECLINED && unseen.length() == 0;
+    return !isDeclined() && unseen.length() == 0;
   }
 
   /** What two nodes know together: complete as far as the shorter slice goes. */
@@ -64,7 +76,7 @@ public record Answer(
             (learnsType ? other.slice : slice).otherType()),
         withTraces(other.traces),
         removed.length() > 0 ? removed : other.removed,
-        standing == Standing.DECLINED ? other.unseen : unseenByBoth(other));
+        isDeclined() ? other.unseen : unseenByBoth(other));
   }
 
   /** The same, worth more or less. */

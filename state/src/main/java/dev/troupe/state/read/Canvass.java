@@ -34,7 +34,7 @@ final class Canvass extends Fetch {
 
   @Override
   void take(NodeId from, Answer answer) {
-    if (answer.standing() != Answer.Standing.DECLINED) {
+    if (!answer.isDeclined()) {
       silent--;
       joined = joined.join(answer);
     }

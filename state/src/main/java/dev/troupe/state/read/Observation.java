@@ -28,6 +28,7 @@ final class Observation extends Fetch {
   private final Holders holders;
   private Answer joined;
   private int homesCaughtUp;
+  private boolean wasAnyBusy;
   private List<Member> askedMembers = List.of();
   private List<NodeId> askedHolders = List.of();
 
@@ -39,7 +40,8 @@ final class Observation extends Fetch {
 
   @Override
   void take(NodeId from, Answer answer) {
-    if (answer.standing() != Answer.Standing.DECLINED) {
+    wasAnyBusy |= answer.standing() == Answer.Standing.BUSY;
+    if (!answer.isDeclined()) {
       homesCaughtUp += answer.caughtUp() ? 1 : 0;
       joined = joined.join(answer);
     }
@@ -93,8 +95,9 @@ final class Observation extends Fetch {
     return TIMEOUT;
   }
 
+  /** A write may do without homes that are away, but not without those that are merely busy. */
   @Override
   Answer atTimeout() {
-    return joined;
+    return wasAnyBusy && !joined.caughtUp() ? Answer.busy(query.id()) : joined;
   }
 }

@@ -87,7 +87,7 @@ public final class Reader {
   /** Takes in one answer. */
   public void onAnswer(NodeId from, Answer answer) {
     lastAnswer.put(from, host.nanoTime());
-    if (answer.standing() != Answer.Standing.DECLINED) {
+    if (!answer.isDeclined()) {
       peers.setLate(from, false);
     }
     Fetch fetch = running.get(answer.id());

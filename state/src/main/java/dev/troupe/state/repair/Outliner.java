@@ -18,17 +18,20 @@ import java.util.function.Function;
 /**
  * Says in a pull what this node has. Each start of a node leaves its writers in the ledgers for
  * ever. Once those are most of a shard's, a pull has a {@link Digest}, and outlines only the
- * buckets that donors have asked for in this view: those of the writers that are still at work.
+ * buckets that donors have asked for in this view: those of the writers that are still at work. A
+ * donor that asks for more gets them only until it has supplied all.
  */
 final class Outliner {
   private static final int BYTES_PER_PULL = 256 << 10;
+
+  private static final int WRITERS_PER_NODE = 2;
 
   /** A running node has two. With few more than that, a digest is not worth a second round trip. */
   private static final int FEW_WRITERS_PER_MEMBER = 16;
 
   private final Peers peers;
 
-  /** By shard. A set is replaced and never changed, since the store's thread reads it. */
+  /** By shard. */
   private final Map<Integer, BitSet> askedFor = new HashMap<>();
 
   private long view;
@@ -38,10 +41,11 @@ final class Outliner {
   }
 
   /** The store's work that makes a pull for the first few of these shards. */
-  Function<Store, Pull> pull(List<Holding> shards) {
+  Function<Store, Pull> pull(Source source, List<Holding> shards) {
     forgetOlderViews();
     int members = Math.max(1, peers.view().members().size());
-    List<BitSet> buckets = shards.stream().map(theirs -> askedFor(theirs.shard())).toList();
+    List<BitSet> buckets =
+        shards.stream().map(theirs -> toOutline(source, theirs.shard())).toList();
     return store -> {
       var wants = new ArrayList<Pull.Want>();
       for (int i = 0, bytes = 0; i < shards.size() && bytes < BYTES_PER_PULL; i++) {
@@ -54,12 +58,15 @@ final class Outliner {
   }
 
   /** Notes the buckets that a donor asks for. */
-  void onSupply(Supply supply) {
+  void onSupply(Source source, Supply supply) {
     if (supply.toOutline().length() > 0) {
       forgetOlderViews();
       BitSet buckets = BitSet.valueOf(supply.toOutline().toArray());
-      buckets.or(askedFor(supply.facts().shard()));
-      askedFor.put(supply.facts().shard(), buckets);
+      // More than the running nodes can have written to means that this one has been far behind.
+      boolean areFew = buckets.cardinality() <= WRITERS_PER_NODE * peers.view().members().size();
+      (areFew ? askedFor : source.askedFor)
+          .computeIfAbsent(supply.facts().shard(), _ -> new BitSet())
+          .or(buckets);
     }
   }
 
@@ -77,8 +84,12 @@ final class Outliner {
         theirs.shard(), ledger.only(digest::isOutlined).outline(), digest.encode());
   }
 
-  private BitSet askedFor(int shard) {
-    return askedFor.getOrDefault(shard, new BitSet(0));
+  /** A copy, since the store's thread reads it. */
+  private BitSet toOutline(Source source, int shard) {
+    var buckets = new BitSet(0);
+    buckets.or(askedFor.getOrDefault(shard, buckets));
+    buckets.or(source.askedFor.getOrDefault(shard, buckets));
+    return buckets;
   }
 
   private void forgetOlderViews() {

@@ -100,7 +100,7 @@ public final class Puller {
     }
     source.answered = true;
     traffic.noteSupplies(answer.supplies());
-    answer.supplies().forEach(outliner::onSupply);
+    answer.supplies().forEach(supply -> outliner.onSupply(source, supply));
     long view = peers.view().number();
     queue
         .repair()
@@ -277,7 +277,11 @@ public final class Puller {
     sources.put(source.peer, source);
     queue
         .repair()
-        .run(shards.size(), outliner.pull(shards), p -> send(source, p), () -> giveUp(source));
+        .run(
+            shards.size(),
+            outliner.pull(source, shards),
+            p -> send(source, p),
+            () -> giveUp(source));
   }
 
   private boolean isBeingPulled(Holding holding) {
@@ -314,6 +318,7 @@ public final class Puller {
         source.wanted.put(shard, new Holding(shard, supply.hash(), false));
       } else if (peers.isHome(shard)) {
         source.missedInCut.remove(shard);
+        source.askedFor.remove(shard);
         complete.add(new Holding(shard, supply.hash(), answer.caughtUp().contains(shard)));
       }
     }

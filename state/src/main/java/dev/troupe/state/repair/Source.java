@@ -2,6 +2,7 @@ package dev.troupe.state.repair;
 
 import dev.troupe.process.NodeId;
 import dev.troupe.state.message.Holding;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,9 @@ final class Source {
    * The wanted shards that it has offered just after a heal, and has not supplied in full since.
    */
   final Set<Integer> missedInCut = new HashSet<>();
+
+  /** By shard, the many buckets that it has asked to have outlined since it last supplied all. */
+  final Map<Integer, BitSet> askedFor = new HashMap<>();
 
   long pulls;
   boolean answered;

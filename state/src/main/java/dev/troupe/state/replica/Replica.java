@@ -156,7 +156,7 @@ public final class Replica {
                     .filter(answer -> backlog.hasRoom(from, answer.bytes()))
                     .ifPresentOrElse(
                         answer -> answers.add(from, answer, Delta.weight(1, answer.bytes())),
-                        decline),
+                        () -> answers.add(from, Answer.busy(query.id()), 1)),
             decline);
   }
 

@@ -136,7 +136,12 @@ public final class Mutator {
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         attempt,
         seen -> {
-          if (own.isPresent() || seen.hasSeenAll()) {
+          if (seen.standing() == Answer.Standing.BUSY) {
+            attempt.decline(
+                WriteOutcome.Why.UNAVAILABLE,
+                "the homes of '%s' have had no room to say what there is to replace. Read or set fewer large values at once"
+                    .formatted(replace.key()));
+          } else if (own.isPresent() || seen.hasSeenAll()) {
             replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, attempt);
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));

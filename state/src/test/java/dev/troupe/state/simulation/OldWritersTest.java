@@ -23,6 +23,20 @@ class OldWritersTest {
   @Test
   void aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo() {
     restartWithOldWriters();
+
+    assertThatAHealIsCheap();
+  }
+
+  /** S8. To catch up it has had to outline every bucket, and it went on doing so in that view. */
+  @Test
+  void andSoItDoesForAHomeThatHasJustCaughtUpOnManyWriters() {
+    restartWithOldWriters();
+    restartWithOldWriters(2, story.homes("set").subList(1, 3));
+
+    assertThatAHealIsCheap();
+  }
+
+  private void assertThatAHealIsCheap() {
     Machine away = story.homes("set").getFirst();
     State writer = story.on(story.others("set").getFirst());
     var set = writer.set("set", Integer.class);
@@ -54,11 +68,15 @@ class OldWritersTest {
   }
 
   private void restartWithOldWriters() {
+    restartWithOldWriters(1, story.homes("set"));
+  }
+
+  private void restartWithOldWriters(long seed, List<Machine> knowing) {
     var old = new Dots();
-    new Random(1).longs(WRITERS).sorted().forEach(id -> old.addAll(Dots.range(id, 0, 50)));
+    new Random(seed).longs(WRITERS).sorted().forEach(id -> old.addAll(Dots.range(id, 0, 50)));
     List<Machine> homes = story.homes("set");
     homes.forEach(Machine::kill);
-    for (Machine home : homes) {
+    for (Machine home : knowing) {
       Store store = storeOf(home);
       store.merge(new Delta(0, List.of(), old.encode()));
       store.commit();

@@ -1,0 +1,76 @@
+package dev.troupe.state.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Digest;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.fact.Outline;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.memory.Cells;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** Pulls with digests against a replica that is simply given every fact. */
+class DigestsTest {
+  private static final Bytes ROOT = Places.root("set<Test>");
+
+  /** The number of buckets changes between the rounds, as it may when a ledger grows. */
+  @Property(tries = 300)
+  void aSupplyIsCompleteOnlyWhenNothingIsMissing(@ForAll long seed) {
+    var random = new Random(seed);
+    Store donor = store();
+    Store puller = store();
+    Store expected = store();
+    int oneIn = 2 + random.nextInt(300);
+    long[] writers = random.longs(1 + random.nextInt(100)).map(id -> id << 1).toArray();
+    for (int fact = 0; fact < 400; fact++) {
+      Delta delta = fact(writers[random.nextInt(writers.length)], random);
+      int missing = random.nextInt(oneIn);
+      expected.merge(delta);
+      if (missing != 0) {
+        puller.merge(delta);
+      }
+      if (missing != 1) {
+        donor.merge(delta);
+      }
+    }
+    List.of(donor, puller, expected).forEach(Store::commit);
+
+    var outlined = new BitSet();
+    for (boolean complete = false; !complete; ) {
+      Ledger ledger = puller.ledger(0);
+      Digest digest = Digest.of(ledger, 8 << random.nextInt(3), outlined);
+      Outline outline = Outline.decode(ledger.only(digest::isOutlined).outline());
+      Supply supply =
+          donor.supply(0, outline, Digest.decode(digest.encode()), 1 + random.nextInt(30));
+      outlined.or(BitSet.valueOf(supply.toOutline().toArray()));
+      puller.merge(supply.facts());
+      puller.commit();
+      complete = supply.complete();
+    }
+
+    assertThat(puller.ledger(0).hash()).isEqualTo(expected.ledger(0).hash());
+    assertThat(puller.ledger(0).live().encode()).isEqualTo(expected.ledger(0).live().encode());
+  }
+
+  private static Delta fact(long writer, Random random) {
+    int counter = random.nextInt(8);
+    if (random.nextInt(3) == 0) {
+      return new Delta(0, List.of(), Dots.of(writer, counter).encode());
+    }
+    Bytes place = Places.child(ROOT, new byte[] {(byte) counter});
+    return new Delta(0, List.of(new Row("key", place, writer, counter, Bytes.EMPTY)), Bytes.EMPTY);
+  }
+
+  private static Store store() {
+    return new Store(new MemoryStorage(), new Cells(1 << 20), 1);
+  }
+}
