@@ -17,7 +17,10 @@ It drains only once a view has the mark, and is removed only after it has report
 Nothing.
 
 ## What is left
-If a node that was to stay dies after the leader has agreed, the leaver has drained and waits until there are three again. By reading, a node that loses sight of another just while the leader marks it is refused, but still sees the mark, and then hands over its kept processes and takes none until it restarts. The random scenarios of the simulator leave without preparing.
+If a node that was to stay dies after the leader has agreed, the leaver has drained and waits until there are three again. A node that loses sight of the others just while the leader marks it is refused, but still sees the mark for a moment, and may hand over some of its kept processes. The random scenarios of the simulator leave without preparing.
 
 ## Cost
 The protocol of membership has a new stage. Seats now move during the drain, and not after it. Without a leader, or with too many nodes out of reach, a leave does not drain.
+
+**Review.** A node that goes deaf as it asks is refused, and sees the mark only afterwards. It then drained for good while it stayed a member, and hosted nothing until it restarted.
+Now a `Keeper` that drains only because of the mark hosts again once that is taken back. `CalledOffLeaveTest` shows it: two of its tests failed before, and the third is a control.

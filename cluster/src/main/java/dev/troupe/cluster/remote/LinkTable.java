@@ -30,8 +30,24 @@ final class LinkTable {
     }
   }
 
-  /** {@code unlinkId} is {@link #ACTIVE}, or the unlink that awaits its acknowledgement. */
-  private record End(AnyPid<?> local, AnyPid<?> remote, long unlinkId, long madeAt) {}
+  /**
+   * @param unlinkId {@link #ACTIVE}, or the unlink that awaits its acknowledgement
+   * @param madeHere whether the local process has asked for the link
+   */
+  private record End(
+      AnyPid<?> local, AnyPid<?> remote, long unlinkId, long madeAt, boolean madeHere) {
+    End awaiting(long unlink) {
+      return new End(local, remote, unlink, madeAt, madeHere);
+    }
+
+    void signal(AnyPid<?> dead, Reason reason) {
+      if (madeHere) {
+        local.ownLinkBroken(dead, reason);
+      } else {
+        local.linkBroken(dead, reason);
+      }
+    }
+  }
 
   private final Consumer<Control> out;
   private final LongSupplier clock;
@@ -47,7 +63,7 @@ final class LinkTable {
     if (active(local.number(), remote.number()) == null && local.linkFrom(remote)) {
       ends.put(
           new Pair(local.number(), remote.number()),
-          new End(local, remote, ACTIVE, clock.getAsLong()));
+          new End(local, remote, ACTIVE, clock.getAsLong(), true));
       out.accept(new Control.Link(local.number(), remote.number()));
     }
   }
@@ -56,7 +72,7 @@ final class LinkTable {
     End end = active(local, remote);
     if (end != null) {
       end.local.unlinkFrom(end.remote);
-      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId, end.madeAt));
+      ends.put(new Pair(local, remote), end.awaiting(++lastUnlinkId));
       out.accept(new Control.Unlink(local, remote, lastUnlinkId));
     }
   }
@@ -72,8 +88,8 @@ final class LinkTable {
   void sever(long local, long remote) {
     End end = active(local, remote);
     if (end != null) {
-      end.local.linkBroken(end.remote, Reason.NO_CONNECTION);
-      ends.put(new Pair(local, remote), new End(end.local, end.remote, ++lastUnlinkId, end.madeAt));
+      end.signal(end.remote, Reason.NO_CONNECTION);
+      ends.put(new Pair(local, remote), end.awaiting(++lastUnlinkId));
       out.accept(new Control.Sever(local, remote, lastUnlinkId));
     }
   }
@@ -105,7 +121,7 @@ final class LinkTable {
       return;
     }
     if (local.linkFrom(remote)) {
-      ends.put(pair, new End(local, remote, ACTIVE, clock.getAsLong()));
+      ends.put(pair, new End(local, remote, ACTIVE, clock.getAsLong(), false));
     } else {
       out.accept(new Control.LinkBroken(pair.local, pair.remote, Reason.NO_PROCESS, false));
     }
@@ -126,7 +142,7 @@ final class LinkTable {
   void onBroken(long local, long remote, Reason reason, boolean loss) {
     End end = removeActive(local, remote);
     if (end != null) {
-      end.local.linkBroken(
+      end.signal(
           loss && end.remote instanceof RemotePid<?> dead ? dead.asVictim() : end.remote, reason);
     }
   }
@@ -135,7 +151,7 @@ final class LinkTable {
   Iterator<Runnable> breakAll() {
     return ends.values().stream()
         .filter(end -> end.unlinkId == ACTIVE)
-        .<Runnable>map(end -> () -> end.local.linkBroken(end.remote, Reason.NO_CONNECTION))
+        .<Runnable>map(end -> () -> end.signal(end.remote, Reason.NO_CONNECTION))
         .iterator();
   }
 

@@ -54,6 +54,9 @@ public final class Keeper {
   private boolean draining;
   private boolean closing;
 
+  /** Whether it drains only because the view has it as leaving, which can be taken back. */
+  private boolean drainsForTheView;
+
   /** The wards that are being closed, and have yet to give up their names. */
   int closingWards;
 
@@ -85,6 +88,7 @@ public final class Keeper {
   /** Starts no more processes here. */
   public void stopHosting() {
     draining = true;
+    drainsForTheView = false;
     offer();
   }
 
@@ -173,8 +177,15 @@ public final class Keeper {
 
   public void onView(View view) {
     mover.onView(view);
-    if (!draining && view.leaving().contains(site.self().name())) {
+    boolean isLeaving = view.leaving().contains(site.self().name());
+    if (isLeaving && !draining) {
       drain(_ -> {});
+      drainsForTheView = true;
+    } else if (!isLeaving && drainsForTheView) {
+      drainsForTheView = false;
+      draining = false;
+      mover.callOffDrain();
+      offer();
     }
   }
 

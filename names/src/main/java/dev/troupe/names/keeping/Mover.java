@@ -97,6 +97,12 @@ final class Mover {
     planned.removeIf(move -> move.heir() != null);
   }
 
+  /** Those that are on their way still go. */
+  void callOffDrain() {
+    awaitingDrain.clear();
+    planned.removeIf(move -> move.heir() == null);
+  }
+
   /** What is left of a share is planned anew after the rest. */
   void onPeerDown() {
     restUntil = keeper.site.now() + AFTER_A_LOSS;

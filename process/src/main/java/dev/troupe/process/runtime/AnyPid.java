@@ -32,6 +32,14 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** {@code other} has ended or is out of reach. This has an effect only if the two are linked. */
   public abstract void linkBroken(AnyPid<?> other, Reason reason);
 
+  /**
+   * The same, for a link that this process has made itself. It has spent a turn on each of those,
+   * so their signals cannot pile up without a bound, and count against no budget.
+   */
+  public void ownLinkBroken(AnyPid<?> other, Reason reason) {
+    linkBroken(other, reason);
+  }
+
   /** See {@link Engine#isVictimOfAnotherNode}. */
   public boolean isVictimOfAnotherNode() {
     return false;

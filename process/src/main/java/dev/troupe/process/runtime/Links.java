@@ -41,11 +41,15 @@ final class Links {
   }
 
   /** Tells the other end of a link of a death. A crowd may be dying that is linked to it. */
-  static void signal(AnyPid<?> other, AnyPid<?> dead, Reason reason) {
+  static void signal(AnyPid<?> other, boolean isParent, AnyPid<?> dead, Reason reason) {
     if (other instanceof LocalPid<?> local) {
       local.inTurn(
           () -> {
-            local.linkBroken(dead, reason);
+            if (isParent) {
+              local.ownLinkBroken(dead, reason);
+            } else {
+              local.linkBroken(dead, reason);
+            }
             return true;
           });
     } else {

@@ -263,18 +263,22 @@ abstract class Mortal<M> extends Mailbox<M> {
 
   @Override
   public final void linkBroken(AnyPid<?> other, Reason reason) {
-    if (breakLink(other, reason) instanceof Letter budgeted) {
+    if (breakLink(other, reason, true) instanceof Letter budgeted) {
       engine.budget.onExit(budgeted);
     }
   }
 
+  @Override
+  public final void ownLinkBroken(AnyPid<?> other, Reason reason) {
+    breakLink(other, reason, false);
+  }
+
   /**
-   * Acts under the lock, so that a link has no effect once {@link #unlink} has returned. The exits
-   * of its own children count for nothing, since it has started each of them in a turn of its own.
+   * Acts under the lock, so that a link has no effect once {@link #unlink} has returned.
    *
    * @return the signal, if it has been added to the {@link UnreadExits}
    */
-  private synchronized @Nullable Letter breakLink(AnyPid<?> other, Reason reason) {
+  private synchronized @Nullable Letter breakLink(AnyPid<?> other, Reason reason, boolean counts) {
     boolean beganElsewhere = !other.node().equals(node()) || Engine.isVictimOfAnotherNode(other);
     if (!removeLink(other)) {
       return null;
@@ -286,7 +290,7 @@ abstract class Mortal<M> extends Mailbox<M> {
       return null;
     }
     Letter exit = Letter.notice(new Exit(other, reason));
-    if (other instanceof Mortal<?> child && child.parent == this) {
+    if (!counts) {
       post(exit);
       return null;
     }
@@ -401,7 +405,7 @@ abstract class Mortal<M> extends Mailbox<M> {
     Object linked = links;
     links = null;
     if (last == null) {
-      Links.forEach(linked, other -> Links.signal(other, this, reason));
+      Links.forEach(linked, other -> Links.signal(other, other == parent, this, reason));
       Watch.fireAll(watchers, this, reason);
     } else {
       signalAfterLastSends(last, linked, watchers, reason);
@@ -428,7 +432,8 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   private Watch linkSignalFor(AnyPid<?> other) {
-    return new LinkSignal(other.number(), told -> Links.signal(other, this, told));
+    boolean isParent = other == parent;
+    return new LinkSignal(other.number(), told -> Links.signal(other, isParent, this, told));
   }
 
   /** As a task, since the caller may hold a lock that the sequencer's deliveries take. */
