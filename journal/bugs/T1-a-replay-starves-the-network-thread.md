@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing. Virtual threads get no precedence, since the others might then wait for one that has no carrier.
 
 **Cost.** One more switch of threads for a page, one more read for each lock taken, and 8 bytes for each lock. Speed was not measured.
+
+**Review.** By reading, of `BriefLock` only; nothing was found. The test on real nodes was not run again.

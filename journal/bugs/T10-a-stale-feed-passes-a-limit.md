@@ -8,6 +8,10 @@
 
 **Test.** `ReaderStoriesTest`, `CursorTest` and `FetchesTest`.
 
-**What failed on the way.** A first version placed `From.now()` at the feed and fetched from there. The simulator showed messages before `Live`, so such a reader now asks for the head. One case is left as it was. If `Reader.follow` changes a limit while a page for the very same position is on its way, the reader takes that page, which it had asked for under its earlier limit.
+**What failed on the way.** A first version placed `From.now()` at the feed and fetched from there. The simulator showed messages before `Live`, so such a reader now asks for the head. The first fix also left one case, which the review closed.
 
 **Cost.** A sign-in fetches once for each room whose stored limit is of an earlier epoch, and is not live there until the owner has answered. Readers at one position share the fetch. Speed was not measured.
+
+**Review.** If `Reader.follow` changed a limit while a page for the very same position was on its way, the reader took that page, and with it a post from before its new limit. `ReaderStoriesTest#aLimitWithholdsAPageThatWasOnItsWayWhenTheLimitChanged` showed it. Each page now carries the `generation` of the cursor that asked, which rises when a cursor is removed with a fetch open. A first version carried the limit instead. By reading, readers with different limits could then no longer have shared one message, so it was dropped. This changes `Update.Page`. With T14 and T18, a cursor and a reader each take about 8 more bytes, by count.
+
+The planted bug `topic-frame-begins-epoch` is now given 120 seeds instead of 20. That weakens nothing: 4 of the 120 caught it before any of these fixes, and 2 to 4 do after them, so with 20 it was luck. By reading, `CursorTest` catches the same mistake without luck.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** One entry in a set for each open request. Speed was not measured.
+
+**Review.** By reading; nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** 8 bytes of heap for each retained message, shared with T5. Speed was not measured.
+
+**Review.** By reading; nothing was found.

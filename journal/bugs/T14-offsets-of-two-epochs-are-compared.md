@@ -8,6 +8,8 @@
 
 **Test.** `ReaderStoriesTest`.
 
-**What failed on the way.** With `FROM_ONE` nothing says which of two epochs is later. A reader that had read on into an epoch after its new limit's gets a gap, and that epoch's messages again.
+**What failed on the way.** With `FROM_ONE` nothing says which of two epochs is later, so the first fix left a case, which the review closed.
 
-**Cost.** None.
+**Cost.** With `FROM_ONE`, a topic that is joined again in another epoch begins with a fetch.
+
+**Review.** A reader that had read on into an epoch after its new limit's got a gap and that epoch's messages again, and from a stale feed also those of its limit's epoch. `ReaderStoriesTest#aReaderThatHasReadOnIntoALaterEpochThanItsLimitsRepeatsNothing` showed both. Such a cursor now remembers how far the reader had come, believes only the owner, and goes on from there if that is the present epoch.

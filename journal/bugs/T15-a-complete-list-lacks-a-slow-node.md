@@ -8,6 +8,8 @@
 
 **Test.** `ListingAfterAMoveTest`, also with a look-up that takes 100 s.
 
-**What failed on the way.** If the epoch is new, a node that needs over 70 s to attach, with all nodes in reach, is still left out.
+**What failed on the way.** The first fix rested on those 70 s if the epoch was new. The review closed that.
 
 **Cost.** In those 70 s a list costs a question to each node, and fails if any node in reach does not answer. Speed was not measured.
+
+**Review.** Two new tests in `ListingAfterAMoveTest` got a complete list that lacked a subscriber: after a new epoch with a look-up of 120 s, and when a subscriber's node took 8 s to find an owner of long standing, as it may after the subscriber has moved. A node now tells the others, with the new message `Searching`, when it has had relays that are not attached for half a second, and again when it has none. Meanwhile it is asked for every list. That costs two messages to each peer, and lists fail if that node does not answer. A subscriber whose node has been looking for less than half a second can be missing, but it has not been `Live` yet. Speed was not measured.

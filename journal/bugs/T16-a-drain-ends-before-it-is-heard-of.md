@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A new message between nodes, and a round trip in a drain.
+
+**Review.** By reading; nothing was found.

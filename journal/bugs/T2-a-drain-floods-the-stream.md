@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing. A queue at the heir was considered, but only the old owner knows how large an answer is.
 
 **Cost.** The bulk lane carries 128 KiB in a round trip, so a large drain to a far node takes longer. If a previous owner stays connected but does not answer, the topic is unavailable for 30 s instead of 4.5 s. Speed was not measured.
+
+**Review.** The old owner was frozen at 20 moments in the first 3 ms of a move, in the simulator. Each time the subscriber was suspended and told of the gap, and a post was accepted 3.1 s later, since the stream ends. By reading, the stall of 30 s needs an old owner whose network thread runs while its workers do not, and subscribers are suspended after 2 s of it. That case was not run.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Some nodes get such a message later. One that is too large to be retained, at over a quarter of `retention-mb`, is a gap for the nodes that were left out. Speed was not measured.
+
+**Review.** By reading; nothing was found.

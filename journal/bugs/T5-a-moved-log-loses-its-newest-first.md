@@ -10,4 +10,6 @@
 
 **What failed on the way.** Copying half the budget at most would have given up messages for which the heir has room.
 
-**Cost.** A row takes 16 bytes in a header instead of 12, and 32 on the heap instead of 24. The heir takes the memory before it serves. Light and medium logs are taken whole, so very many of those can still evict the heir's own. Speed was not measured.
+**Cost.** A row takes 16 bytes in a header instead of 12, and 32 on the heap instead of 24. The heir takes the memory before it serves. Speed was not measured.
+
+**Review.** Light and medium logs were taken whole, and many of them evicted all that a full heir had. That is [T19](T19-many-logs-evict-an-heirs-recent-messages.md). The rest was checked by reading.

@@ -11,3 +11,5 @@
 **What failed on the way.** An idle process is not held to the node's budget, or a few stuck ones would silence all others. A first version sent a reader its empty pages unasked, and those of 150 topics overflowed it after a heal. They wait for room too.
 
 **Cost.** A few more reads for each delivery, and 8 bytes for each subscriber. Speed was not measured.
+
+**Review.** By reading; nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** The newest and the oldest position each get a third of the fetches instead of half. Speed was not measured.
+
+**Review.** By reading; nothing was found.

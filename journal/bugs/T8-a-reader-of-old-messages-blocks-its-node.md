@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A new message between nodes, sent up to 50 times a second for each waiting position during a copy.
+
+**Review.** By reading; nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** See T8.
+
+**Review.** By reading; nothing was found.

@@ -46,17 +46,25 @@ public sealed interface Update<E>
    * The answer to a fetch.
    *
    * @param asked the position that the reader had
+   * @param generation tells it from a page that was asked for before the topic was removed and
+   *     added again
    * @param after the position before the first message
    * @param head the offset of the owner's newest message, or {@link Long#MAX_VALUE} if that is not
    *     known
    * @param messages each is {@link Event.Published} or {@link Unreadable}
    */
-  record Page<E>(String topic, Position asked, Position after, long head, List<Update<E>> messages)
+  record Page<E>(
+      String topic,
+      Position asked,
+      int generation,
+      Position after,
+      long head,
+      List<Update<E>> messages)
       implements Update<E> {}
 
   /**
-   * A fetch has to wait, since the owner is out of the reader's reach or is still copying the log
-   * after a move.
+   * A fetch has to wait, since the owner is out of the reader's reach, is still copying the log
+   * after a move, or has many pages to send.
    */
   record Delayed<E>(String topic) implements Update<E> {}
 }

@@ -71,16 +71,22 @@ public final class LogStore {
     return topicBytes < budget / 2048 ? 0 : topicBytes < budget / 32 ? 1 : HEAVY;
   }
 
-  /** How many bytes a heavy topic can add before it evicts what would expire after this time. */
-  long roomBefore(long time, long now) {
+  /** Whether this is the ring that loses its oldest messages when the budget is used up. */
+  boolean isLargest(int ring) {
+    return lock.get(() -> rings[ring] == largest());
+  }
+
+  /** Whether so many bytes can be added without evicting what would expire after this time. */
+  boolean hasRoomBefore(long bytes, long time, long now) {
+    long needed = Math.ceilDiv(bytes, segmentBytes);
     return lock.get(
         () -> {
           long segments = mostSegments - allocated;
           Ring largest = largest();
           for (Ring ring : rings) {
-            segments += ring.segmentsExpiredBy(ring == largest ? time : now);
+            segments += ring.segmentsExpiredBy(ring == largest ? time : now, needed - segments);
           }
-          return segments * segmentBytes;
+          return segments >= needed;
         });
   }
 

@@ -64,10 +64,10 @@ final class Ring {
     return oldest;
   }
 
-  /** How many of the oldest segments hold nothing that expires after this time. */
-  int segmentsExpiredBy(long time) {
+  /** How many of the oldest segments hold nothing that expires after this time, up to a most. */
+  int segmentsExpiredBy(long time, long most) {
     int expired = 0;
-    while (expired < count
+    while (expired < Math.min(count, most)
         && time - segmentAt(start + (long) expired * segmentBytes).expiresAt >= 0) {
       expired++;
     }

@@ -206,7 +206,9 @@ public final class TopicLog {
 
   /**
    * The newest of another node's messages. A heavy log must not take the recent messages from the
-   * topics that are here already, except for its own that are more recent still.
+   * topics that are here already, except for its own that are more recent still. Lighter logs may
+   * come in thousands, and each keeps its recent messages. To leave room for those, their older
+   * ones take the place only of what is older still, or is in the second half of its time.
    */
   private List<Row> thoseThatFit(List<Row> rows, long now) {
     int fewestDropped = 0;
@@ -223,10 +225,16 @@ public final class TopicLog {
 
   private boolean fit(List<Row> rows, long now) {
     long bytes = Row.sizeOf(rows);
-    long mayEvictUpTo = Math.max(rows.getFirst().expiresAt() - now, store.age() - RECENT);
-    return rows.size() == 1
-        || store.ringFor(bytes) != LogStore.HEAVY
-        || bytes <= store.roomBefore(now + Math.max(0, mayEvictUpTo), now);
+    int itsRing = store.ringFor(bytes);
+    boolean isHeavy = itsRing == LogStore.HEAVY;
+    long oldestLasts = rows.getFirst().expiresAt() - now;
+    long recentOnesLast = store.age() - RECENT;
+    if (rows.size() == 1
+        || (!isHeavy && (oldestLasts >= recentOnesLast || !store.isLargest(itsRing)))) {
+      return true;
+    }
+    long mayEvictUpTo = Math.max(oldestLasts, isHeavy ? recentOnesLast : store.age() / 2);
+    return store.hasRoomBefore(bytes, now + Math.max(0, mayEvictUpTo), now);
   }
 
   /** Goes up or down from beside an offset, until there is enough or a message is missing. */

@@ -28,6 +28,8 @@ public final class Cursor {
 
   private final String topic;
   private final @Nullable Position limit;
+  private final @Nullable Position readOnTo;
+  private final int generation;
   private long epoch;
   private long offset = UNPLACED;
 
@@ -46,7 +48,20 @@ public final class Cursor {
   private Event.@Nullable Cause untoldGap;
 
   public Cursor(String topic, From from) {
+    this(topic, from, 0, null);
+  }
+
+  /**
+   * For a reader that may have read this topic before.
+   *
+   * @param generation tells its pages from those of the reader's earlier cursors
+   * @param readOnTo how far the reader had come in another epoch than its limit's. It goes on from
+   *     there if the owner says that this is the present epoch.
+   */
+  public Cursor(String topic, From from, int generation, @Nullable Position readOnTo) {
     this.topic = topic;
+    this.generation = generation;
+    this.readOnTo = readOnTo;
     limit = from.limit();
     if (from.position() instanceof Position start) {
       moveTo(start);
@@ -60,6 +75,14 @@ public final class Cursor {
 
   public @Nullable Position limit() {
     return limit;
+  }
+
+  public int generation() {
+    return generation;
+  }
+
+  public boolean hasOpenFetch() {
+    return fetching;
   }
 
   /** Whether the reader has been told that it is live, and nothing else since. */
@@ -106,11 +129,12 @@ public final class Cursor {
   }
 
   /**
-   * Whether its epoch may be from before its limit's. A feed may be as old, and so may a page that
-   * was fetched for somebody else, so only the answer to a new fetch can tell.
+   * Whether its epoch may be from before its limit's, or before one that it has read. A feed may be
+   * as old, and so may a page that was fetched for somebody else, so only the answer to a new fetch
+   * can tell.
    */
   public boolean doubtsItsEpoch() {
-    return !verified && limit != null && limit.epoch() != epoch;
+    return !verified && (readOnTo != null || (limit != null && limit.epoch() != epoch));
   }
 
   /** Returns whether this is the next message, which must then be delivered. */
@@ -144,6 +168,9 @@ public final class Cursor {
         || asked.offset() > offset
         || (!verified && asked.offset() != offset)) {
       return false;
+    }
+    if (!verified && readOnTo != null && readOnTo.epoch() == after.epoch()) {
+      moveTo(readOnTo);
     }
     if (after.epoch() != epoch) {
       skipTo(after, Event.Cause.NEW_EPOCH);
@@ -188,7 +215,12 @@ public final class Cursor {
     return toldLive && !(attached && caughtUp);
   }
 
-  /** The open fetch cannot reach the owner, though the feed may. */
+  /** Whether the reader believes that it is live, and the fetch that it needs has not begun. */
+  public boolean isLiveButYetToFetch() {
+    return toldLive && needsFetch && !fetching;
+  }
+
+  /** The open fetch cannot reach the owner or takes long, though the feed may be well. */
   public void onDelayed() {
     delayed = fetching;
   }

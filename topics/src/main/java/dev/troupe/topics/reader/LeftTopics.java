@@ -34,12 +34,26 @@ public final class LeftTopics {
   public Position laterOf(String wanted, Position limit, Numbering numbering) {
     Position latest = limit;
     for (LeftTopics each = this; each != null; each = each.earlier) {
-      boolean compares =
-          each.reached.epoch() == limit.epoch() || numbering == Numbering.FROM_TIME_OF_DAY;
-      if (each.topic.equals(wanted) && compares && each.reached.offset() > latest.offset()) {
+      if (each.topic.equals(wanted)
+          && each.comparesWith(limit, numbering)
+          && each.reached.offset() > latest.offset()) {
         latest = each.reached;
       }
     }
     return latest;
+  }
+
+  /** The position at which a topic was left last, if it cannot be compared with {@code limit}. */
+  public @Nullable Position perhapsLaterThan(String wanted, Position limit, Numbering numbering) {
+    for (LeftTopics each = this; each != null; each = each.earlier) {
+      if (each.topic.equals(wanted)) {
+        return each.comparesWith(limit, numbering) ? null : each.reached;
+      }
+    }
+    return null;
+  }
+
+  private boolean comparesWith(Position limit, Numbering numbering) {
+    return reached.epoch() == limit.epoch() || numbering == Numbering.FROM_TIME_OF_DAY;
   }
 }

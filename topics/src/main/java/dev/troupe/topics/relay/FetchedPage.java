@@ -109,11 +109,11 @@ final class FetchedPage {
   }
 
   /** If it has a message to decode, for a reader's turn only: that runs the application's code. */
-  Update<Object> open() {
+  Update<Object> open(int generation) {
     var messages = new ArrayList<Update<Object>>(entries.size());
     for (Entry entry : entries) {
       messages.add(kind.open(topic, entry));
     }
-    return new Update.Page<>(topic, asked, after, head, List.copyOf(messages));
+    return new Update.Page<>(topic, asked, generation, after, head, List.copyOf(messages));
   }
 }

@@ -6,7 +6,7 @@ import dev.troupe.topics.Update;
 interface PageWaiter {
   void onPage(FetchedPage page, Delivery delivery);
 
-  /** The owner is out of reach, or is slow to copy the page after a move. It comes later. */
+  /** The owner is out of reach, or the page is slow to come. It comes later. */
   void onDelayed(Update.Delayed<Object> delayed, Delivery delivery);
 
   /** Whether it wants no page any more. */

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A {@link Reader}. Its cursors belong to its process, and it fetches through that node's relays.
  */
-final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter {
+final class ProcessReader extends Cursors implements Reader<Object> {
   /** Otherwise the pages of a thousand topics could overflow a mailbox together. */
   private static final int MOST_OPEN_FETCHES = 8;
 
+  private static final long LONGEST_WAIT_TO_FETCH = Duration.ofSeconds(3).toNanos();
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
   private final RelayKind kind;
@@ -35,6 +36,12 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   private final Function<Update<Object>, ?> toMessage;
   private int openFetches;
   private @Nullable LeftTopics left;
+
+  /** That of new cursors. It rises when one is removed whose page is on its way. */
+  private int generation;
+
+  /** Since when live topics have been waiting for their turn to fetch, if any are. */
+  private @Nullable Long crowdedSince;
 
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     this.kind = kind;
@@ -52,13 +59,16 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   @Override
   public void add(String topic, From from) {
     if (!contains(topic)) {
-      addCursor(new Cursor(topic, from));
+      addCursor(new Cursor(topic, from, generation, null));
     }
   }
 
   @Override
   public Optional<Position> remove(String topic) {
     Optional<Position> reached = Optional.ofNullable(cursorOf(topic)).flatMap(Cursor::reached);
+    if (cursorOf(topic) instanceof Cursor cursor && cursor.hasOpenFetch()) {
+      generation++;
+    }
     removeCursor(topic);
     fetchForAll();
     return reached;
@@ -84,7 +94,12 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
         (topic, limit) -> {
           if (!contains(topic)) {
             Position unread = left == null ? limit : left.laterOf(topic, limit, kind.numbering);
-            addCursor(new Cursor(topic, start.apply(topic, unread).notBefore(limit)));
+            From from = start.apply(topic, unread).notBefore(limit);
+            Position readOnTo =
+                left != null && unread.equals(from.position())
+                    ? left.perhapsLaterThan(topic, limit, kind.numbering)
+                    : null;
+            addCursor(new Cursor(topic, from, generation, readOnTo));
           }
         });
   }
@@ -117,6 +132,7 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
       tellEvents(cursor, then);
       if (update instanceof Update.Page || update instanceof Update.Delayed) {
         fetchForAll();
+        suspendThoseCrowdedOut(then);
       } else if (isRead(cursor)) {
         fetchFor(cursor);
       }
@@ -151,32 +167,6 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     }
   }
 
-  @Override
-  public void onPage(FetchedPage fetched, Delivery delivery) {
-    // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
-    FetchedPage page = fetched.within(kind.engine.roomIn(process).bytes());
-    Mailboxes mailboxes = kind.table.mailboxes;
-    switch (mailboxes.claim(process, page.weight())) {
-      case NOW -> {
-        delivery.send(process, page, page.weight(), page::open, toMessage);
-        mailboxes.release(page.weight());
-      }
-      // The reader asks again when it has got as far as the empty page.
-      case LATER -> sendWhenItFits(page.with(List.of()).open(), delivery);
-      case NEVER -> sendWhenItFits(page.withoutItsFirstFor(process).open(), delivery);
-    }
-  }
-
-  @Override
-  public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
-    sendWhenItFits(delayed, delivery);
-  }
-
-  @Override
-  public boolean isGone() {
-    return !kind.engine.isAlive(process);
-  }
-
   /** For news of a fetch that holds no message. A reader has one fetch for each topic at most. */
   private void sendWhenItFits(Update<Object> notice, Delivery delivery) {
     Engine engine = kind.engine;
@@ -204,7 +194,9 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
         }
       }
       case Update.Page<Object> page -> {
-        if (cursor.onPage(page.asked(), page.after(), page.head())) {
+        // A page that was asked for under an earlier limit may be of an epoch before this one's.
+        if (page.generation() == cursor.generation()
+            && cursor.onPage(page.asked(), page.after(), page.head())) {
           tellEvents(cursor, then);
           for (Update<Object> message : page.messages()) {
             deliverIfNext(cursor, message, then);
@@ -229,9 +221,27 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
   private void fetchFor(Cursor cursor) {
     if (openFetches < MOST_OPEN_FETCHES && cursor.beginFetch() instanceof Position after) {
       openFetches++;
+      var fetch = new Fetch(cursor.generation());
       cursor
           .workClass()
-          .run(() -> kind.fetch(cursor.topic(), after, this, cursor.doubtsItsEpoch()));
+          .run(() -> kind.fetch(cursor.topic(), after, fetch, cursor.doubtsItsEpoch()));
+    } else if (crowdedSince == null && cursor.isLiveButYetToFetch()) {
+      crowdedSince = kind.engine.nanoTime();
+    }
+  }
+
+  /** No relay knows of a topic that waits for its turn to fetch, so the reader itself must tell. */
+  private void suspendThoseCrowdedOut(Context.Callback<Event<Object>> then) throws Exception {
+    if (crowdedSince instanceof Long since) {
+      List<Cursor> waiting = cursors().stream().filter(Cursor::isLiveButYetToFetch).toList();
+      if (waiting.isEmpty() || kind.engine.nanoTime() - since >= LONGEST_WAIT_TO_FETCH) {
+        crowdedSince = null;
+        for (Cursor cursor : waiting) {
+          if (isRead(cursor) && cursor.suspendIfBehind()) {
+            then.accept(new Event.Suspended<>(cursor.topic(), Reason.NO_CONNECTION));
+          }
+        }
+      }
     }
   }
 
@@ -258,5 +268,42 @@ final class ProcessReader extends Cursors implements Reader<Object>, PageWaiter 
     return message instanceof Event.Published<Object> published
         ? published.position()
         : ((Update.Unreadable<Object>) message).position();
+  }
+
+  /** One fetch. Its cursor may have been replaced by the time that its page is taken. */
+  private final class Fetch implements PageWaiter {
+    private final int generation;
+
+    Fetch(int generation) {
+      this.generation = generation;
+    }
+
+    @Override
+    public void onPage(FetchedPage fetched, Delivery delivery) {
+      // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
+      FetchedPage fitting = fetched.within(kind.engine.roomIn(process).bytes());
+      // Readers that are sent the same object share one message, and so one generation.
+      FetchedPage page = generation == 0 ? fitting : fitting.with(fitting.entries());
+      Mailboxes mailboxes = kind.table.mailboxes;
+      switch (mailboxes.claim(process, page.weight())) {
+        case NOW -> {
+          delivery.send(process, page, page.weight(), () -> page.open(generation), toMessage);
+          mailboxes.release(page.weight());
+        }
+        // The reader asks again when it has got as far as the empty page.
+        case LATER -> sendWhenItFits(page.with(List.of()).open(generation), delivery);
+        case NEVER -> sendWhenItFits(page.withoutItsFirstFor(process).open(generation), delivery);
+      }
+    }
+
+    @Override
+    public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
+      sendWhenItFits(delayed, delivery);
+    }
+
+    @Override
+    public boolean isGone() {
+      return !kind.engine.isAlive(process);
+    }
   }
 }

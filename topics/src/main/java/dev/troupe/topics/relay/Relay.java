@@ -42,6 +42,11 @@ final class Relay extends Upstream {
   private static final long BETWEEN_LOOKS_AT_LAGGARDS = Duration.ofMillis(10).toNanos();
   private static final long BETWEEN_ASKS_DURING_A_COPY = Duration.ofMillis(20).toNanos();
 
+  /** Who has waited 3 to 4 s for a page is told. */
+  private static final int LOOKS_UNTIL_DELAYED = 4;
+
+  private static final long BETWEEN_LOOKS_AT_WAITERS = Duration.ofSeconds(1).toNanos();
+
   /** A page is handed out in slices of about so many messages. */
   private static final int MESSAGES_A_SLICE = 16 * SLICE;
 
@@ -294,6 +299,9 @@ final class Relay extends Upstream {
 
   private void sendFetch() {
     if (fetches != null && fetches.isEmpty()) {
+      if (fetches.nextLook != null) {
+        fetches.nextLook.cancel();
+      }
       fetches = null;
       retireIfUnused();
     } else if (fetches != null
@@ -301,6 +309,25 @@ final class Relay extends Upstream {
         && fetches.openNext() instanceof Fetches.Group next) {
       Objects.requireNonNull(link())
           .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent));
+      lookAtWaitersLater(fetches);
+    }
+  }
+
+  private void lookAtWaitersLater(Fetches all) {
+    if (all.nextLook == null) {
+      all.nextLook = after(BETWEEN_LOOKS_AT_WAITERS, () -> lookAtWaiters(all));
+    }
+  }
+
+  /** A page may stand in line for long, here or at the owner, although the owner is in reach. */
+  private void lookAtWaiters(Fetches all) {
+    all.nextLook = null;
+    if (all == fetches && isAttached()) {
+      lookAtWaitersLater(all);
+      var delayed = new Update.Delayed<>(id);
+      inSlices(
+          all.takeOverdue(LOOKS_UNTIL_DELAYED),
+          (waiter, delivery) -> waiter.onDelayed(delayed, delivery));
     }
   }
 

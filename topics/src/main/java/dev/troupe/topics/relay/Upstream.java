@@ -117,7 +117,7 @@ abstract class Upstream extends Serial {
   /** Begins to attach, unless it has begun. */
   final void start() {
     if (phase == Phase.NEW) {
-      phase = Phase.ATTACHING;
+      enter(Phase.ATTACHING);
       isRecovering = WorkClass.current() != WorkClass.LIVE;
       suspendAfter(SUSPEND_NEW_AFTER);
       locate(null);
@@ -128,7 +128,7 @@ abstract class Upstream extends Serial {
     if (link instanceof Link owner) {
       owner.send(new TopicMessage.Detach(name(), attachment));
     }
-    phase = Phase.RETIRED;
+    enter(Phase.RETIRED);
     link = null;
     cancelSuspension();
     cancelSearch();
@@ -138,7 +138,7 @@ abstract class Upstream extends Serial {
   final WorkClass onAttached() {
     WorkClass workClass = workClass();
     isRecovering = false;
-    phase = Phase.ATTACHED;
+    enter(Phase.ATTACHED);
     failures = 0;
     suspension = null;
     cutOffFrom = null;
@@ -191,7 +191,7 @@ abstract class Upstream extends Serial {
     boolean wasAttached = isAttached();
     link = null;
     if (wasAttached) {
-      phase = Phase.ATTACHING;
+      enter(Phase.ATTACHING);
       onDetached();
       if (failure != null) {
         suspend(failure);
@@ -203,6 +203,15 @@ abstract class Upstream extends Serial {
       after(FIRST_RETRY << failures, () -> locate(heir));
       failures = (byte) Math.min(MOST_DOUBLINGS, failures + 1);
     }
+  }
+
+  private void enter(Phase next) {
+    if (phase != Phase.ATTACHING && next == Phase.ATTACHING) {
+      kind.links.searches().onBegun();
+    } else if (phase == Phase.ATTACHING && next != Phase.ATTACHING) {
+      kind.links.searches().onEnded();
+    }
+    phase = next;
   }
 
   private void suspendAfter(long patience) {

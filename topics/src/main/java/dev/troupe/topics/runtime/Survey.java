@@ -21,9 +21,10 @@ import java.util.stream.Stream;
  *
  * <p>The owner says which nodes to ask, and each of them must answer. If it has only just become
  * the owner, or has lost touch with some node, not all may be attached, and so all in reach are
- * asked. It goes on naming a subscribing node for 10 s after losing it without a drain, so there is
- * no list while that node's subscribers are being restarted. After that there is one, since the
- * node may be gone for good, but it is not called complete.
+ * asked. So is any node that has said that some of its relays are not attached. The owner goes on
+ * naming a subscribing node for 10 s after losing it without a drain, so there is no list while
+ * that node's subscribers are being restarted. After that there is one, since the node may be gone
+ * for good, but it is not called complete.
  *
  * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
  * as absent, and it is counted unless a second round finds that it has arrived somewhere.
@@ -38,16 +39,18 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
   }
 
   CompletableFuture<Subscribers> askThrough(NodeId owner) {
+    // Read first, since a node may attach just after the owner has answered.
+    List<NodeId> searching = links.searchingNodes();
     return ask(owner, new Question.ListNodes(topic))
-        .thenApply(this::whomToAsk)
+        .thenApply(answer -> whomToAsk(answer, searching))
         .thenCompose(this::survey);
   }
 
-  private List<NodeId> whomToAsk(Answer ofOwner) {
+  private List<NodeId> whomToAsk(Answer ofOwner, List<NodeId> searching) {
     if (!(ofOwner instanceof Answer.Nodes(List<NodeId> attached, boolean areAll))) {
       return links.nodes();
     }
-    return Stream.concat(attached.stream(), areAll ? Stream.empty() : links.nodes().stream())
+    return Stream.concat(attached.stream(), (areAll ? searching : links.nodes()).stream())
         .distinct()
         .toList();
   }

@@ -30,6 +30,7 @@ public final class Links {
   private final Supplier<Optional<View>> view;
   private final BooleanSupplier isReviving;
   private final AtomicLong bytesPromised = new AtomicLong();
+  private final Searches searches;
 
   /** Until then this node has not recovered from a member's link that has ended or come back. */
   private volatile long recoversAt;
@@ -48,6 +49,7 @@ public final class Links {
     this.isReviving = isReviving;
     recoversAt = engine.nanoTime();
     this.engine = engine;
+    searches = new Searches(engine, byNode.values());
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
   }
 
@@ -65,6 +67,7 @@ public final class Links {
           if (drainingSince != null) {
             engine.execute(() -> link.send(new TopicMessage.Draining()));
           }
+          searches.onOpened(link);
           listener.onOpened(link);
           return link;
         });
@@ -117,6 +120,23 @@ public final class Links {
         || engine.nanoTime() - since >= TO_ANNOUNCE_A_DRAIN
         || byNode.values().stream()
             .allMatch(link -> !(link instanceof StreamLink other) || other.peerHasHeardOfDrain());
+  }
+
+  public Searches searches() {
+    return searches;
+  }
+
+  /**
+   * The nodes within reach, perhaps this one, that may have subscribers of which no owner knows.
+   */
+  public List<NodeId> searchingNodes() {
+    return byNode.values().stream()
+        .filter(
+            link ->
+                link instanceof StreamLink other ? other.peerIsSearching() : searches.isAnyOpen())
+        .map(Link::node)
+        .sorted(Comparator.comparing(NodeId::name))
+        .toList();
   }
 
   /** Null if that start of the node is out of reach. */

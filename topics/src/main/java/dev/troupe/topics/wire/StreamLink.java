@@ -61,6 +61,7 @@ final class StreamLink implements Link, Receiver {
   private volatile @Nullable Long endedAt;
   private volatile boolean peerIsDraining;
   private volatile boolean peerHasHeardOfDrain;
+  private volatile boolean peerIsSearching;
 
   StreamLink(
       Stream stream,
@@ -192,6 +193,10 @@ final class StreamLink implements Link, Receiver {
     return peerHasHeardOfDrain;
   }
 
+  boolean peerIsSearching() {
+    return peerIsSearching;
+  }
+
   private void onMessage(TopicMessage message) {
     switch (message) {
       case TopicMessage.ToRelay toRelay -> listener.onToRelay(toRelay);
@@ -203,6 +208,7 @@ final class StreamLink implements Link, Receiver {
         send(new TopicMessage.DrainHeard());
       }
       case TopicMessage.DrainHeard _ -> peerHasHeardOfDrain = true;
+      case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
       case TopicMessage.Asked(long number, Question question) ->
           listener.onQuestion(question, new StreamReply(this, number));
       case TopicMessage.Answered(long number, Answer answer) -> {

@@ -62,7 +62,7 @@ public sealed interface TopicMessage {
   record NotYet(long attachment) implements ToRelay {}
 
   /**
-   * * The sender does not own the topic, or does so no longer.
+   * The sender does not own the topic, or does so no longer.
    *
    * @param heir who is likely to own it next
    * @param lost whether it gave the topic up against its will
@@ -80,6 +80,9 @@ public sealed interface TopicMessage {
 
   /** Answers {@link Draining}. */
   record DrainHeard() implements TopicMessage {}
+
+  /** Whether the sender has relays that are not attached. See {@link Searches}. */
+  record Searching(boolean isSearching) implements TopicMessage {}
 
   /** See {@link Link#ask}. */
   record Asked(long number, Question question) implements TopicMessage {}

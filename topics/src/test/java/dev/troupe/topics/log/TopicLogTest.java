@@ -187,6 +187,33 @@ class TopicLogTest {
     assertThat(readAfter(next, START)).hasSizeGreaterThanOrEqualTo(200);
   }
 
+  /** T19. Each node has 50 topics, which have filled its budget in 50 s. */
+  @Test
+  void manyMediumLogsThatArriveLeaveTheRecentMessagesOfThoseThatAreThere() {
+    LogStore heir = newStore();
+    var residents = new ArrayList<TopicLog>();
+    var leavers = new ArrayList<TopicLog>();
+    for (int i = 0; i < 50; i++) {
+      residents.add(new TopicLog(heir, START, 1));
+      leavers.add(new TopicLog(store, START, 1));
+    }
+    for (int second = 0; second < 50; second++) {
+      pass(ofSeconds(1));
+      residents.forEach(each -> append(each, 1, 400));
+      leavers.forEach(each -> append(each, 1, 400));
+    }
+
+    for (TopicLog leaver : leavers) {
+      var next = new TopicLog(heir, leaver.header());
+      while (next.nextToCopy() > 0) {
+        next.addCopied(leaver.readBackFrom(next.nextToCopy()));
+      }
+      residents.add(next);
+    }
+
+    residents.forEach(each -> assertFindsKeys(each, 41, 50));
+  }
+
   @Test
   void aBusyTopicWhoseMessagesDifferInSizeIsLeftWithoutHoles() {
     for (int i = 0; i < 280; i++) {

@@ -1,5 +1,6 @@
 package dev.troupe.topics.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Subscribers;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,55 @@ class ListingAfterAMoveTest {
               var _ = cluster.topic(3, "lobby").publish("hello");
             });
     listAfter(ofSeconds(80), ofSeconds(100));
+  }
+
+  @Test
+  void norIsOneWhoseNodeTakesThatLongToFindANewEpoch() {
+    cluster.place("lobby", 0);
+    cluster.subscribeAndAwait(1, "lobby", From.now());
+    cluster.subscribeAndAwait(2, "lobby", From.now());
+    timeInLine = ofSeconds(120);
+
+    cluster.nodes.machine(0).kill();
+    cluster.runFor(ofSeconds(6));
+    cluster.nodes.machine(0).start();
+    cluster.runFor(ofSeconds(90));
+
+    assertThat(list()).isEqualTo(new Subscribers(2, List.of(), true));
+  }
+
+  /** As when it is the subscriber that has moved. Its old node stands in for it for 2 s. */
+  @Test
+  void norIsOneWhoseNodeHasYetToFindAnOwnerOfLongStanding() {
+    cluster.place("lobby", 0);
+    cluster.subscribeAndAwait(2, "lobby", From.now());
+    cluster.runFor(ofSeconds(80));
+    timeInLine = ofSeconds(8);
+
+    cluster.subscribe(1, "lobby", From.now());
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(list()).isEqualTo(new Subscribers(2, List.of(), true));
+  }
+
+  @Test
+  void aNodeThatHasFoundItsOwnersIsNotAskedAboutOtherTopics() {
+    cluster.place("lobby", 0);
+    cluster.place("other", 0);
+    cluster.subscribeAndAwait(2, "lobby", From.now());
+    timeInLine = ofSeconds(8);
+    cluster.subscribeAndAwait(1, "other", From.now());
+    cluster.runFor(ofSeconds(80));
+
+    cluster.nodes.machine(1).node().pause(ofSeconds(1));
+    var listing = cluster.topic(3, "lobby").subscribers(10);
+    cluster.runFor(ofMillis(500));
+
+    assertThat(listing).isCompletedWithValue(new Subscribers(1, List.of(), true));
+  }
+
+  private Subscribers list() {
+    return cluster.nodes.await(cluster.topic(3, "lobby").subscribers(10));
   }
 
   private void listAfter(Duration wait) {
