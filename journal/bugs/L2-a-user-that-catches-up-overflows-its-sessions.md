@@ -14,3 +14,6 @@ Leaving posts out, for the reader to fetch, would keep a blocked client's sessio
 
 **Cost.** One request for each session and 256 messages, and a slow client is found out about 2 s later; not measured. What is held back does not count towards the node's budget for mailboxes: it is at most 100,000 references for a session.
 A session that gets no worker for 2 s while over 4,096 posts come for it still overflows.
+
+**Review.** **Partly fixed.** By reading, what is held back keeps its order and is bounded. A session that was held up for 3 s during 10,000 posts did overflow, though its client never blocked.
+`BacklogOfAUserTest#andWhenItsSessionIsHeldUpForThreeSeconds` shows that, and is expected to fail. The client is told, and may come back with its positions. No cure was tried: from the user, such a session looks like one whose client blocks.

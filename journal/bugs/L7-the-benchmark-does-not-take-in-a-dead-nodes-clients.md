@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None for the system.
+
+**Review.** By reading only: open posts keep their order, and the one new check can only add a violation.

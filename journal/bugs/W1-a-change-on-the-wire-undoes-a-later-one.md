@@ -14,3 +14,5 @@ its next proposal may have waited on the wire just behind its last answer.
 
 **Cost.** One more round trip between a session and its user for each join and leave; not measured. A change whose connection closes before that round trip has no effect, which the protocol always allowed.
 The messages between nodes have changed, and those of clients have not.
+
+**Review.** By reading, no order of proposals, answers and a restart of the user lets an ended change undo a later one. An outside checker with five real nodes under faults met no breach of it.

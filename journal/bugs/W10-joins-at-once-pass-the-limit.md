@@ -11,3 +11,6 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Not measured. A join that ended `unconfirmed` and takes effect later can still pass the limit, and so can an import.
+
+**Review.** **Partly fixed.** `LateJoinTest` has an unconfirmed join take effect after the next, and the user is then in 1,001 rooms. It is expected to fail.
+To count such joins was dropped on paper: they may land at any time or never, so a user would be refused rooms that it may have, and a restarted user would not know of them.

@@ -12,3 +12,6 @@ unless a kill or a drain took its client's node when the answer was due. After t
 **What failed on the way.** Nothing.
 
 **Cost.** A ledger has one more kind of answer. Any event that is felt explains an unconfirmed change, whichever nodes it touches, since the audit does not know a user's homes.
+
+**Review.** By reading, each changed check and story is at least as strict as before. But a join that had no answer for any time was excused if its session ended later.
+It is now entered as unconfirmed if its session was still open after the 10 s, and so needs a cause; `RequestsTest` failed before. `MembershipCheckTest` now also says what its second complaint is.

@@ -13,3 +13,5 @@ A read of all rooms is not relied on, since a client that keeps changing the lis
 
 **Cost.** One agreed read for each room that somebody else has changed, where there was one for each user. A user has a few more small objects. Neither was measured.
 A user whose own clients change its rooms without a pause can still hold up its own sign-ins.
+
+**Review.** By reading only: nothing that a client does in another room reaches a doubt. `LateLeaveTest` holds up the read that now decides, with its stories and assertions as they were.

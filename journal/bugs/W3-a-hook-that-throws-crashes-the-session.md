@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None that is known; not measured.
+
+**Review.** By reading only: each way in which `mayJoin` can fail ends in a failed future. A hook that blocks holds up only its session.

@@ -12,3 +12,6 @@ Rooms and users had the same shared limit, past which all of a kind on the node 
 **What failed on the way.** Nothing.
 
 **Cost.** A bug that crashes every session no longer stops the node. It shows as closed connections and in the log.
+
+**Review.** A session that crashes at each sign-in, or at each restart, is given up after its own limit and harms no other (`CrashLoopTest`, a control).
+By reading, rooms and users keep their own limit too, and rest after it as they did before.

@@ -13,5 +13,8 @@ so one that still runs is the one that serves the room's clients everywhere. Wai
 
 **Cost.** `left` comes with the acknowledgement, and not with the first copy. While a home is out of reach, a leave that the user has not had acknowledged itself takes effect 5 s later, and that user's sign-ins wait meanwhile. Not measured.
 
-**What remains,** by reading: in a cluster of six or more, a leave can be acknowledged on three nodes of the smaller side in the first seconds of a cut. That `left` is true. But a client that then signs in on the other side
-is a member there until the heal, and gets the retained posts again.
+**Review.** The fix held with three and five nodes, but not with seven. Two homes and a stand-in on the smaller side acknowledged a leave in the first second of a cut, the client was told `left`, and on the other side it got a post again.
+Now, among six nodes or more, the user believes its own leave only when each home shows it, but for homes that have been out of reach while no node was lost for 5 s (`Chat.outlastsACut`). Otherwise it is doubted like somebody else's.
+`UnconfirmedLeaveTest` has that story, which failed before, and a control. To doubt every leave cured it too, but would have made all leaves `unconfirmed` for as long as a home is away.
+Among six nodes or more a leave now costs a read of each home (not measured). For about 8 s after a home fails, or 5 s after any other loss while one is away, it can be `unconfirmed`, and take effect 5 s later.
+By reading, a home that has long been away can still bring the room back, if it returns on the other side of a new cut before it has been handed the leave. No test makes that double fault.

@@ -12,3 +12,5 @@ so a client that finds another way to slow its session must also outnumber the o
 **What failed on the way.** Nothing.
 
 **Cost.** Two readings of the clock for each replayed event, and a shared count for each request while a node is shedding. An overload of less than a tenth is now shed in spells, with a queue of up to about 50 ms between them by reckoning. Not measured.
+
+**Review.** By reading only. Joins and leaves do not count as requests that are on time, so on a node where nobody else posts, a client that found another way to be late could still keep it shedding. None was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None that is known; not measured.
+
+**Review.** By reading only: every response to a request that is no upgrade is followed by a close.

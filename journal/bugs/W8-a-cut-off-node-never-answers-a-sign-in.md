@@ -14,3 +14,6 @@ A sign-in that is merely slow is left alone, since after a node's death it would
 Answering `/ready` with 503 on such a node was dropped on paper: in an even split no node reaches a majority, and each side still serves many users.
 
 **Cost.** One timer for each sign-in, and one look-up and one read for each that takes over 6 s while a node is out of reach; not measured. The try is made once, so a second cut after it has passed can keep a client waiting for the 60 s.
+
+**Review.** An outside checker with five real nodes found every sign-in answered or closed within 10 s, also in cuts.
+In earlier runs it had forged a position whose number does not fit into 63 bits, and got an `error`, though the protocol promises a gap for a forged position. It gets a gap now; that case of `ProtocolTest` failed before.

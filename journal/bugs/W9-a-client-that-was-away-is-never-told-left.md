@@ -12,3 +12,5 @@ Telling it at once would make posts come twice after a partition.
 **What failed on the way.** Nothing.
 
 **Cost.** One more agreed read for a sign-in that brings such a position; not measured. While a home is out of reach, the `left` waits. Clients now get `left` for a room that `signed_in` has not listed.
+
+**Review.** By reading, a room that the user joins meanwhile is forgotten before its read can tell `left`, and the gateway drops the position at `left`. An outside checker with five real nodes under faults found every `left` true.

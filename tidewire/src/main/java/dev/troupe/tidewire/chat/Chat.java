@@ -66,6 +66,8 @@ public final class Chat {
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
+  private static final String ROOMS_OF = "rooms/";
+  private static final int THREE_ARE_MOST_OF = 5;
 
   /** A client that cannot keep up loses its session, instead of filling the node's memory. */
   private static final SpawnOptions SESSION =
@@ -81,6 +83,7 @@ public final class Chat {
   private final Node node;
   private final Hooks hooks;
   private final LoadShedder shedder = new LoadShedder();
+  private final Losses losses;
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final Colocator<UserMessage> colocator;
@@ -101,6 +104,8 @@ public final class Chat {
   public Chat(Node node, RestartLimit limit, Hooks hooks, Duration beforeAMove) {
     this.node = node;
     this.hooks = hooks;
+    losses = new Losses(node);
+    losses.watch();
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -172,7 +177,34 @@ public final class Chat {
    * follows whatever is written here.
    */
   public SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(String user) {
-    return state().map("rooms/" + user, String.class, Joins.KIND);
+    return roomsOf(state(), user);
+  }
+
+  private static SharedMap<String, SharedSet<Position>, Set<Position>> roomsOf(
+      State state, String user) {
+    return state.map(ROOMS_OF + user, String.class, Joins.KIND);
+  }
+
+  /**
+   * Whether a leave that has been acknowledged holds wherever the user may run next. In a large
+   * cluster its three disks may all be on the smaller side of a cut that nobody has noticed yet, so
+   * there each home must show it. One that has long been away is spared, since the user still has
+   * its name.
+   */
+  CompletableFuture<Boolean> outlastsACut(String user, String leftRoom) {
+    var holds = CompletableFuture.completedFuture(true);
+    if (nodes() <= THREE_ARE_MOST_OF) {
+      return holds;
+    }
+    for (String home : state().homes(ROOMS_OF + user)) {
+      if (!losses.isLongAway(home)) {
+        holds =
+            holds.thenCombine(
+                roomsOf(state().replica(home), user).at(leftRoom).read(),
+                (soFar, joins) -> soFar && joins.isEmpty());
+      }
+    }
+    return holds;
   }
 
   /** Imports a membership, in one write and without asking the room or the hooks. */
@@ -224,6 +256,11 @@ public final class Chat {
 
   boolean reachesAllNodes() {
     return nodesInReach() >= nodes();
+  }
+
+  /** Whether a node is out of reach, and the news of that may still be on its way to clients. */
+  boolean hasJustLostANode() {
+    return losses.isAnyRecent() && !reachesAllNodes();
   }
 
   private int nodesInReach() {

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a session can act on every belief. The user hears from one replica, which may be
  * behind, or may show a write that is on no other disk. So it believes the replica at once only
- * about a join that it has written, or a leave that it has had acknowledged. Any other change of a
- * room is <i>in doubt</i> until that room's homes agree with it. Each room is settled by itself, so
- * nothing that clients do in other rooms can put that off.
+ * about a join that it has written, or a leave of its own that {@linkplain Chat#outlastsACut
+ * outlasts a cut}. Any other change of a room is <i>in doubt</i> until that room's homes agree with
+ * it. Each room is settled by itself, so nothing that clients do in other rooms can put that off.
  */
 final class Memberships {
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
@@ -54,6 +54,8 @@ final class Memberships {
     boolean mayLackAJoin;
   }
 
+  private final Chat chat;
+  private final String user;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
 
   /** The rooms as the replica has them. Null before its first word. */
@@ -74,8 +76,10 @@ final class Memberships {
   /** While the whole list is in doubt: the rooms whose joins the present read may lack. */
   private @Nullable Set<String> joinedDuringRead;
 
-  Memberships(SharedMap<String, SharedSet<Position>, Set<Position>> joins) {
-    this.joins = joins;
+  Memberships(Chat chat, String user) {
+    this.chat = chat;
+    this.user = user;
+    joins = chat.roomsOf(user);
   }
 
   void subscribe(Context<UserMessage> self) {
@@ -158,18 +162,37 @@ final class Memberships {
     self.onComplete(
         write.outcome(),
         outcome -> {
-          boolean stands = open.remove(save);
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             expected.remove(room);
-          } else if (head == null && stands) {
-            onLeaveAcknowledged(room);
-          } else if (head != null && isMember) {
+          } else if (head == null) {
+            awaitHomes(self, save, then);
+            return;
+          } else if (isMember) {
             self.onComplete(
                 joins.at(room).read(), all -> Joins.prune(joins.at(room), all, head), _ -> {});
           }
-          then.run();
-          save.reply().send(answer(save.tag(), outcome));
+          end(save, answer(save.tag(), outcome), then);
         });
+  }
+
+  /** An acknowledged leave that may not outlast a cut is doubted like somebody else's. */
+  private void awaitHomes(Context<UserMessage> self, Save leave, Runnable then) {
+    var done = new Notice.Done(leave.tag());
+    self.onComplete(
+        chat.outlastsACut(user, leave.room()),
+        outlasts -> {
+          if (outlasts && open.contains(leave)) {
+            onLeaveAcknowledged(leave.room());
+          }
+          end(leave, done, then);
+        },
+        _ -> end(leave, done, then));
+  }
+
+  private void end(Save save, Answer answer, Runnable then) {
+    open.remove(save);
+    then.run();
+    save.reply().send(answer);
   }
 
   private void beginJoin(Save join, boolean isMember) {

@@ -43,7 +43,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   /**
    * A node may stall for as long as the grace, which leaves a move no time for its own work. So the
-   * grace goes on for this long, unless a node is out of reach: then a cut may have used up P2's
+   * grace goes on for this long, unless a node has just been lost: then a cut may have used up P2's
    * time. Even a cut that this node cannot see is told within 5 s.
    */
   private static final Duration AFTER_A_STALL = Duration.ofMillis(450);
@@ -208,7 +208,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private void onGraceOver(Context<SessionMessage> self, Local.GraceOver over) throws Exception {
     grace = null;
-    if (!over.isExtended() && chat.reachesAllNodes()) {
+    if (!over.isExtended() && !chat.hasJustLostANode()) {
       grace = self.sendAfter(AFTER_A_STALL, new Local.GraceOver(over.reason(), true));
     } else if (stage == Stage.AWAITING_USER) {
       interrupt(over.reason());

@@ -45,7 +45,7 @@ final class User implements Behavior<UserMessage> {
 
   User(Chat chat, String name) {
     this.chat = chat;
-    memberships = new Memberships(chat.roomsOf(name));
+    memberships = new Memberships(chat, name);
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -16,6 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** One message from a client. Fields that it does not know are ignored. */
 final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
+
+  private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
 
   /** With slack for rooms that the user has left while the client was away. */
   private static final int MAX_POSITIONS = 2 * Chat.MAX_ROOMS_OF_USER;
@@ -96,9 +100,14 @@ final class Inbound {
   }
 
   private static Position position(JsonNode text) throws Invalid {
+    String brought = text.isString() ? text.stringValue() : "";
     try {
-      return Position.parse(text.isString() ? text.stringValue() : "");
+      return Position.parse(brought);
     } catch (IllegalArgumentException _) {
+      Matcher forged = SHAPE_OF_A_POSITION.matcher(brought);
+      if (forged.matches()) { // Its number is too large, so it gets a gap like any beyond the head.
+        return Position.parse(forged.group(1) + Long.MAX_VALUE);
+      }
       throw new Invalid("Each of the 'positions' must be as a post, a live or a gap gave it");
     }
   }

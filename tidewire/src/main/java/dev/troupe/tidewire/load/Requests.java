@@ -44,12 +44,17 @@ final class Requests {
     stage.ledger().accept(new Entry.Change(room, user, join, asked, asked, Answer.NONE));
     String name = Ids.room(room);
     var result = new CompletableFuture<Answer>();
+    Link link = member.link();
+    // The end of a session excuses no answer that was overdue by then.
+    CompletableFuture<Boolean> wasOverdue =
+        result.thenApply(it -> it == Answer.NONE && link.isOpen());
     ask(member, tag -> join ? new Request.Join(tag, name) : new Request.Leave(tag, name))
         .thenAccept(
             notice -> {
               Answer given = notice.map(Causes::answer).orElse(Answer.CLOSED);
               // The caller has gone on meanwhile, so a late answer says nothing of the order.
-              Answer answer = notice.isPresent() && result.isDone() ? Answer.UNCONFIRMED : given;
+              boolean isLate = notice.isPresent() ? result.isDone() : wasOverdue.getNow(false);
+              Answer answer = isLate ? Answer.UNCONFIRMED : given;
               long now = stage.clock().micros();
               stage.ledger().accept(new Entry.Change(room, user, join, asked, now, answer));
               if (answer == Answer.ACCEPTED && asked >= 0 && !member.isSlow()) {

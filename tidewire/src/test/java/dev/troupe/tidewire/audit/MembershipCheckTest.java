@@ -38,7 +38,10 @@ class MembershipCheckTest {
 
     assertThat(complaints())
         .hasSize(toTheLeave == Answer.NONE ? 2 : 1)
-        .anyMatch(complaint -> complaint.contains("not all in its room"));
+        .filteredOn(complaint -> !complaint.contains("never answered"))
+        .singleElement()
+        .asString()
+        .contains("not all in its room");
   }
 
   @Test

@@ -2,13 +2,23 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.troupe.cluster.view.Address;
+import dev.troupe.node.ClusterFolder;
+import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * L5. A stall of up to 1.5 s must pass without a signal, also if it holds up a user that is being
@@ -16,22 +26,54 @@ import org.junit.jupiter.api.Test;
  */
 class GraceTest {
   private static final Duration A_STALL_AND_A_MOVE = Duration.ofMillis(1500 + 300);
+  private static final RestartLimit NO_RESTARTS = new RestartLimit(0, Duration.ofSeconds(10));
+  private static final Class<?>[] MESSAGES = Chat.MESSAGES.toArray(Class<?>[]::new);
 
   /** The user may not be restarted, and rests for longer than any session waits. */
   @Test
   void aSessionWaitsForItsUserThroughAStallAndAMoveAndTellsWithinFiveSeconds() {
-    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
-    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
-      var chat = new Chat(node.awaitReady(PATIENCE), new RestartLimit(0, Duration.ofSeconds(10)));
-      var ada = new Person(chat, "ada", "hall");
-      Pid<?> user = chat.user("ada").reach().join();
-      long began = System.nanoTime();
-
-      node.kill(user);
-
-      assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.KILLED));
-      assertThat(Duration.ofNanos(System.nanoTime() - began))
-          .isBetween(A_STALL_AND_A_MOVE, Duration.ofSeconds(5));
+    try (Node node = Node.builder().unsafeSingleCopy().messages(MESSAGES).start()) {
+      killAUserAndTimeTheNews(node, new Chat(node.awaitReady(PATIENCE), NO_RESTARTS), "hall");
     }
+  }
+
+  @Test
+  void soItDoesWhileAMemberHasBeenAwayForLong(@TempDir Path folder) throws Exception {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    List<Plan> plans =
+        IntStream.range(0, 4)
+            .mapToObj(
+                it -> new Plan("n" + it, new Address("127.0.0.1" + it, port), "z", Path.of("d")))
+            .toList();
+    var cluster = ClusterFolder.init(folder, plans);
+    var nodes = new ArrayList<Node>();
+    var chats = new ArrayList<Chat>();
+    try {
+      for (Plan plan : plans) {
+        nodes.add(Node.fromFile(cluster.configuration(plan.name())).messages(MESSAGES).start());
+        chats.add(new Chat(nodes.getLast(), NO_RESTARTS));
+      }
+      nodes.forEach(node -> node.awaitReady(PATIENCE));
+      await().atMost(PATIENCE).until(chats.getFirst()::reachesAllNodes);
+      nodes.removeLast().close();
+      await().atMost(PATIENCE).until(() -> !chats.getFirst().reachesAllNodes());
+      Thread.sleep(Duration.ofMillis(5500));
+
+      killAUserAndTimeTheNews(nodes.getFirst(), chats.getFirst());
+    } finally {
+      nodes.parallelStream().forEach(Node::close);
+    }
+  }
+
+  private static void killAUserAndTimeTheNews(Node node, Chat chat, String... rooms) {
+    var ada = new Person(chat, "ada", rooms);
+    Pid<?> user = chat.user("ada").reach().join();
+    long began = System.nanoTime();
+
+    node.kill(user);
+
+    assertThat(ada.next(Notice.class)).isEqualTo(new Notice.Interrupted(Reason.KILLED));
+    assertThat(Duration.ofNanos(System.nanoTime() - began))
+        .isBetween(A_STALL_AND_A_MOVE, Duration.ofSeconds(5));
   }
 }

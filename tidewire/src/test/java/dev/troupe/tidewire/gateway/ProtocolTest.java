@@ -131,7 +131,9 @@ class ProtocolTest {
     assertThat(back.heard("gap")).isEmpty();
 
     String epoch = host.positions().getOrDefault("lounge", "").split("-")[0];
-    for (String forged : List.of(epoch + "-0", epoch + "-999999", "0123456789abcdef-0")) {
+    for (String forged :
+        List.of(
+            epoch + "-0", epoch + "-999999", "0123456789abcdef-0", epoch + "-" + "9".repeat(20))) {
       var spy = servers.resume(2, "nomad", Map.of("lounge", forged));
       spy.first(
           message ->
