@@ -8,6 +8,6 @@
 
 **Test.** `SlowPagesTest`, with plain subscribers and with one reader of all the topics.
 
-**What failed on the way.** Nothing. By reading, a reader whose eight open fetches are all slow ones of recovery gets no news of their delay, so it tells a ninth, live topic only when one of them is answered. That was not run.
+**What failed on the way.** At first a live topic could still wait behind eight slow fetches of recovery, whose delay is not told. So live topics may now open up to eight more, which `ReaderStoriesTest#aLiveTopicFetchesBesideThoseThatAreStillCatchingUp` shows.
 
 **Cost.** An overloaded subscriber sees `Suspended` and `Live` where it saw only a delay. A relay sets one alarm while it has fetches. Speed was not measured.

@@ -219,7 +219,9 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   }
 
   private void fetchFor(Cursor cursor) {
-    if (openFetches < MOST_OPEN_FETCHES && cursor.beginFetch() instanceof Position after) {
+    // Live topics have places of their own, since only their delays are sure to be told.
+    int most = cursor.isLive() ? 2 * MOST_OPEN_FETCHES : MOST_OPEN_FETCHES;
+    if (openFetches < most && cursor.beginFetch() instanceof Position after) {
       openFetches++;
       var fetch = new Fetch(cursor.generation());
       cursor
