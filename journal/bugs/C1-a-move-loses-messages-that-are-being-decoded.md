@@ -14,3 +14,5 @@ work in the mailbox: waiting senders are let in before their time is up, and aft
 **What failed on the way.** Nothing that was built. A wait inside the recall was rejected: it would have had no deadline, since a shutdown's time runs out only once its senders are recalled.
 
 **Cost.** Each stop of a kept process looks once at every peer's session. Not measured.
+
+**Review.** By reading, and by fresh seeds of `node`, nothing was found.

@@ -13,3 +13,6 @@
 **What is left.** Senders that pass the check at the same instant all send, which is at most one for each core or plain thread. Sends that were queued behind a send by name leave together with it, without this check.
 
 **Cost.** One more look at the stream for each remote receiver. Not measured. A few large messages now make light senders wait sooner.
+
+**Review.** Since each waiter looks again after each spell, the first to get through might have starved the others. With 400 and 1,000 senders that never stop, on a stream that was clear only for instants, all and 999 had had a turn within 30 spells.
+So the order is random and not fair, and a wait has no fixed bound. In the simulator, 1,200 sends of 200 KB that were queued behind a send by name did not overflow their stream. That was not tried on real sockets.

@@ -23,6 +23,10 @@ The network's thread also woke every sender that waited for credit or for a stre
 
 **What failed on the way.** An earlier trial put a plain `BriefLock` into `Credits`, and was worse. A process's own lock was at first left as it was. Then 30,000 processes that each monitored one local process a hundred times a second, while another node kept linking to it, blocked the network's thread there for over half a second.
 
-**What is left.** The protocols' threads were not gone through. That of the names takes a lobby's monitor, as all who send to that name do.
+**What is left.** The other protocols' threads were not gone through. For that of the names, see the review.
 
 **Cost.** A second lock for each link, unlink, first monitor and offer across nodes, and one small object for each watched remote process. Two volatile writes at each end of a local call, monitor or link. Not measured.
+
+**Review.** The thread of the names had the same fault at a lobby's monitor. On three real nodes that shared four cores, 30,000 processes sent or offered to one vacant name for 12 s. That thread was `BLOCKED` in `Lobby.end` in 72 and 103
+samples taken 50 ms apart, and in up to 11 in a row. No name was lost, also not with 60,000 senders, but a stall of 2.5 s would have cost them all. Senders now pass a gate first (`Gated`), and the same runs gave 9 and 17 samples, and at most 2 in a row.
+`CrowdAtALobbyTest` fails without the gate. It costs a second monitor for each use of a name that is not cached. By reading, no cycle was found among `GatedLock`, `BriefLock` and the gates of `LocalPid` on a node that is open.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A first dial of such a name costs a handshake for each address. Not measured.
+
+**Review.** By reading only, nothing was found. The given test is unchanged.

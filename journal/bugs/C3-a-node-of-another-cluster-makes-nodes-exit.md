@@ -13,3 +13,5 @@
 **What is left.** A node with an empty disk belongs to no cluster yet. If nodes of both reach it, it may join either.
 
 **Cost.** The hello is eight bytes longer.
+
+**Review.** By reading only, nothing was found. The given test is unchanged.

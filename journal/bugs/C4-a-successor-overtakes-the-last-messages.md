@@ -15,3 +15,5 @@ held any more. The name is released only after the answers, or the end of those 
 
 **Cost.** A move, stop or passivation of a process that has sent by name to other nodes takes one more round trip, and up to 3 s if one of them has just gone silent. Nodes can share a bit, so that may be a node that it never wrote to.
 Eight bytes for each kept process, a look at the sender's attachments in each send by name to another node, and two new frames. Not measured.
+
+**Review.** By reading, and by fresh seeds of `node`, nothing was found. What is left breaks no order between two processes, since a successor is another process.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Up to two more small messages with each report while a restarted voter is not yet in the view.
+
+**Review.** By reading only, nothing was found. The given test is unchanged.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None that we know of; not measured.
+
+**Review.** By reading only, nothing was found. The given test is unchanged.

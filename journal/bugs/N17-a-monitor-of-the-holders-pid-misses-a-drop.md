@@ -13,3 +13,5 @@
 **What is left.** A plain thread is no process, and has no monitors of its own. It must watch the name, or use `sendTracked`.
 
 **Cost.** A drop asks more nodes, and the sender's later messages to that name wait for their answers. A `whenDown` keeps its maker's record in memory until it completes. Not measured.
+
+**Review.** By reading, nothing was found. A plain thread's remedy, a monitor of the name, is the one that the documents promise.

@@ -12,3 +12,5 @@ this as proof that the process would go on, and let the waiting messages in.
 **What failed on the way.** Nothing.
 
 **Cost.** Such messages wait for the end of the stop hook.
+
+**Review.** By reading, and by fresh seeds of `node`, nothing was found.

@@ -21,3 +21,8 @@ demand the signal within 5 s when the message is later still, also when the news
 
 **Cost.** Two more frames to each watching node for such a death, and the protocol has changed. Eight bytes for each link and each watched process across nodes. A receiver's signal can now take 4 s where it took 1 s.
 A watching node that has the holder is asked for up to 5 s, not 1 s, but less often. Not measured.
+
+**Review.** On three real nodes, 50,084 processes sent by a name that was not cached and ended, while the holder linked or monitored, and in half of the cases removed or renewed its watch within 3 ms. No message followed a signal or was lost, no signal was late,
+none came after a `cancel`, and none was `NO_CONNECTION`. In 281 cases an `Exit` was handled after an `unlink`; we take it that it was in the mailbox by then, as OTP allows. New stories of `UnfoundHolderTest` remove or renew a watch, or end the stream, while its signal is held back, and
+all passed. The two changed stories had demanded the bug, and their successors still demand the signal within 5 s. The pacing of lobbies brought the wrong reason back with no fault, which is [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md).
+What is left is shown by `noMessageFollowsTheNewsOfItsSendersEnd`, which is expected to fail. Dropping that message would make the signal true, but lose it, so that was not done.

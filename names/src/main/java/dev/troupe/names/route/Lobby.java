@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * deadlines while they wait for its room, and while the holder's node says that its predecessor is
  * slow to end.
  */
-final class Lobby implements Slot {
+final class Lobby extends Gated implements Slot {
   private static final int MOST_MESSAGES = 50_000;
 
   static final int HIGH_MARK = 10_000;

@@ -77,7 +77,7 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     if (binding != null) {
       binding.holder.pace();
-    } else if (routes.slot(id) instanceof Lobby lobby) {
+    } else if (routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested)) {
       lobby.holdBack();
     }
   }
@@ -87,7 +87,7 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     return binding != null
         ? binding.holder.holdsCallerBack()
-        : routes.slot(id) instanceof Lobby lobby && lobby.isCongested();
+        : routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested);
   }
 
   @Override
@@ -95,7 +95,7 @@ public abstract class Route<M> extends Destination<M> {
     Binding binding = binding();
     return binding != null
         ? binding.holder.isCongested()
-        : routes.slot(id) instanceof Lobby lobby && lobby.isCongested();
+        : routes.slot(id) instanceof Lobby lobby && lobby.getInTurn(lobby::isCongested);
   }
 
   @Override
@@ -182,14 +182,14 @@ public abstract class Route<M> extends Destination<M> {
   /** See {@link Lobby#hurry}. */
   final void hurry() {
     if (routes.slot(id) instanceof Lobby lobby) {
-      lobby.hurry();
+      lobby.runInTurn(lobby::hurry);
     }
   }
 
   /** See {@link Lobby#searchOn}. */
   final void searchOn(NodeId node) {
     if (routes.slot(id) instanceof Lobby lobby) {
-      lobby.searchOn(node);
+      lobby.runInTurn(() -> lobby.searchOn(node));
     }
   }
 

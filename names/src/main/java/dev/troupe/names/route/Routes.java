@@ -33,7 +33,7 @@ public final class Routes {
   void dispatch(String id, Parcel parcel) {
     while (true) {
       switch (slots.computeIfAbsent(id, _ -> new Lobby(this, id))) {
-        case Lobby lobby when lobby.add(parcel) -> {
+        case Lobby lobby when lobby.getInTurn(() -> lobby.add(parcel)) -> {
           return;
         }
         case Binding binding when binding.enter() -> {
@@ -52,7 +52,7 @@ public final class Routes {
   /** Whether an offered message may be sent while the holder is not cached. */
   boolean admitsOffer(String id) {
     return slots.computeIfAbsent(id, _ -> new Lobby(this, id)) instanceof Lobby lobby
-        && lobby.admitsOffer();
+        && lobby.getInTurn(lobby::admitsOffer);
   }
 
   void bind(String id, Binding binding) {

@@ -25,19 +25,27 @@ import org.jspecify.annotations.Nullable;
  * <p>A send may wait 10 s, and a signal is due within 5. So when its time is up, such a watcher
  * gets {@link Reason#NO_CONNECTION}: it has missed a message, which may yet follow. One that takes
  * no more messages has missed nothing, and gets the true reason.
+ *
+ * <p>Messages also wait for room in their receiver's mailbox. While that is working off a large
+ * backlog, its signal waits on, as it would have behind them in the mailbox if they had fitted.
  */
 public final class LastWords {
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
+  private static final long BETWEEN_LOOKS = Duration.ofMillis(100).toNanos();
 
   private final class Signal {
     final Watch watch;
     final Reason reason;
-    final Alarm deadline;
+    Alarm deadline;
 
     Signal(Watch watch, Reason reason, long nanosLeft) {
       this.watch = watch;
       this.reason = reason;
-      deadline = engine.clock.after(nanosLeft, () -> engine.execute(() -> expire(this)));
+      deadline = expiry(nanosLeft);
+    }
+
+    Alarm expiry(long nanosLeft) {
+      return engine.clock.after(nanosLeft, () -> engine.execute(() -> expire(this)));
     }
   }
 
@@ -139,9 +147,30 @@ public final class LastWords {
       boolean hasMissed =
           awaitedBy(signal.watch) != null
               && !(processOf(signal.watch) instanceof Process<?> it && it.isInStopHook());
+      if (hasMissed && wouldStandBehindABacklog(signal)) {
+        signal.deadline = signal.expiry(BETWEEN_LOOKS);
+        return;
+      }
       fire = release(signal, hasMissed ? Reason.NO_CONNECTION : signal.reason);
     }
     fire.run();
+  }
+
+  /** A call, a future and a link that kills take effect ahead of the mailbox. */
+  private boolean wouldStandBehindABacklog(Signal signal) {
+    return processOf(signal.watch) instanceof Process<?> watcher
+        && isWorkingOffABacklog(watcher)
+        && (signal.watch instanceof ProcessMonitor
+            || (signal.watch instanceof LinkSignal
+                && (signal.reason == Reason.NORMAL || watcher.isTrapping())));
+  }
+
+  /** Whether it is busy, and at least half way to its high mark, where paced senders keep it. */
+  private static boolean isWorkingOffABacklog(Mailbox<?> mailbox) {
+    return !mailbox.awaitsMail()
+        && (mailbox.isCongested()
+            || mailbox.backlog() > mailbox.limit.messages() / 4
+            || mailbox.backlogBytes() > mailbox.limit.bytes() / 4);
   }
 
   /** One of the addressees that stand for the watch's owner, if there is any. */

@@ -194,6 +194,11 @@ abstract class Mortal<M> extends Mailbox<M> {
     trapping = trap;
   }
 
+  /** From any thread, which may get an old value. */
+  final boolean isTrapping() {
+    return trapping;
+  }
+
   final synchronized List<Pid<?>> links() {
     List<Pid<?>> copy = new ArrayList<>();
     Links.forEach(links, copy::add);

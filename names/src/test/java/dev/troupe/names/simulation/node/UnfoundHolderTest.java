@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
 import dev.troupe.process.Exit;
+import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
@@ -25,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A sender on n0 is cut off from all of a name's replicas, but not from its holder on n1. */
@@ -36,10 +39,18 @@ class UnfoundHolderTest {
 
   record Watch(Tie tie, Pid<Object> sender) {}
 
+  record Unwatch(Tie tie, Pid<Object> sender) {}
+
   private static final int NODES = 8;
 
   private final SimulatedCluster cluster =
-      SimulatedCluster.start(1, NODES, node -> node.cluster().register(Watch.class));
+      SimulatedCluster.start(
+          1,
+          NODES,
+          node -> {
+            node.cluster().register(Watch.class);
+            node.cluster().register(Unwatch.class);
+          });
   private final Listener holder = new Listener();
   private final Listener bystander = new Listener();
   private final String desk = nameWithoutReplicasOn("n0", "n1");
@@ -208,6 +219,62 @@ class UnfoundHolderTest {
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
+  /** PRO-2: neither the stream nor the message is lost. */
+  @Test
+  @KnownBug(value = "N2", failsWith = AssertionError.class)
+  void noMessageFollowsTheNewsOfItsSendersEnd() {
+    endWithTheSignalHeldBack(Tie.MONITOR, ofMillis(4400));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard)
+        .isIn(List.of("last words", Reason.NORMAL), List.of(Reason.NO_CONNECTION));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MONITOR, 2000", "LINK, 2000", "MONITOR, 4400", "LINK, 4400"})
+  void aWatchThatIsRemovedWhileItsSignalWaitsHasNoEffect(Tie tie, int stall) {
+    Pid<Object> sender = endWithTheSignalHeldBack(tie, ofMillis(stall));
+    holderPid.send(new Unwatch(tie, sender));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard).containsExactly("last words");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void oneThatIsMadeAgainFiresOnceAndAfterTheLastWords(Tie tie) {
+    Pid<Object> sender = endWithTheSignalHeldBack(tie, ofSeconds(2));
+    holderPid.send(new Unwatch(tie, sender));
+    holderPid.send(new Watch(tie, sender));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(holder.heard).containsExactly("last words", Reason.NO_PROCESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MONITOR, 0", "LINK, 0", "MONITOR, 1500", "LINK, 1500"})
+  void aSignalThatWaitsAsTheStreamEndsFiresOnceAndInTime(Tie tie, int cutAfter) {
+    endWithTheSignalHeldBack(tie, ofSeconds(6));
+    List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+    cluster.simulation().after(ofMillis(cutAfter), () -> cluster.simulation().network().cut(sides));
+    cluster.simulation().runFor(ofMillis(4500));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  private Pid<Object> endWithTheSignalHeldBack(Tie tie, Duration stall) {
+    Pid<Object> ended =
+        sayLastWords(
+            sender -> {
+              holderPid.send(new Watch(tie, sender));
+              cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(stall));
+            });
+    assertThat(holder.heard).isEmpty();
+    return ended;
+  }
+
   private void holdUpTheSendersNamesAndStallItsLink() {
     holdUpTheSendersNames(ofSeconds(6));
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
@@ -254,13 +321,16 @@ class UnfoundHolderTest {
 
   private static final class Listener implements Behavior<Object> {
     final List<Object> heard = new ArrayList<>();
+    private final List<Monitor> monitors = new ArrayList<>();
 
     @Override
     public void onMessage(Context<Object> self, Object message) {
       self.trapExits(true);
       switch (message) {
         case Watch(Tie tie, Pid<Object> sender) when tie == Tie.LINK -> self.link(sender);
-        case Watch(_, Pid<Object> sender) -> self.monitor(sender);
+        case Watch(_, Pid<Object> sender) -> monitors.add(self.monitor(sender));
+        case Unwatch(Tie tie, Pid<Object> sender) when tie == Tie.LINK -> self.unlink(sender);
+        case Unwatch _ -> monitors.forEach(Monitor::cancel);
         default -> heard.add(message);
       }
     }

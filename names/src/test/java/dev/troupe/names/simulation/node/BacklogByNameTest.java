@@ -1,0 +1,109 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Name;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Script;
+import dev.troupe.process.SpawnOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * N30. A job on n0 sends its rows to a slow archive whose name is not cached, and ends. They would
+ * all fit into the mailbox, but are let in only as far as its high mark. Nothing fails.
+ */
+class BacklogByNameTest {
+  record Job(Pid<?> pid) {}
+
+  private static final int ROWS = 900;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(1, 3, node -> node.cluster().register(Job.class));
+  private final List<Object> heard = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void anArchiveThatMonitorsTheJobGetsAllRowsAndThenTheTrueReason(int node) {
+    startJob(startArchive(node, Context::monitor));
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard.stream().filter(Reason.class::isInstance)).containsExactly(Reason.NORMAL);
+    assertThat(heard).hasSize(ROWS + 1).endsWith(Reason.NORMAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneThatIsLinkedToItLivesOn(int node) {
+    Pid<Object> archive = startArchive(node, Context::link);
+    CompletableFuture<Reason> down = cluster.node(0).processes().whenDown(archive);
+    startJob(archive);
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(down).isNotDone();
+    assertThat(heard).hasSize(ROWS);
+  }
+
+  @Test
+  void aFutureWaitsForNoBacklog() {
+    List<CompletableFuture<Reason>> down = new ArrayList<>();
+    startJob(startArchive(1, (self, job) -> down.add(self.processes().whenDown(job))));
+    cluster.simulation().runFor(ofSeconds(1 + 5));
+
+    assertThat(down.getFirst()).isDone();
+  }
+
+  private void startJob(Pid<Object> archive) {
+    Script<Object> job =
+        self -> {
+          archive.send(new Job(self.pid()));
+          self.processes().sleep(ofSeconds(1));
+          for (int row = 0; row < ROWS; row++) {
+            name(0, "archive").send(row);
+          }
+        };
+    cluster.node(0).processes().spawn(job);
+  }
+
+  /** Returns its pid as n0 sees it. */
+  private Pid<Object> startArchive(int node, BiConsumer<Context<Object>, Pid<?>> watch) {
+    Behavior<Object> archive =
+        new Behavior<>() {
+          @Override
+          public void onMessage(Context<Object> self, Object message) {
+            if (message instanceof Job(Pid<?> job)) {
+              watch.accept(self, job);
+            } else {
+              self.processes().sleep(ofMillis(20));
+              heard.add(message);
+            }
+          }
+
+          @Override
+          public void onDown(Context<Object> self, Down down) {
+            heard.add(down.reason());
+          }
+        };
+    var options = SpawnOptions.DEFAULT.withMailbox(new MailboxLimit(1_000, 1 << 20));
+    Pid<Object> pid = cluster.node(node).processes().spawn(archive, options);
+    cluster.await(name(node, "archive").register(pid));
+    cluster.await(name(node, "alias").register(pid));
+    return cluster.await(name(0, "alias").whereIs()).orElseThrow();
+  }
+
+  private Name<Object> name(int node, String id) {
+    return cluster.node(node).names().name(id, Object.class);
+  }
+}
