@@ -17,3 +17,5 @@ Nothing.
 
 ## Cost
 None is known.
+
+**Review.** By reading only, and nothing was found.

@@ -21,3 +21,5 @@ With every call to the disk hanging, a stop can take about 80 s. It was not trie
 
 ## Cost
 A healthy store that needs over 20 s to close is left as after a crash, which loses nothing that was synced. Speed was not measured.
+
+**Review.** By reading only, and nothing was found.

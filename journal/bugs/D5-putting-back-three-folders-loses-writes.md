@@ -26,3 +26,5 @@ was rolled back in place to a snapshot of the node's latest start, which looks l
 
 ## Cost
 One more field in the vitals that nodes exchange for `status`.
+
+**Review.** By reading only. The new test is stricter than the one that it replaces, which a change of the guide alone would have satisfied.

@@ -17,3 +17,5 @@ Nothing.
 
 ## Cost
 One more field in the vitals. `down` may warn of a home that has all the data but has not confirmed that yet.
+
+**Review.** By reading only, and nothing was found.

@@ -21,3 +21,5 @@ A node can die between the look at the lock and the connection. `--url` is taken
 
 ## Cost
 One more file in the data folder. An application that reads `admin-lock` in its own JVM drops the lock, and commands then need `--url`.
+
+**Review.** By reading only, and nothing was found.

@@ -18,3 +18,5 @@ Nothing.
 
 ## Cost
 None is known.
+
+**Review.** By reading only, and nothing was found.

@@ -14,3 +14,6 @@ A worker with an empty queue still takes a dozen arrivals at a time.
 
 **Cost.** A look at the clock after each task. A ring of 100,000 processes on 4 cores passed 21 and 32 million messages a second before, and 29 and 31 after, on a busy machine. The chat's workloads were not measured.
 Within one source, tasks still wait in order. So thousands of processes with turns of milliseconds make each round of a worker's own queue take seconds.
+
+**Review.** A stress run on 1, 2 and 4 cores mixed all three classes with fan-outs, calls, sleeps, spins and a contended lock. In 3.3 million messages and 5,400 rounds no wake-up was lost, order held, and no handlers overlapped.
+Beside 1,500 busy jobs, monitors fired within 0.22 s. A call took up to 2.5 s on 2 cores. Where we timed each call, only the first was that slow, which waits behind the jobs' own starts: 1.8 s, and 1.7 s with the old code.

@@ -12,3 +12,5 @@ A backoff still counts, so a child that is meant to wait for a database still ca
 **What failed on the way.** Nothing. We did not merely renew the last restart when its start fails: a limit of two or more would then still never be reached.
 
 **Cost.** A supervisor whose child fails slowly now gives up where it used to go on. As in OTP, a child that takes a whole period to start *successfully*, and then dies at once, is still restarted for ever.
+
+**Review.** By reading only, and nothing was found.

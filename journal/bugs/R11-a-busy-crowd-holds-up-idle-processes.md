@@ -26,3 +26,6 @@ We infer that a new carrier was confined while it started the next, and so kept 
 With that undone it passed the one run that we finished. That is thin evidence, and we do not know the mechanism.
 
 **Cost.** While a crowd of a class is busy, its suspects compute one or two at a time. The rehearsal takes some CPU at start-up, on a thread of its own. Neither was measured.
+
+**Review.** With all three nodes on the same 4 cores, `BusyNodeTest` failed 2 runs of 3 with this scheduler, and 2 of 3 with the old one, in the same two ways. In one of them a node *without* a crowd fell silent.
+We infer that the crowd starves the other two JVMs, whose threads nobody moves off its cores. With those two kept on the other half of the cores, this scheduler passed 3 runs of 3. The test is unchanged, and so is unsteady on a machine with only 4 cores.

@@ -13,3 +13,5 @@ That needs Linux and native access. Turns that compute for over 10 ms still get 
 **What failed on the way.** With the new shares alone, `SharesOfTimeTest` still failed in a run on one core of a busy machine. We infer that its jobs had been taken for stuck, which led to the second part of the fix.
 
 **Cost.** Beside long turns, live work now gets only the half, or the eighth, that the documents always gave it. A turn on a thread of its own reads the CPU clock twice. Not measured.
+
+**Review.** With 500 busy jobs of each class, on 1, 2 and 4 cores, no class got less than a sixth of the turns. We did not measure the shares more closely.

@@ -12,3 +12,5 @@ The first start of a dynamic child keeps the class of whoever asked, who also ge
 **What failed on the way.** Nothing.
 
 **Cost.** These starts compete with live work. They are paced as before. Not measured.
+
+**Review.** By reading only, and nothing was found.

@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** The answer to a failed remote start has one more flag. A child *supervisor* that does not start because of a loss below it still counts in full.
+
+**Review.** By reading only, and nothing was found.

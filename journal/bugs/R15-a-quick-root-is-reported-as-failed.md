@@ -11,3 +11,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None.
+
+**Review.** By reading only, and nothing was found.

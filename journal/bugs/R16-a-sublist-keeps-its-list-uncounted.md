@@ -17,3 +17,6 @@ Nothing.
 
 ## Cost
 Code that sent a `subList` now gets an `InvalidMessageException`.
+
+**Review.** By reading only. The list behind a view cannot be reached without opening `java.util`, and a message cannot be rebuilt around a copy. So the first form of the test, which expects the send to succeed, cannot pass with any true weight.
+The refusal is loud and loses nothing. We found no code of the project that sends a `subList`.

@@ -20,3 +20,5 @@ What the callback of an *open* call has captured is the caller's own state, and 
 
 ## Cost
 Requests fill the budget sooner, as they do the heap. Speed was not measured. No format or protocol has changed.
+
+**Review.** By reading only, and nothing was found.

@@ -22,3 +22,5 @@ Three steps are still not sliced: listing and sorting the mailboxes, walking one
 
 ## Cost
 Mail may grow by about an eighth of the budget during a census. A node within its budget reads one more field for each letter; speed was not measured.
+
+**Review.** By reading only, and nothing was found.

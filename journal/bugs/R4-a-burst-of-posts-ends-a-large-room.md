@@ -21,3 +21,5 @@ A shared part counts again if the census meets more than one other heavy part fo
 
 ## Cost
 A census of many long mailboxes takes more CPU than before, and its table can take some tens of megabytes on a large heap. Speed was not measured.
+
+**Review.** By reading only, and nothing was found.

@@ -12,3 +12,6 @@ Two things keep a chance meeting at a lock from putting all turns on threads of 
 **What failed on the way.** Nothing.
 
 **Cost.** A worker that is seen parked at a lock is replaced, where it used to get another millisecond. Not measured. Waits are found by sampling, so a class in which very few turns block still makes those waits on a seat, for up to a millisecond each.
+
+**Review.** The stress run of [R1](R1-busy-processes-starve-mail-from-outside.md) had handlers that meet at one lock, so that workers are often seen parked. The JVM never had more than 45 threads.
+On 2 cores, 1,500 such jobs got through 23,000 and 25,000 turns in 6 s, against 33,000 and 31,000 with the old scheduler. That is two runs each, and we did not find the cause.

@@ -13,3 +13,5 @@ Brief native waits had the fault of [R5](R5-brief-waits-hold-up-everybody.md) to
 
 **Cost.** A worker notes its carrier's id every 50 µs, and the watchdog reads a small file each tick for each worker with long turns. Not measured apart from R1.
 Each held handler takes a thread of the operating system, up to 4,096 at once and more slowly beyond. Native waits under 10 ms are found only on Linux with native access.
+
+**Review.** By reading only. The id of a worker's carrier can be stale, which at worst detaches a healthy worker.

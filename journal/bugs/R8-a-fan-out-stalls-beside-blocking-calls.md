@@ -12,3 +12,5 @@ A receiver that dozes at the end of fan-outs is now woken once its mailbox fills
 **What failed on the way.** The second test first had turns so short that the old code passed it, in 9 s of the 10 allowed.
 
 **Cost.** Not measured, apart from what R1 says.
+
+**Review.** Fan-outs beside calls were part of the stress run of [R1](R1-busy-processes-starve-mail-from-outside.md), and every receiver had its turn.

@@ -12,3 +12,5 @@ since its supervisors and kept processes end before the rest do, and take linked
 **What failed on the way.** Nothing.
 
 **Cost.** The signal of a link has one more flag on the wire. A transient child that shuts itself down while its node is closing is restarted once more.
+
+**Review.** By reading only. The flag reaches a `Supervisor`. A `DynamicSupervisor` asks the pid that it has stored, so it would miss the flag of a remote child, but its launcher is meant to start local ones.
