@@ -42,8 +42,11 @@ import org.jspecify.annotations.Nullable;
  * once every member has cleared every shard, they are {@linkplain FormerMembers excused}.
  */
 public final class Holders {
-  /** Less than a writer's {@link Peers#PATIENCE}, or it would pass over a node that announces. */
+  /** Whoever has not answered a reader's call by then counts as a holder. */
   private static final Duration PATIENCE = Duration.ofMillis(100);
+
+  /** A member that misses an announcement misses the write, so it has as long as a stream lasts. */
+  private static final Duration TO_ANNOUNCE = Duration.ofSeconds(3);
 
   private static final long BETWEEN_CALLS = Duration.ofMillis(20).toNanos();
 
@@ -87,6 +90,7 @@ public final class Holders {
   private final Map<NodeId, Word> words = new HashMap<>();
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
+  private final Deque<Call> announcements = new ArrayDeque<>();
   private final FormerMembers former = new FormerMembers();
   private final Alarm nextReview;
 
@@ -96,6 +100,7 @@ public final class Holders {
   private long lastMade;
   private long lastMadeAt;
   private long announcedBy;
+  private long heardByAll;
   private @Nullable Calm lastReview;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
@@ -137,7 +142,7 @@ public final class Holders {
 
   /**
    * This node has stored writes to some shards that may be on no home. Runs {@code then} once the
-   * members in reach know that, except for those that are slow.
+   * members in reach know that, or have been silent for too long.
    */
   public void announce(BitSet shards, Runnable then) {
     if (cleared.intersects(shards)) {
@@ -145,13 +150,16 @@ public final class Holders {
       byShard.clear();
       announcedBy = nextCall().number;
     }
-    for (Call call : open) {
-      if (call.number == announcedBy) {
-        call.waiting.add(then);
-        return;
-      }
+    if (announcedBy <= heardByAll) {
+      then.run();
+      return;
     }
-    then.run();
+    if (announcements.isEmpty() || announcements.getLast().number < announcedBy) {
+      var call = new Call(announcedBy, new ArrayList<>());
+      announcements.add(call);
+      host.schedule(TO_ANNOUNCE, () -> endAnnouncementsUpTo(call.number));
+    }
+    announcements.getLast().waiting.add(then);
   }
 
   /** Of how many shards this node is a holder. */
@@ -331,7 +339,7 @@ public final class Holders {
     lastMadeAt = host.nanoTime();
     var message = new RollCall(call.number, ownWord());
     othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
-    host.schedule(PATIENCE, () -> endCallsUpTo(call.number));
+    host.schedule(PATIENCE, () -> endUpTo(open, call.number));
     endAnsweredCalls();
   }
 
@@ -343,12 +351,18 @@ public final class Holders {
         answered = Math.min(answered, word == null ? 0 : word.answeredCall);
       }
     }
-    endCallsUpTo(answered);
+    endUpTo(open, answered);
+    endAnnouncementsUpTo(answered);
   }
 
-  private void endCallsUpTo(long number) {
-    while (!open.isEmpty() && open.getFirst().number <= number) {
-      open.remove().waiting.forEach(Runnable::run);
+  private void endAnnouncementsUpTo(long number) {
+    heardByAll = Math.max(heardByAll, number);
+    endUpTo(announcements, number);
+  }
+
+  private static void endUpTo(Deque<Call> calls, long number) {
+    while (!calls.isEmpty() && calls.getFirst().number <= number) {
+      calls.remove().waiting.forEach(Runnable::run);
     }
   }
 }

@@ -110,9 +110,8 @@ class HiddenWritesTest {
         .isNotEqualTo(new Agreed<>(Set.of(), true));
   }
 
-  /** What is left of S17. The remover's streams stay open, and its packets are only held up. */
+  /** S17. The remover's streams stay open, and its packets are only held up. */
   @Test
-  @KnownBug("S17")
   void aRemoveUndoesAnAddWhoseStandInsItWasSlowToHear() {
     Machine remover = others.getLast();
     List<Machine> side = others.subList(0, 4);
