@@ -24,5 +24,18 @@ To wait until a shard has no holder would hold up all its keys, and for good whe
 It fails while a holder in reach has a row of the value that it cannot bring to any home. `byAllHomes` is false more often: during the loss of a zone, and until
 its nodes have handed over or are given up. A post to a room that the user is not in is then refused as `unavailable`, and a client that signs in is not yet told of a room that was left meanwhile. Speed was not measured.
 
-**Left.** A plain `read` may be behind, as before. A fence that only stand-ins have does not yet hide a late add that has reached the homes.
+**Left.** A plain `read` may be behind, as before.
 If one of three stand-ins has had its folder rolled back in place and the other two are out of reach, the flag is true and should not be.
+`HiddenWritesTest.anAgreedReadIsNotSureIfOneStandInWasRolledBackInPlaceAndTheOthersAreAway` shows that, and is expected to fail. No cure was built: nothing tells that start from one after a crash,
+and to count every restarted node as a missing disk would make the flag false through any rolling restart beside a dead machine.
+
+**Review.** Someone who did not write the fix broke it in two ways, and mended both. Each has tests that failed before.
+- After three machines had died and been replaced, however far apart, `byAllHomes` stayed false until `down`, so the chat could never say `left` or `not_in_room`. After two lost disks, one absent member did the same.
+  Now one or two former members are *excused* once two roll calls, 15 s apart and in one view, have found all members in reach and no holder of any shard. Members tell each other and newcomers whom they have excused.
+  No member stands in for the homes of a listed node's write, so an excused node can never again have one alone (`FormerMembersTest`). That costs one more message, and such a write may end as unknown where it was acknowledged.
+  The knowledge is in memory: after a restart of the whole cluster, three or more listed nodes count again until they are given up.
+- A fence that only stand-ins had did not hide a late add that had reached the homes, and the flag was true. The read now asks the holders for the fences of each entity whose rows it shows, and the homes must have seen those (`HiddenWritesTest`).
+  That is one more query to each holder for each entity. While there are holders, a value with rows of over 64 entities is not `byAllHomes`.
+
+In a simulated cluster of 120 nodes, 5,900 reads within 100 ms took 15 ms at the median and 30 ms at most. With one member's packets delayed by up to 400 ms they took 228 ms, and with another just dead as well 237 ms, and 1 s at most. None failed.
+So one slow member slows every agreed read, but stops none. The simulator charges nothing for a message. By arithmetic, 120 nodes that all read without pause each send about 12,000 a second for roll calls, which was not tried on real nodes.

@@ -14,3 +14,5 @@ In one more run of the case on seven real nodes, all 100 writes could be read, a
 **What failed on the way.** Nothing.
 
 **Cost.** One small object for each task that shared state gives to the engine. Not measured.
+
+**Review.** By reading only: nothing was found.

@@ -14,3 +14,6 @@ Fences wait for that list ([S9](S9-a-rolling-restart-forgets-a-removed-node.md))
 **Cost.** After a disk is replaced, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id.
 
 **Left.** A folder that is rolled back in place, or of which only `state` is deleted, looks like the same folder. If its newer content comes back later still, that can undo a remove.
+`LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail. No cure was built: nothing tells the start on the older content from one after a crash, so only fences that stay for good would cover it.
+
+**Review.** Someone who did not write the fix read it, and showed what is left with that test. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).

@@ -15,3 +15,5 @@ No test looks at the line that `status` prints.
 **What failed on the way.** Nothing.
 
 **Cost.** An operator may have to wait for a moment, or for as long as a node is away.
+
+**Review.** By reading only. The new test keeps the cut, the order of snapshots and the assertion, and leaves more time between the snapshots. The cure is a condition that the operator must heed: a backup that is begun against it can still lack a write.

@@ -17,3 +17,5 @@ Two of 320 seeds then failed by an older mistake of the scenario: it healed its 
 
 **Cost.** A refusal is 8 bytes longer. After a lost disk or machine, `status` warns until `bin/troupe down` is given the old start's id.
 A replaced node that its supervisor keeps starting exits after a few seconds each time, where it used to wait.
+
+**Review.** By reading, with fresh seeds of `replaced-zone`, and with machines replaced one by one. That showed that three listed nodes kept `byAllHomes` false for good, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). The changed tests were compared with the old ones, and check no less. The scenario's longer last cut is needed for its successors to be admitted at all.

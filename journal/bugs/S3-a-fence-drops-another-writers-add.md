@@ -17,3 +17,5 @@ The new scenario `two-writers` catches the planted `fence-takes-anothers-add`.
 
 **Cost.** One row for each entity of a node that has added an element, where there was one for the node. A repeated add makes one more look into the store.
 Beyond 1,024 entities of one node that keep adding one element, rows can pile up until it is removed. Speed was not measured.
+
+**Review.** By reading only, with fresh seeds of `two-writers`: nothing was found.

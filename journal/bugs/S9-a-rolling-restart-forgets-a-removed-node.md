@@ -18,3 +18,5 @@ The scenario `entity-writes` waited an hour and then demanded that all fences be
 **Left.** After an hour, and beyond 8,192 fences in its shard, a late add counts as concurrent. Without its fence nothing tells it from an acknowledged add, and to drop one of those is the worse error.
 `LateWritesTest.norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals` shows that, and is expected to fail.
 A node that an operator has given up is no longer waited for at all.
+
+**Review.** By reading only: fences for dead machines stay within the bound, but the hour begins again with each newly listed node. So a cluster that loses a machine more often than hourly has no bound either, until `down`. `entity-writes` still demands that all fences go in the end; the hour is now checked by `ComingBackTest` alone.
