@@ -5,15 +5,16 @@
 **Cause.** A topic lets 50,000 messages wait for a user, and the user passed them all on at once to sessions that take 4,096.
 
 **Fix.** The user paces each session (`Audience`). After every 256 messages, or fewer long ones, it sends a mark that the session answers. With six unanswered, it holds that session's messages back, in order, and sends 256 more for each answer.
-What has been held for 2 s is sent regardless, so a client that blocks still loses its session. The user's other sessions are not held up.
+What has been held for 10 s is sent regardless, so a client that blocks still loses its session. The user's other sessions are not held up.
 
 **Test.** `BacklogOfAUserTest`, and `AudienceTest` for the order of what is held back. `steady` was not run again at full size.
 
 **What failed on the way.** Two ways were dropped on paper. `offer` waits for a round trip if the session is on another node, and encodes each post once for each session.
 Leaving posts out, for the reader to fetch, would keep a blocked client's session for ever, live and behind.
 
-**Cost.** One request for each session and 256 messages, and a slow client is found out about 2 s later; not measured. What is held back does not count towards the node's budget for mailboxes: it is at most 100,000 references for a session.
-A session that gets no worker for 2 s while over 4,096 posts come for it still overflows.
+**Cost.** One request for each session and 256 messages, and a slow client is found out about 10 s later; not measured. What is held back does not count towards the node's budget for mailboxes: it is at most 100,000 references for a session.
+A session that gets no worker for 10 s while over 4,096 posts come for it still overflows.
 
-**Review.** **Partly fixed.** By reading, what is held back keeps its order and is bounded. A session that was held up for 3 s during 10,000 posts did overflow, though its client never blocked.
-`BacklogOfAUserTest#andWhenItsSessionIsHeldUpForThreeSeconds` shows that, and is expected to fail. The client is told, and may come back with its positions. No cure was tried: from the user, such a session looks like one whose client blocks.
+**Review.** **Partly fixed.** By reading, what is held back keeps its order and is bounded. But the user's patience was 2 s at first. With that, sessions still overflowed in the first 5 s of `steady`'s warm-up, in two runs of three,
+and so did one that `BacklogOfAUserTest` held up for 3 s. It is 10 s now, and that story passes; `steady` was not run again. A session that stands still for longer looks to its user like one whose client blocks, and still overflows:
+`orForTwelve` shows that, and is expected to fail. The client is told, and may come back with its positions.

@@ -30,7 +30,8 @@ final class Audience {
   /** So many steps stay below the high mark of a session's mailbox. */
   private static final int MOST_MARKS = 6;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  /** As long as the gateway waits for a client to read. A cold node falls seconds behind. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** As many as the user's own mailbox takes. */
   private static final int MOST_HELD = 100_000;
@@ -77,7 +78,8 @@ final class Audience {
     List<Pid<SessionMessage>> receivers = prompt;
     self.sendAll(receivers, message);
     if (receivers != all) {
-      all.stream().filter(it -> !receivers.contains(it)).forEach(it -> send(self, it, message));
+      var held = new Held(message, self.processes().nanoTime()); // One serves all lines.
+      all.stream().filter(it -> !receivers.contains(it)).forEach(it -> send(it, held));
     }
     sinceMark += units(message);
     if (sinceMark >= STEP) {
@@ -89,13 +91,17 @@ final class Audience {
   }
 
   void send(Context<UserMessage> self, Pid<SessionMessage> session, FromUser message) {
+    send(session, new Held(message, self.processes().nanoTime()));
+  }
+
+  private void send(Pid<SessionMessage> session, Held next) {
     if (lines.get(session) instanceof Line line && line.marks >= MOST_MARKS) {
-      line.held.add(new Held(message, self.processes().nanoTime()));
+      line.held.add(next);
       if (line.held.size() > MOST_HELD) {
         session.send(line.held.remove().message());
       }
     } else {
-      session.send(message);
+      session.send(next.message());
     }
   }
 
