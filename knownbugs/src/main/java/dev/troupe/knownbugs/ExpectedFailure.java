@@ -18,7 +18,7 @@ final class ExpectedFailure implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    expectFailure(test, method.getExecutable().getAnnotation(KnownBug.class));
+    run(test, method.getExecutable());
   }
 
   @Override
@@ -27,12 +27,17 @@ final class ExpectedFailure implements InvocationInterceptor {
       ReflectiveInvocationContext<Method> method,
       ExtensionContext context)
       throws Throwable {
-    expectFailure(test, method.getExecutable().getAnnotation(KnownBug.class));
+    run(test, method.getExecutable());
+  }
+
+  private static void run(Invocation<@Nullable Void> test, Method method) throws Throwable {
+    KnownBug bug = method.getAnnotation(KnownBug.class);
+    assumeFalse(areLeftOut(), "Known bug " + bug.value() + " was left out.");
+    expectFailure(test, bug);
   }
 
   static void expectFailure(Invocation<@Nullable Void> test, KnownBug bug) throws Throwable {
     String name = "Known bug " + bug.value();
-    assumeFalse(areLeftOut(), name + " was left out.");
     try {
       test.proceed();
     } catch (TestAbortedException notRun) {

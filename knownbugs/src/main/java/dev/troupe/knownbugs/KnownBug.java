@@ -21,7 +21,7 @@ public @interface KnownBug {
   String value();
 
   /** How the test fails. Any other exception is an ordinary failure. */
-  Class<? extends Throwable> failsWith() default Throwable.class;
+  Class<? extends Throwable> failsWith() default AssertionError.class;
 
   /** Whether the bug shows only now and then, or only on some machines, so that a pass is fine. */
   boolean race() default false;
