@@ -4,6 +4,8 @@ One page for each decision: the problem, the options with their numbers, the cho
 of the code at the time, and many figures come from a busy machine. Today's are in [docs/performance.md](../docs/performance.md),
 and the code that lost is in [experiments/](../experiments/README.md).
 
+[Bugs](bugs/README.md) have a page each, too.
+
 **Processes**
 - [Running processes](running-processes.md): as cheap as an object, yet free to block or spin.
 - [Handlers that compute for long](busy-handlers.md), and a node that cannot go on.

@@ -1,0 +1,147 @@
+# Bugs
+
+One page for each bug that was proven at `fd9fed19`, or found while those were fixed: how it showed, its cause, its fix, its test and what the fix cost.
+Those marked *open* are wholly or partly among the [known issues](../../README.md#known-issues).
+
+**Processes and supervisors**
+- [R1](R1-busy-processes-starve-mail-from-outside.md). Processes that always have work starve the network, the timers and kills
+- [R2](R2-calls-to-a-slow-receiver-fill-the-heap.md). Calls to a slow receiver run the node out of memory
+- [R3](R3-a-census-of-mailboxes-stops-the-network.md). When the mailbox budget is passed, the node falls silent
+- [R4](R4-a-burst-of-posts-ends-a-large-room.md). A burst of posts to a large room kills most of its healthy members
+- [R5](R5-brief-waits-hold-up-everybody.md). Handlers that block for a few milliseconds hold up everybody
+- [R6](R6-native-waits-hold-up-everybody.md). Handlers that block in native code hold up everybody
+- [R7](R7-exit-signals-are-an-unbounded-mailbox.md). Exit signals of links are an unbounded mailbox
+- [R8](R8-a-fan-out-stalls-beside-blocking-calls.md). A large fan-out never reaches most receivers while handlers make blocking calls
+- [R9](R9-a-deploy-ends-a-remote-transient-child.md). A deploy ends a transient child on another node for good
+- [R10](R10-hanging-starts-are-retried-for-ever.md). A child whose starts hang is restarted for ever
+- [R11](R11-a-busy-crowd-holds-up-idle-processes.md). A crowd of busy handlers still holds up idle processes (*open*)
+- [R12](R12-signals-and-recovery-miss-their-share.md). Signals and recovery do not get their share beside long turns
+- [R13](R13-one-crash-in-a-recovery-ends-a-supervisor.md). During a recovery, one crash can end a supervisor
+- [R14](R14-a-restart-that-fails-of-a-loss-counts-in-full.md). A restart that fails in a call to a lost node counts in full
+- [R15](R15-a-quick-root-is-reported-as-failed.md). A root that finishes its job quickly is reported as failed
+- [R16](R16-a-sublist-keeps-its-list-uncounted.md). A `subList` in a message keeps its whole list, uncounted
+
+**Between nodes**
+- [C1](C1-a-move-loses-messages-that-are-being-decoded.md). A move loses messages that a worker is still decoding
+- [C2](C2-only-one-address-of-a-seed-is-reached.md). Of a seed's DNS addresses only one is reached
+- [C3](C3-a-node-of-another-cluster-makes-nodes-exit.md). One node of another cluster can make healthy nodes exit as "replaced"
+- [C4](C4-a-successor-overtakes-the-last-messages.md). The successor of a moved process overtakes its last messages by name
+- [C5](C5-a-twin-of-the-leader-keeps-a-node-out.md). A stray twin of the leader keeps a restarted node out for good
+- [C6](C6-one-cut-link-keeps-processes-down.md). After a restart of all nodes, one cut link keeps most kept processes down
+- [C7](C7-old-elements-cannot-be-removed.md). After a field is widened or removed, old elements of a shared set can never be removed
+- [C8](C8-a-changed-type-gives-a-wrong-value.md). A changed type of a field gives a wrong value (partly fixed) (*open*)
+- [C9](C9-the-next-stream-overtakes-the-end-of-a-session.md). A worker that ends a session can be overtaken by the next stream
+- [C10](C10-many-senders-overflow-a-healthy-stream.md). Many processes that each send once overflow a healthy stream
+- [C11](C11-a-crowd-blocks-the-networks-thread.md). A crowd that offers or links to a process on another node blocks the network's thread
+
+**Shared state**
+- [S1](S1-a-blocked-stage-stops-the-handover.md). A removed node never hands over if the application blocks in a stage of a future
+- [S2](S2-replaced-nodes-that-restart-never-hand-over.md). Replaced nodes that restart before the heal never hand over
+- [S3](S3-a-fence-drops-another-writers-add.md). A kept process's fence drops another writer's acknowledged add
+- [S4](S4-a-slow-node-never-catches-up.md). A node with a slow disk never catches up while the others go on writing
+- [S5](S5-a-store-with-many-fences-never-opens.md). A store with millions of fences can never be opened again
+- [S6](S6-many-reads-of-a-large-value.md). Many reads of one large value kill the node that answers them
+- [S7](S7-a-large-removal-kills-its-sender.md). A large removal makes a message of over 72 MiB, and the node that sends it dies
+- [S8](S8-old-writers-make-heals-slow.md). After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed) (*open*)
+- [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove (*open*)
+- [S10](S10-a-disk-that-comes-back-undoes-a-remove.md). A disk that comes back after an empty one undoes a remove (*open*)
+- [S11](S11-changed-records-as-elements-and-keys.md). After a record has changed, elements cannot be removed and map entries split in two (partly fixed) (*open*)
+- [S12](S12-a-disk-that-hangs-while-it-opens.md). A disk that hangs while the store opens keeps every other restarting node from becoming ready
+- [S13](S13-chosen-names-remove-other-entries.md). A process that joins two groups with chosen names removes other processes' entries
+- [S14](S14-many-counters-add-rows.md). Beyond 100,000 counters on a node, each increment adds a row for ever (*open*)
+- [S15](S15-a-damaged-log-drops-commits.md). A flipped bit in RocksDB's log drops all later commits without a word (*open*)
+- [S16](S16-a-backup-lacks-a-write.md). A backup can lack a write that was acknowledged before it
+- [S17](S17-a-remove-misses-an-add-on-stand-ins.md). A remove misses an acknowledged add that nodes in its reach have
+- [S18](S18-a-delete-undoes-the-next-join.md). A `delete` undoes the join that follows it
+
+**Names and kept processes**
+- [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
+- [N2](N2-a-normal-end-is-reported-as-no-connection.md). A process that ends normally can kill those that are linked to it, or be run again (*open*)
+- [N3](N3-giving-up-a-large-kind-costs-all-names.md). Giving up a large kind costs the node all its names
+- [N4](N4-a-backlog-overflows-the-successor.md). After a move, the messages that have waited overflow the successor's mailbox (*open*)
+- [N5](N5-a-link-ends-a-kept-process-for-good.md). A kept process that is killed through a link on its own node is forgotten for good
+- [N6](N6-a-resting-singleton-is-lost-in-a-drain.md). A singleton that rests while its node is drained never starts again
+- [N7](N7-a-drain-ends-early-after-brief-trouble.md). A drain reports success without moving anything, after a second of trouble
+- [N8](N8-monitors-use-up-the-room-for-messages.md). Monitors of a name use up the room for messages
+- [N9](N9-a-stale-cache-after-a-pause.md). After a pause, a node can send by name to the former holder for good
+- [N10](N10-an-old-view-calls-a-held-name-vacant.md). A node with an old view calls a held name vacant
+- [N11](N11-last-sends-keep-a-process-down.md). A last send to an unreachable name keeps a kept process down, and its own mail is dropped (*open*)
+- [N12](N12-a-long-stop-hook-drops-messages.md). A stop hook of over 10 s makes a move drop messages
+- [N13](N13-a-drain-outruns-its-heirs.md). A drain stops processes faster than their heirs start them
+- [N14](N14-a-long-reason-stops-the-node.md). A long exit reason of a process that was given up stops its node
+- [N15](N15-the-colocator-starts-stopped-processes.md). The `Colocator` starts processes that were stopped, and one bad id ends it
+- [N16](N16-closing-leaves-sends-and-monitors-open.md). `sendTracked` and `whenDown` of a name never complete if the node is closed while they wait
+- [N17](N17-a-monitor-of-the-holders-pid-misses-a-drop.md). A sender that monitors the holder's pid is not told when its message by name is dropped
+- [N18](N18-the-check-of-p3-uses-the-wrong-view.md). The simulator's check of P3 uses the wrong view
+- [N19](N19-a-move-lets-messages-in-to-a-process-that-is-stopping.md). A move or a stop lets waiting messages in to a process that is already passivating
+- [N20](N20-a-holder-that-is-behind-loses-a-new-senders-messages.md). A holder that is behind loses the messages of a new sender
+- [N21](N21-a-move-drops-what-has-waited-for-room.md). A move drops what has waited for room
+- [N22](N22-a-backlog-never-drains-and-its-sender-is-refused.md). In a large cluster a backlog never drains, and its sender is refused
+- [N23](N23-a-fault-during-a-move-breaks-the-15-s.md). A fault during a move keeps a message waiting beyond its 15 s
+- [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION`
+
+**Topics**
+- [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread
+- [T2](T2-a-drain-floods-the-stream.md). A drain flooded the stream to its heirs
+- [T3](T3-a-busy-connection-starves-fetches.md). A busy connection starved a topic's fetches
+- [T4](T4-one-large-message-ends-streams.md). One large message to many nodes ended the owner's streams
+- [T5](T5-a-moved-log-loses-its-newest-first.md). A moved log lost its newest messages first
+- [T6](T6-a-topic-overflows-its-subscribers.md). A topic overflowed its subscribers
+- [T7](T7-slow-subscribers-starve-a-quick-one.md). Slow subscribers kept a quick one from catching up
+- [T8](T8-a-reader-of-old-messages-blocks-its-node.md). During a copy, one reader of old messages blocked its node's fetches
+- [T9](T9-a-fetch-is-forgotten-when-a-copy-ends-early.md). A fetch was never answered if the copy ended early
+- [T10](T10-a-stale-feed-passes-a-limit.md). A stale feed let messages from before a limit through
+- [T11](T11-a-reader-without-a-forwarder-stays-live.md). A reader without a forwarder stayed live
+- [T12](T12-requests-outlive-their-node.md). `head()` and `subscribers()` never ended if their node was closed
+- [T13](T13-a-light-topic-is-weighed-by-one-post.md). A light topic lost everything because of one longer post
+- [T14](T14-offsets-of-two-epochs-are-compared.md). `Reader.follow` compared the offsets of two epochs
+- [T15](T15-a-complete-list-lacks-a-slow-node.md). A list of subscribers lacked a node that had yet to attach again
+- [T16](T16-a-drain-ends-before-it-is-heard-of.md). A drain could end before the others had heard of it
+- [T17](T17-a-move-during-a-change-of-seats-gives-a-gap.md). A planned move gives a gap if the name's group gains a seat while the heir is a second behind
+- [T18](T18-a-page-in-line-is-not-told.md). A subscriber whose page stood in line was not told
+- [T19](T19-many-logs-evict-an-heirs-recent-messages.md). Many lighter logs evicted a full heir's recent messages (*open*)
+
+**The node and its operation**
+- [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port
+- [D2](D2-a-node-on-a-hung-disk-never-exits.md). A node that fails while its disk hangs never exits
+- [D3](D3-starting-on-a-hung-disk.md). A node that starts on a disk that hangs keeps every later start from becoming ready
+- [D4](D4-a-blocked-log-blocks-the-watchdog.md). When the log blocks, the watchdog blocks too
+- [D5](D5-putting-back-three-folders-loses-writes.md). The guide called it harmless to put back some folders, and three lose writes (*open*)
+- [D6](D6-down-counts-an-empty-disk-as-a-copy.md). `bin/troupe down` takes a home with an empty disk for a copy
+- [D7](D7-the-token-goes-to-a-stranger-on-a-stale-port.md). After a node is killed, `bin/troupe` sends the token to whoever has its port
+- [D8](D8-a-drain-leaves-too-few-nodes.md). A drain that would leave fewer than three nodes is not refused
+- [D9](D9-orders-never-end-if-the-node-stops.md). `leave()` and `declareDown()` never complete if the node stops
+- [D10](D10-a-stage-after-found-ends-the-node.md). A stage after `found()` runs on the thread of membership
+- [D11](D11-json-prints-control-characters.md). `--json` prints the control characters of a stored value
+- [D12](D12-a-damaged-small-file-keeps-a-node-down.md). A damaged `id` or `stopped`, or a missing manifest, keeps a node down
+- [D13](D13-renewed-certificates-leave-old-ones-behind.md). Renewing certificates leaves the old ones in the nodes' folders under `init`'s
+- [D14](D14-starts-just-before-a-stop-are-forgotten.md). Kept processes that started just before a stop of all nodes are forgotten (partly fixed) (*open*)
+
+**The chat**
+- [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
+- [W2](W2-repeated-joins-keep-a-removed-member-in.md). A user who is put out of a room can stay in it, by joining another room again and again
+- [W3](W3-a-hook-that-throws-crashes-the-session.md). If `mayJoin` throws for some name, one user can stop any node in five seconds
+- [W4](W4-slow-clients-stop-their-node.md). Ten thousand slow clients stop their node
+- [W5](W5-left-is-told-for-an-unconfirmed-leave.md). `left` is told for a leave that is on too few disks, and the next connection gets old posts again (*open*)
+- [W6](W6-one-client-makes-an-idle-node-shed.md). One client can make an idle node refuse everybody's joins and leaves
+- [W7](W7-unread-http-responses-fill-the-heap.md). A stranger without a token can fill the gateway's memory with unread HTTP responses
+- [W8](W8-a-cut-off-node-never-answers-a-sign-in.md). A node that is cut off takes new clients, and never answers their `sign_in`
+- [W9](W9-a-client-that-was-away-is-never-told-left.md). A client that was away when its user left a room is never told `left`
+- [W10](W10-joins-at-once-pass-the-limit.md). Joins that do not wait for each other pass the limit of 1,000 rooms (*open*)
+- [W11](W11-the-audit-passes-an-unanswered-join.md). The benchmark's audit passes a join that is never answered
+
+**Under the benchmark's load**
+- [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left` (*open*)
+- [L2](L2-a-user-that-catches-up-overflows-its-sessions.md). A user that catches up overflows the sessions of clients that are not slow (*open*)
+- [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). A recovery takes longer than the 10 s that the audit allows (*open*)
+- [L4](L4-a-slow-machine-misses-the-heal.md). On a machine that is a third slower, replicas take 5 s to agree after a heal (not shown to be fixed) (*open*)
+- [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving (*open*)
+- [L6](L6-noise-excuses-every-overflow.md). A little noise makes the audit excuse every overflow and every refused post of a run
+- [L7](L7-the-benchmark-does-not-take-in-a-dead-nodes-clients.md). After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
+
+**Seen from outside**
+- [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`
+- [O2](O2-a-passivation-loses-messages-that-are-being-decoded.md). A passivation loses messages that a worker is still decoding
+- [O3](O3-a-slow-machine-takes-minutes-to-catch-up.md). On a slow machine, a node that restarts or joins takes minutes to catch up
+- [O4](O4-deadlines-are-missed-on-saturated-cores.md). On saturated cores, streams end with no fault, and deadlines are missed (*open*)
+- [O5](O5-a-relay-chases-a-topic-that-keeps-moving.md). A relay chases a topic that keeps moving (*open*)
