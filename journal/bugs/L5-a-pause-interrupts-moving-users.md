@@ -15,3 +15,4 @@ With a member that has just been lost the grace stays 1.5 s, since a cut may hav
 
 **Review.** With a member away, a user's restart showed after 1.5 s, however long that member had been gone. Now the grace stays that short only for 5 s after a node is lost (`Losses`), when P2's time may be running.
 `GraceTest#soItDoesWhileAMemberHasBeenAwayForLong` failed before. The workload was not run.
+`GraceTest#soItDoesJustAfterTheLossOfAMember` shows what is left, and is marked as expected to fail: the session waits for 1.5 s, where a stall and a move need 1.8 s.

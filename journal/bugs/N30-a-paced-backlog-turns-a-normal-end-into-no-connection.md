@@ -15,3 +15,7 @@ This holds only for what goes through the mailbox: the monitor of a pid, and a l
 **What is left.** A future, a call, a monitor of a name, a link that kills and a watcher that waits in a selective receive still get `NO_CONNECTION` after 4 s. That is what is left of N2.
 
 **Cost.** The signal enters the mailbox later than 5 s after the death. If the watcher's backlog is from others, and the dead process's message waits for another reason, it may also be handled later than it would have been. Not measured.
+
+**Review. The fix can break P2's 5 s, with no fault.** A holder on another node took 1 ms for each row, and another sender kept its mailbox of 1,000 half full. A job's 400 rows got so small a share of the room that its `Down` was handled 5.8 s after its death, with the true reason.
+By reading, it would have had `NO_CONNECTION` in time before the fix. The wait grows with the number of rows, and lasts 30 s if the holder reports no room.
+`BacklogByNameTest#aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds` shows it, and is marked as expected to fail. With a cached name the signal is in time.

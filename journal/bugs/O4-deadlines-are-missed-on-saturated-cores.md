@@ -18,6 +18,7 @@
 
 **Fix.** None was tried.
 
-**Test.** Only O5 has one. The rest needs real nodes on saturated cores, as in the two runs above.
+**Test.** `SlowNewNodeTest`, marked as expected to fail, shows the first row in the simulator. If a new node's packets take up to 0.4 s from the moment that its share is stopped, a process runs nowhere for 5.75 s.
+In a trial in which that node's thread of the names was held up for a second at a time, one ran nowhere for 17 s; that was not traced. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
 
 **Cost.** None, since nothing has changed.

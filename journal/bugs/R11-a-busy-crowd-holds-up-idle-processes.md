@@ -12,6 +12,7 @@
 - The code that looks at a crowd is rehearsed at start-up. Cold, it had kept the watchdog for 0.2 to 0.3 s.
 
 **What is left.** Nothing tells a quick turn from a busy one before it runs. One with the crowd's class and type of message, which comes *among* the crowd's own, may wait until those around it have been started: at worst a second for each.
+`BesideACrowdTest#norDoQuickTurnsThatComeAmongTheCrowdsOwn` shows that, and is marked as expected to fail: on 4 cores none of 100 such turns had run after 5 s.
 A class with thousands of quick turns between two busy ones uses up its suspects, so such a crowd still gathers unbraked.
 On a single core, where nothing can be confined, a call beside a crowd can still take over a second.
 

@@ -10,7 +10,7 @@
 
 **What failed on the way.** Going on from whatever own row is observed was dropped on paper: a replica that lags may show an older row, or one of a share that was closed.
 
-**Still open.** Beyond 8 million counters on one start of a node, shares are forgotten as before. No test is that large.
+**Still open.** Beyond 8 million counters on one start of a node, shares are forgotten as before. `DormantSharesTest#aShareWakesHoweverManyAreDormant` shows that on `DormantShares` alone, and is marked as expected to fail. No test of a whole node is that large.
 
 **Cost.** Up to 16 bytes of heap for each dormant share. In a shard that has any, a first increment reads all rows of its counter and not just one. Not measured.
 

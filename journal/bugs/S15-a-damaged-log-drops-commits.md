@@ -11,6 +11,7 @@
 **What failed on the way.** The mark alone missed a cut manifest, since the log after the forgotten table still reaches it. That is why there are milestones.
 
 **Still open.** After a power cut the mark may be behind by what the system had not written back. Damage to just that end of the log still looks like a torn commit.
+`DamagedFilesTest#soIsAFlippedBitInTheLastCommitBeforeAPowerCut` sets the mark back, finds 199 of 200 synced commits with no error, and is marked as expected to fail.
 
 **Cost.** Format: one more file, and up to 1,024 small entries. A write of 16 bytes for each commit, and the log is read twice at a start. Not measured. A folder that is copied file by file while its node runs may now be found damaged.
 

@@ -8,6 +8,7 @@
 
 **Test.** `TopicLogTest#manyMediumLogsThatArriveLeaveTheRecentMessagesOfThoseThatAreThere`.
 
-**What failed on the way.** Nothing, but the rule is not an eviction by age. By reading, if the last 10 s of the arriving logs take more than about a third of a full heir's budget, it still loses recent messages of its own. Their subscribers are told by a gap.
+**What failed on the way.** Nothing, but the rule is not an eviction by age. If the last 10 s of the arriving logs take more than about a third of a full heir's budget, it still loses recent messages of its own. Their subscribers are told by a gap.
+`TopicLogTest#soDoLogsWhoseLastTenSecondsTakeHalfOfTheBudget` shows that, and is marked as expected to fail. It takes older messages that arrive first: without them, recent ones of nearly half the budget left the heir its keys.
 
 **Cost.** At a full heir, the logs that arrive last may keep only their last 10 s. Speed was not measured.

@@ -17,4 +17,4 @@ so one that still runs is the one that serves the room's clients everywhere. Wai
 Now, among six nodes or more, the user believes its own leave only when each home shows it, but for homes that have been out of reach while no node was lost for 5 s (`Chat.outlastsACut`). Otherwise it is doubted like somebody else's.
 `UnconfirmedLeaveTest` has that story, which failed before, and a control. To doubt every leave cured it too, but would have made all leaves `unconfirmed` for as long as a home is away.
 Among six nodes or more a leave now costs a read of each home (not measured). For about 8 s after a home fails, or 5 s after any other loss while one is away, it can be `unconfirmed`, and take effect 5 s later.
-By reading, a home that has long been away can still bring the room back, if it returns on the other side of a new cut before it has been handed the leave. No test makes that double fault.
+A home that has long been away can still bring the room back, if it returns on the other side of a new cut before it has been handed the leave. `UnconfirmedLeaveTest#noPostComesTwiceIfAHomeThatWasLongAwayReturnsBeyondANewCut` makes that double fault, gets a post again after `left`, and is marked as expected to fail.

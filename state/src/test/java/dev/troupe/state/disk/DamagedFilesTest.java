@@ -3,6 +3,7 @@ package dev.troupe.state.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +75,22 @@ class DamagedFilesTest {
       Files.write(cut.resolve(manifest.getFileName()), Arrays.copyOf(whole, length));
       assertWholeOrDamaged(cut);
     }
+  }
+
+  /** The power fails before the system has written back the marks of the last few commits. */
+  @Test
+  @KnownBug("S15")
+  void soIsAFlippedBitInTheLastCommitBeforeAPowerCut() throws IOException {
+    Path crashed = asAfterACrash(1);
+    try (var mark = new Watermark(crashed)) {
+      mark.set(mark.get() - 10);
+    }
+    Path log = only(crashed, "*.log");
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length - 500] ^= 1;
+    Files.write(log, bytes);
+
+    assertWholeOrDamaged(crashed);
   }
 
   /** All three homes may lose their power at once, and must not all set their stores aside. */

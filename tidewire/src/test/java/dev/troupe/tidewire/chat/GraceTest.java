@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.Node;
@@ -39,6 +40,17 @@ class GraceTest {
 
   @Test
   void soItDoesWhileAMemberHasBeenAwayForLong(@TempDir Path folder) throws Exception {
+    timeTheNewsAfterALoss(folder, Duration.ofMillis(5500));
+  }
+
+  /** The loss has nothing to do with this user, but shortens the wait all the same. */
+  @Test
+  @KnownBug(value = "L5", race = true)
+  void soItDoesJustAfterTheLossOfAMember(@TempDir Path folder) throws Exception {
+    timeTheNewsAfterALoss(folder, Duration.ZERO);
+  }
+
+  private static void timeTheNewsAfterALoss(Path folder, Duration sinceTheLoss) throws Exception {
     int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
     List<Plan> plans =
         IntStream.range(0, 4)
@@ -57,7 +69,7 @@ class GraceTest {
       await().atMost(PATIENCE).until(chats.getFirst()::reachesAllNodes);
       nodes.removeLast().close();
       await().atMost(PATIENCE).until(() -> !chats.getFirst().reachesAllNodes());
-      Thread.sleep(Duration.ofMillis(5500));
+      Thread.sleep(sinceTheLoss);
 
       killAUserAndTimeTheNews(nodes.getFirst(), chats.getFirst());
     } finally {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -209,6 +210,30 @@ class TopicLogTest {
         next.addCopied(leaver.readBackFrom(next.nextToCopy()));
       }
       residents.add(next);
+    }
+
+    residents.forEach(each -> assertFindsKeys(each, 41, 50));
+  }
+
+  /** The last 10 s of all logs would fit, but the first to arrive bring older messages too. */
+  @Test
+  @KnownBug("T19")
+  void soDoLogsWhoseLastTenSecondsTakeHalfOfTheBudget() {
+    LogStore heir = newStore();
+    var residents = IntStream.range(0, 50).mapToObj(_ -> new TopicLog(heir, START, 1)).toList();
+    var leavers = IntStream.range(0, 140).mapToObj(_ -> new TopicLog(store, START, 1)).toList();
+    for (int second = 0; second < 50; second++) {
+      pass(ofSeconds(1));
+      residents.forEach(each -> append(each, 1, 400));
+      // A fifth of them are steady. The rest speak only in the last 10 s.
+      leavers.stream().limit(second < 40 ? 28 : 140).forEach(each -> append(each, 1, 400));
+    }
+
+    for (TopicLog leaver : leavers) {
+      var next = new TopicLog(heir, leaver.header());
+      while (next.nextToCopy() > 0) {
+        next.addCopied(leaver.readBackFrom(next.nextToCopy()));
+      }
     }
 
     residents.forEach(each -> assertFindsKeys(each, 41, 50));

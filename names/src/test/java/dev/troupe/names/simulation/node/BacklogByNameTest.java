@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -13,6 +14,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
 import dev.troupe.process.SpawnOptions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ class BacklogByNameTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 3, node -> node.cluster().register(Job.class));
   private final List<Object> heard = new ArrayList<>();
+  private Duration perRow = ofMillis(20);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -65,6 +68,46 @@ class BacklogByNameTest {
     assertThat(down.getFirst()).isDone();
   }
 
+  /** The signal waits for the rows, and they get only a small share of the mailbox's room. */
+  @Test
+  @KnownBug("N30")
+  void aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds() {
+    assertThatABusyArchiveIsToldInTime("archive");
+  }
+
+  @Test
+  void control_itIsIfTheNameIsCached() {
+    assertThatABusyArchiveIsToldInTime("alias");
+  }
+
+  /** It needs only a second for all that its mailbox can hold. */
+  private void assertThatABusyArchiveIsToldInTime(String name) {
+    perRow = ofMillis(1);
+    Pid<Object> archive = startArchive(1, Context::monitor);
+    Pid<Object> local = cluster.await(name(1, "archive").whereIs()).orElseThrow();
+    var _ =
+        cluster.spawn(
+            1,
+            _ -> {
+              for (int row = 0; row < 10_000; row++) {
+                var _ = local.offer(row, ofSeconds(5));
+              }
+            });
+    cluster.run(
+        0,
+        self -> {
+          archive.send(new Job(self.pid()));
+          name(0, "alias").send("hello");
+          self.processes().sleep(ofSeconds(1));
+          for (int row = 0; row < 450; row++) {
+            name(0, name).send(row);
+          }
+        });
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(heard.stream().filter(Reason.class::isInstance)).as("signals after 5 s").hasSize(1);
+  }
+
   private void startJob(Pid<Object> archive) {
     Script<Object> job =
         self -> {
@@ -86,7 +129,7 @@ class BacklogByNameTest {
             if (message instanceof Job(Pid<?> job)) {
               watch.accept(self, job);
             } else {
-              self.processes().sleep(ofMillis(20));
+              self.processes().sleep(perRow);
               heard.add(message);
             }
           }
