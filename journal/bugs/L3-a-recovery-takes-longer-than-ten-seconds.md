@@ -15,3 +15,8 @@ also if its look-up has only stood in line.
 Keeping quiet only while all members are in reach would pass the test, and help in none of the runs, which have dead nodes. Moving late look-ups to the line of live work would put the whole crowd there.
 
 **Cost.** None. A client may be told that a healthy room is out of reach. Nothing is lost, and `live` follows by itself.
+
+**At full size.** At `b6d330cc`, `zone-loss` failed both runs, with recoveries of 18.6 and 19.8 s. `partition` failed one of three, in which rooms were live 11.9 s after the heal; the others took 9.8 and 9.9 s.
+`two-deaths` recovered in 8.9, 9.7 and 10.2 s. Nothing was lost. Two findings are new, and have neither a cause nor a test: in `zone-loss` 11 and 22 lists of members lacked someone (the examples came 15 s after the deaths),
+and the first run of `two-deaths` failed on one `INVALID_POSITION` that nothing explains.
+See [the runs](../../docs/performance.md).

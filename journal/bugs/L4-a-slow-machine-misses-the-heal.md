@@ -4,7 +4,7 @@
 
 **Cause.** Not traced. One part of it is that `State.isRepairing` ended after 3 s whether or not repair had, so the recovery stopped giving way just when repair was late.
 
-**Fix.** `isRepairing` now lasts until the shards that were offered in those 3 s have been supplied in full, for at most 15 s. That can shorten a late heal, but not make it timely. The workload was not run with it.
+**Fix.** `isRepairing` now lasts until the shards that were offered in those 3 s have been supplied in full, for at most 15 s. That can shorten a late heal, but not make it timely.
 
 **Test.** `LateRepairTest#aNodeIsRepairingUntilItHasWhatItMissed`.
 
@@ -13,3 +13,7 @@
 **Cost.** While repair is late, the searches for names that waited through the cut wait for up to 15 s, and not 3 s. Not measured.
 
 **Review.** By reading. The test's wait grew from 14 to 15 s after it was written. No promise stands behind the 14 s, and it now also demands that repair ends by itself, so it is as strict.
+
+**At full size.** In three runs of `partition` at `b6d330cc`, replicas agreed 2.2, 1.8 and 2.2 s after the heal, with 2.2 to 2.4 cores a node in use in calm. Repair was never late, so these runs do not show that the fix helps.
+Rooms were live 9.8, 9.9 and 11.9 s after the heal; before, on another machine, it was 7.3, 8.2 and 12.9 s.
+See [the runs](../../docs/performance.md).

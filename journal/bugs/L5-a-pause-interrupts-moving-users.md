@@ -7,12 +7,15 @@
 **Fix.** When the grace ends and every member is in reach, it goes on once, for 0.45 s. A session cannot tell whether another node has stalled, so this does not depend on having seen a stall.
 With a member that has just been lost the grace stays 1.5 s, since a cut may have used 3 of P2's 5 s. For a cut that the session's node cannot see, the sum is 4.95 s.
 
-**Test.** `GraceTest` shows that a session waits for 1.8 s at least, and tells within 5 s. **The workload was not run again**, since it needs more cores than were free. The audit is as it was.
+**Test.** `GraceTest` shows that a session waits for 1.8 s at least, and tells within 5 s. The audit is as it was.
 
 **What failed on the way.** Nothing.
 
 **Cost.** A user that stays away is told 0.45 s later. A stall during a move still shows within 5 s of the loss of a member, or if the move itself takes over 0.45 s.
 
 **Review.** With a member away, a user's restart showed after 1.5 s, however long that member had been gone. Now the grace stays that short only for 5 s after a node is lost (`Losses`), when P2's time may be running.
-`GraceTest#soItDoesWhileAMemberHasBeenAwayForLong` failed before. The workload was not run.
+`GraceTest#soItDoesWhileAMemberHasBeenAwayForLong` failed before.
 `GraceTest#soItDoesJustAfterTheLossOfAMember` shows what is left, and is marked as expected to fail: the session waits for 1.5 s, where a stall and a move need 1.8 s.
+
+**At full size.** **Partly fixed.** At `b6d330cc`, with 4 cores a node, the workload passed once and failed once, with 3 signals of `MOVED` that no event explains. Before, it failed three times of three, with 28, 82 and 18. We did not trace the three.
+See [the runs](../../docs/performance.md).
