@@ -12,4 +12,4 @@
 
 **Cost.** A first dial of such a name costs a handshake for each address. Not measured.
 
-**Review.** By reading only, nothing was found. The given test is unchanged.
+**Review.** By reading only, nothing was found. The original test is unchanged.

@@ -14,4 +14,4 @@
 
 **Cost.** The hello is eight bytes longer.
 
-**Review.** By reading only, nothing was found. The given test is unchanged.
+**Review.** By reading only, nothing was found. The original test is unchanged.

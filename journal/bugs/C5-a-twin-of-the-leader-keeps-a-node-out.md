@@ -12,4 +12,4 @@
 
 **Cost.** Up to two more small messages with each report while a restarted voter is not yet in the view.
 
-**Review.** By reading only, nothing was found. The given test is unchanged.
+**Review.** By reading only, nothing was found. The original test is unchanged.

@@ -12,4 +12,4 @@
 
 **Cost.** None that we know of; not measured.
 
-**Review.** By reading only, nothing was found. The given test is unchanged.
+**Review.** By reading only, nothing was found. The original test is unchanged.

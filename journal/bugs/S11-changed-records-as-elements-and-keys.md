@@ -18,4 +18,4 @@
 
 **Cost.** Format and protocol: the new kind, which earlier builds cannot read; their bytes are still read. Where elements or keys are records, a remove, a `set`, a `contains` and the read of an entry take one more read, of up to 256 rows or at times of the whole collection, and a subscriber keeps an entry for each element. An old version's remove or `set` now also takes away what differs only in a field that it does not know. Not measured.
 
-**Review.** By reading, nothing was found beyond the open cases. The given tests are as strict as they were. Elements and keys are now written in the brief form of [C8](C8-a-changed-type-gives-a-wrong-value.md), which has the same bytes.
+**Review.** By reading, nothing was found beyond the open cases. The original tests are as strict as they were. Elements and keys are now written in the brief form of [C8](C8-a-changed-type-gives-a-wrong-value.md), which has the same bytes.

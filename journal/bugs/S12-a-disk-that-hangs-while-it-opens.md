@@ -12,4 +12,4 @@
 
 **Cost.** A store that merely takes over 20 s to load is reported as failing until it is open.
 
-**Review.** By reading. The given test is as strict as it was, and nothing was found.
+**Review.** By reading. The original test is as strict as it was, and nothing was found.

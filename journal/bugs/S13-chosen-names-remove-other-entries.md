@@ -12,4 +12,4 @@
 
 **Cost.** A multiplication and a remainder for each character of a key. Not measured.
 
-**Review.** By reading. The given test is as strict as it was, and nothing was found.
+**Review.** By reading. The original test is as strict as it was, and nothing was found.

@@ -12,4 +12,4 @@
 
 **Cost.** A few small objects for each key with a write of presence in flight. Not measured.
 
-**Review.** By reading. The given test is as strict as it was, and nothing was found.
+**Review.** By reading. The original test is as strict as it was, and nothing was found.

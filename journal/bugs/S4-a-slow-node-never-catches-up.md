@@ -12,4 +12,4 @@
 
 **Cost.** A pull out of turn may fetch what another is bringing: at most one answer, about 2 MB, from each node every 4 s. Not measured.
 
-**Review.** By reading: a shard leaves the list of what is wanted only when it has been supplied, and is confirmed only with the hash of a complete supply, so the new order can delay a difference but not miss it. The given test has its workload and limits. Nothing was found.
+**Review.** By reading: a shard leaves the list of what is wanted only when it has been supplied, and is confirmed only with the hash of a complete supply, so the new order can delay a difference but not miss it. The original test has its workload and limits. Nothing was found.
