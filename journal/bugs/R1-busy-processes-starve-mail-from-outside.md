@@ -10,7 +10,7 @@ A worker with an empty queue still takes a dozen arrivals at a time.
 
 **Test.** `FairTurnsTest`, on real threads, and `SharesTest` for the arithmetic.
 
-**What failed on the way.** Nothing. We did not take the trial patch, which moved more arrivals into the worker's queue: they would have waited there for a whole round of long turns.
+**What failed on the way.** Nothing. We did not take a first idea, which moved more arrivals into the worker's queue: they would have waited there for a whole round of long turns.
 
 **Cost.** A look at the clock after each task. A ring of 100,000 processes on 4 cores passed 21 and 32 million messages a second before, and 29 and 31 after, on a busy machine.
 Within one source, tasks still wait in order. So thousands of processes with turns of milliseconds make each round of a worker's own queue take seconds.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +49,7 @@ class StartsBeforeAStopTest {
 
   /** Without the other disks, the node of the rooms can write nothing more. */
   @Test
-  @KnownBug(value = "D14", race = true)
+  @KnownBug(value = "D14", failsWith = ConditionTimeoutException.class, race = true)
   void ifTheOtherNodesStopFirst() throws InterruptedException {
     startRoomsAndStop(nodes -> nodes.reversed().forEach(Node::close));
 

@@ -57,7 +57,7 @@ class RestartBehindLastSendsTest {
 
   /** Its successor waits until the goodbye is dropped, 7 s after the call. */
   @Test
-  @KnownBug(value = "N11", failsWith = AssertionError.class)
+  @KnownBug("N11")
   void norDoesItKeepTheCallerWaiting() {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3), ofSeconds(4));
   }

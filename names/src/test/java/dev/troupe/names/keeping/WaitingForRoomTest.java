@@ -110,7 +110,7 @@ class WaitingForRoomTest {
 
   /** N4. They wait in their sender until its node has learnt that the pid has not got the name. */
   @Test
-  @KnownBug(value = "N4", failsWith = AssertionError.class)
+  @KnownBug("N4")
   void whatHasWaitedInItsSenderDoesNotOverflowAMailbox() {
     assertThatSendsByPidAreHandled(ofSeconds(2));
   }

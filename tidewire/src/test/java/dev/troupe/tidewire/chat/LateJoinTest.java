@@ -24,7 +24,7 @@ class LateJoinTest {
   private final CompletableFuture<Callable<?>> firstJoin = new CompletableFuture<>();
 
   @Test
-  @KnownBug(value = "W10", failsWith = AssertionError.class)
+  @KnownBug("W10")
   void anUnconfirmedJoinThatTakesEffectLateDoesNotPassTheLimit() throws Exception {
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {

@@ -23,7 +23,7 @@ class ChasingAnOwnerTest {
   private Duration searchTakes = Duration.ZERO;
 
   @Test
-  @KnownBug(value = "O5", failsWith = AssertionError.class)
+  @KnownBug("O5")
   void aSubscriberKeepsUpWithATopicThatMovesMoreOftenThanItsNodeCanSearch() {
     keepsUpWithAMoveEvery(ofMillis(1500));
   }

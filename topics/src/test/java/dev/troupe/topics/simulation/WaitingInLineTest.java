@@ -20,7 +20,7 @@ class WaitingInLineTest {
   private final TopicCluster cluster = TopicCluster.start(1, 3, TopicCluster.AMPLE);
 
   @Test
-  @KnownBug(value = "L3", failsWith = AssertionError.class)
+  @KnownBug("L3")
   void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
     assertThat(suspensionsOf(30_000)).isZero();
   }

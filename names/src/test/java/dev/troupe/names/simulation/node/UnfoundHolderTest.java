@@ -221,7 +221,7 @@ class UnfoundHolderTest {
 
   /** PRO-2: neither the stream nor the message is lost. */
   @Test
-  @KnownBug(value = "N2", failsWith = AssertionError.class)
+  @KnownBug("N2")
   void noMessageFollowsTheNewsOfItsSendersEnd() {
     endWithTheSignalHeldBack(Tie.MONITOR, ofMillis(4400));
     cluster.simulation().runFor(ofSeconds(10));
