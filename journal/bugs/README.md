@@ -78,7 +78,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N21](N21-a-move-drops-what-has-waited-for-room.md). A move drops what has waited for room
 - [N22](N22-a-backlog-never-drains-and-its-sender-is-refused.md). In a large cluster a backlog never drains, and its sender is refused
 - [N23](N23-a-fault-during-a-move-breaks-the-15-s.md). A fault during a move keeps a message waiting beyond its 15 s
-- [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION`
+- [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION` (*open*)
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread
@@ -138,6 +138,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving (*open*)
 - [L6](L6-noise-excuses-every-overflow.md). A little noise makes the audit excuse every overflow and every refused post of a run
 - [L7](L7-the-benchmark-does-not-take-in-a-dead-nodes-clients.md). After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
+- [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery (*open*)
+- [L9](L9-an-invalid-position-after-two-deaths.md). A client is told `INVALID_POSITION` after two deaths (*open*)
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`
