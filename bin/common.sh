@@ -29,6 +29,9 @@ build() (
   if [ "$1" = verify ]; then skip=-DskipTests sources=; fi
   # Nodes are often started in several terminals at once, and only one may build.
   if command -v flock >/dev/null; then exec 9<"$root/pom.xml" && flock 9; fi
+  # TROUPE_PREBUILT trusts an earlier build, and so spares the search for changed sources and a rebuild; that gain was
+  # not measured. It is off because it would run stale code after an edit. Set it where a built tree was copied, so that
+  # its files' times mean nothing. No journal entry is about it.
   if [ -f "$stamp" ] && { [ -n "${TROUPE_PREBUILT:-}" ] || [ -z "$(find "$root"/pom.xml "$root"/*/pom.xml \
     "$root"/*/src/$sources -newer "$stamp" -print -quit)" ]; }; then
     return

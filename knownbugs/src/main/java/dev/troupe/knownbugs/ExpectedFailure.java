@@ -54,6 +54,9 @@ final class ExpectedFailure implements InvocationInterceptor {
     fail(name + " no longer shows. Remove the test's mark, and the README's known issue.");
   }
 
+  // Leaving these tests out saves their waits; how long that is was not measured. It is off because
+  // the build must notice when a known bug no longer shows. Use it for a quick run while working,
+  // and never in CI. No journal entry is about it; journal/bugs/README.md marks the open bugs.
   private static boolean areLeftOut() {
     return "skip"
         .equals(System.getProperty("troupe.knownBugs", System.getenv("TROUPE_KNOWN_BUGS")));

@@ -118,7 +118,14 @@ public record KeepAliveOptions(
         rest);
   }
 
-  /** These options, and a wait before each restart. */
+  /**
+   * These options, and a wait before each restart.
+   *
+   * <p>With it, a short outage of something that the process needs does not use up its limit; that
+   * gain was not measured. It is off by default because it delays every restart, and can let a
+   * process fail for ever within its limit. Use it for a process that depends on a database or the
+   * like ({@code journal/supervising-many-children.md}).
+   */
   public KeepAliveOptions withBackoff(Backoff backoff) {
     return new KeepAliveOptions(
         placement,
@@ -133,7 +140,14 @@ public record KeepAliveOptions(
         rest);
   }
 
-  /** These options, and a stop when idle. */
+  /**
+   * These options, and a stop when idle.
+   *
+   * <p>It frees the memory of processes that nobody uses; that gain was not measured. It is off by
+   * default because a stopped process loses what it has not saved, and its next use waits for a
+   * start. Use it for a kind with many ids that are seldom used ({@code
+   * journal/finishing-before-a-move.md}).
+   */
   public KeepAliveOptions withIdleTimeout(Duration idleTimeout) {
     return new KeepAliveOptions(
         placement,
@@ -148,7 +162,13 @@ public record KeepAliveOptions(
         rest);
   }
 
-  /** These options, but a process stays where it is when a node joins. */
+  /**
+   * These options, but a process stays where it is when a node joins.
+   *
+   * <p>It spares the moves; that gain was not measured. It is not the default because a new node
+   * would get no share of what already runs. Use it for processes that are placed on purpose, or
+   * are dear to move ({@code journal/bringing-processes-back.md}).
+   */
   public KeepAliveOptions withoutRebalancing() {
     return new KeepAliveOptions(
         placement,

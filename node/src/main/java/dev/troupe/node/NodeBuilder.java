@@ -78,12 +78,24 @@ public final class NodeBuilder {
         .set(Setting.TLS_AUTHORITY, authority);
   }
 
-  /** Gives up TLS: whoever reaches the port can read the traffic, and join the cluster. */
+  /**
+   * Gives up TLS: whoever reaches the port can read the traffic, and join the cluster.
+   *
+   * <p>That is why it is off by default. It spares the certificates, and took a network thread from
+   * 0.19-0.28 cores to 0.15 ({@code journal/flushing-a-stream.md}). Use it only where nobody else
+   * can reach the port, as in a test on loopback.
+   */
   public NodeBuilder insecurePlaintext() {
     return set(Setting.INSECURE_PLAINTEXT, true);
   }
 
-  /** Gives up durability, for development: a write is acknowledged once it is on one disk. */
+  /**
+   * Gives up durability, for development: a write is acknowledged once it is on one disk.
+   *
+   * <p>It lets fewer than three nodes take writes; any gain in speed was not measured. It is off by
+   * default because one lost disk would lose acknowledged writes. No journal entry is about it;
+   * {@code journal/storing-shared-state.md} has the figures for three copies.
+   */
   public NodeBuilder unsafeSingleCopy() {
     return set(Setting.UNSAFE_SINGLE_COPY, true);
   }
@@ -91,6 +103,8 @@ public final class NodeBuilder {
   /**
    * For tests and demos whose nodes all listen on loopback: calls {@link Node#found} at the start.
    * Any other cluster refuses this, since after a loss of disks it would be founded a second time.
+   * That is why it is off by default. It only spares a step, so there is no gain to measure ({@code
+   * journal/founding-a-cluster-once.md}).
    */
   public NodeBuilder founders(int count) {
     founders = count;

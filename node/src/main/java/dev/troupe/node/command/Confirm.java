@@ -17,6 +17,9 @@ final class Confirm extends Operation {
   @Parameters(arity = "1..*", paramLabel = "NODE", description = "Running nodes that ask for it.")
   private List<String> nodes = new ArrayList<>();
 
+  // This lets a script confirm; there is no gain to measure. It is off because a wrong confirmation
+  // can give a name two holders. Use it only in a script that has made sure that the old machines
+  // are off (journal/replacing-a-machine.md).
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;
 

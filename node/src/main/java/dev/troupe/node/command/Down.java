@@ -20,6 +20,9 @@ final class Down extends Operation {
   @Parameters(arity = "1..*", paramLabel = "NODE", description = "All that are gone, at once.")
   private List<String> nodes = new ArrayList<>();
 
+  // This lets a script declare nodes down; there is no gain to measure. It is off because the
+  // operator should first read what may be lost. Use it only in a script that has made sure that
+  // the nodes are gone for good (journal/bugs/D6-down-counts-an-empty-disk-as-a-copy.md).
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;
 

@@ -20,6 +20,8 @@ abstract class Operation implements Callable<Integer> {
   @Mixin final Target target = new Target();
   @Spec CommandSpec command = CommandSpec.create();
 
+  // This gives scripts an answer that they can parse, and is off because people read tables more
+  // easily. There is no gain to measure, and no journal entry about it.
   @Option(names = "--json", description = "Print the answer as one line of JSON.")
   private boolean json;
 

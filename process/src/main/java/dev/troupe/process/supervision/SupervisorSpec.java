@@ -54,7 +54,14 @@ public record SupervisorSpec(
     return new SupervisorSpec(name, strategy, children, limit, backoff, autoShutdown, registered);
   }
 
-  /** This supervisor, waiting before each restart. It answers requests meanwhile. */
+  /**
+   * This supervisor, waiting before each restart. It answers requests meanwhile.
+   *
+   * <p>With it, a short outage of something that a child needs does not use up the limit; that gain
+   * was not measured. It is off by default, as in OTP, because it delays every restart, and can let
+   * a child fail for ever within the limit. Use it for a child that depends on a database or the
+   * like ({@code journal/supervising-many-children.md}).
+   */
   public SupervisorSpec withBackoff(Backoff backoff) {
     return new SupervisorSpec(name, strategy, children, limit, backoff, autoShutdown, registered);
   }

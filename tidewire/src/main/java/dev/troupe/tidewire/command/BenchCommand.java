@@ -54,11 +54,18 @@ final class BenchCommand implements Callable<Integer> {
       description = "A folder or jar with a newer version, for nodes that restart or join.")
   @Nullable Path upgrade;
 
+  // This shows what a workload's events cost, against the same load on the same machine. It is off
+  // because it takes a second run. Use it before blaming an event for a figure. There is no gain to
+  // measure, and no journal entry about it; docs/benchmark.md describes it.
   @Option(
       names = "--control",
       description = "Afterwards run the workload without its events, and add those figures.")
   boolean control;
 
+  // This also checks and measures the gateway, which was over half of a real node's CPU. It is off
+  // because the workloads define sessions without sockets, and the clients take half of the cores.
+  // Use it to size a real chat node, or after a change to the gateway
+  // (journal/through-real-sockets.md).
   @Option(
       names = "--sockets",
       description =

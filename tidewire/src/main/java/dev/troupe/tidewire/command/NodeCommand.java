@@ -68,11 +68,17 @@ final class NodeCommand implements Callable<Integer> {
       description = "Gets this node's result file and ledger.")
   Path out = Path.of("");
 
+  // This spares copying each node's files by hand before a merge; that gain was not measured. It is
+  // off because nodes that share --out have no need of it. Use it on separate machines, as in the
+  // runs of journal/running-on-many-machines.md.
   @Option(
       names = "--collect",
       description = "At the end, send all files to the first surviving node's --out.")
   boolean collect;
 
+  // This times deliveries between nodes too. It is off because the clocks of separate machines
+  // differ, which would falsify those times. Use it only on one machine, as `bench` does. There is
+  // no gain to measure, and no journal entry about it; docs/benchmark.md describes the timing.
   @Option(
       names = "--one-clock",
       description = "All nodes are on one machine and share --out, so time every delivery.")

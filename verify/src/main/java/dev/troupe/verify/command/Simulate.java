@@ -57,6 +57,9 @@ final class Simulate implements Callable<Integer> {
       description = "Nodes at the start. Default: 3 to 9, by the seed.")
   private @Nullable Integer nodes;
 
+  // This shows how a seed came to its violation, and is off because it prints far too much for a
+  // batch. Use it to replay one seed that has failed. There is no gain to measure
+  // (journal/simulating-the-cluster.md).
   @Option(names = "--trace", description = "Print every step of one seed.")
   private boolean trace;
 

@@ -39,6 +39,10 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--slowdown", description = "Divides the load. Default: what the cores can bear.")
   private int slowdown;
 
+  // This lets a small machine bear the rest of the load at its full rate: on two cores the cluster
+  // was whole again in 12 s, and with the whole load not within 120 s. It is off because it checks
+  // fewer promises. Use it on two cores, beside a slowed run without it
+  // (journal/checking-from-outside.md).
   @Option(names = "--basic", description = BASIC)
   private boolean basic;
 

@@ -33,6 +33,7 @@ final class Site {
   @Option(names = "--slowdown", description = "Divides the load. Default: 1.")
   private int slowdown = 1;
 
+  // A run passes its own --basic on to its parts. Faults says what that gains, and why it is off.
   @Option(names = "--basic", description = Faults.BASIC)
   private boolean basic;
 
