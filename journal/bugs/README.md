@@ -29,7 +29,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C5](C5-a-twin-of-the-leader-keeps-a-node-out.md). A stray twin of the leader keeps a restarted node out for good
 - [C6](C6-one-cut-link-keeps-processes-down.md). After a restart of all nodes, one cut link keeps most kept processes down
 - [C7](C7-old-elements-cannot-be-removed.md). After a field is widened or removed, old elements of a shared set can never be removed
-- [C8](C8-a-changed-type-gives-a-wrong-value.md). A changed type of a field gives a wrong value (partly fixed) (*open*)
+- [C8](C8-a-changed-type-gives-a-wrong-value.md). A changed type of a field gives a wrong value
 - [C9](C9-the-next-stream-overtakes-the-end-of-a-session.md). A worker that ends a session can be overtaken by the next stream
 - [C10](C10-many-senders-overflow-a-healthy-stream.md). Many processes that each send once overflow a healthy stream
 - [C11](C11-a-crowd-blocks-the-networks-thread.md). A crowd that offers or links to a process on another node blocks the network's thread

@@ -20,7 +20,7 @@ public sealed interface WriteOutcome {
     UNAVAILABLE,
     /** This node has too many writes in flight. Try again when some have ended. */
     OVERLOADED,
-    /** The key holds another type. */
+    /** The key holds another type, or a field of the element or entry does. */
     WRONG_TYPE,
     /**
      * A register holds fields or constants that only another version of the application knows, and

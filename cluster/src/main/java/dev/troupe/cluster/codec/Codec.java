@@ -84,8 +84,8 @@ public final class Codec {
 
   /**
    * The bytes of a value without the fields that hold their default. That is for keys, which a new
-   * field must not change, and for records whose fields never change their type: after such a
-   * change, a field that was left out reads as the default of its new type.
+   * field must not change. A field that was left out reads as the default of whatever type it has
+   * by then, so if that may change, keep {@link #omittedFrom} beside the bytes.
    */
   public byte[] encodeBriefly(Object value) {
     Output out = new Output();
@@ -101,6 +101,20 @@ public final class Codec {
     } finally {
       out.isBrief = false;
     }
+  }
+
+  /** What the {@linkplain #encodeBriefly(Object) brief form} of a value leaves out. */
+  public OmittedFields omittedFrom(Object value) {
+    return OmittedFields.in(Tree.parse(encode(value)));
+  }
+
+  /**
+   * Makes sure that the brief form from which some fields were left out reads rightly here.
+   *
+   * @throws DecodeException if one of them has another type in this version
+   */
+  public void check(OmittedFields omitted) {
+    omitted.check(registry);
   }
 
   /**

@@ -101,6 +101,15 @@ final class RecordFormat extends NamedFormat {
     return Expected.absent(Objects.requireNonNull(components.get(tag)).type()) != null;
   }
 
+  /** Throws if it has a field with this tag, whose default is of another kind. */
+  void checkDefault(int tag, int kind) {
+    if (components.get(tag) instanceof Component field
+        && Expected.kindOfDefault(field.type()) != kind) {
+      throw new DecodeException(
+          nameOf(tag) + " holds something that is no " + field.type().getName());
+    }
+  }
+
   /** Gives each field that is not among these its default. */
   void addDefaultsTo(Map<Integer, Tree> fields) {
     components.forEach(

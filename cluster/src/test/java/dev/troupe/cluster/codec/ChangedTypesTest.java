@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.EvolutionTest.Version;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Bytes;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,16 +119,20 @@ class ChangedTypesTest {
     assertUnreadable(changed, stored);
   }
 
-  /** In a key a field at its default must look like no field, so its type cannot be told. */
+  /** In a key a field at its default must look like no field, so its type is kept beside it. */
   @Test
-  @KnownBug("C8")
   void zeroDoesNotBecomeAnEmptyTextInAKey() throws Exception {
     String members = "record Limit(%s value) implements Chat {} List<Chat> SAMPLES = List.of(%s);";
     Version older =
         EvolutionTest.compile(folder.resolve("old"), members.formatted("int", "new Limit(0)"));
     Version newer = EvolutionTest.compile(folder.resolve("new"), members.formatted("String", ""));
 
-    assertUnreadable(newer, older.writeKey(0));
+    OmittedFields omitted = older.codec().omittedFrom(older.samples().getFirst());
+
+    older.codec().check(omitted);
+    assertThatThrownBy(() -> newer.codec().check(omitted))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("Limit.value");
   }
 
   private static void assertUnreadable(Version reader, byte[] bytes) {

@@ -9,7 +9,8 @@ import java.util.Arrays;
 /**
  * A place is the name of a key's type, a NUL, and then one segment for each map key or set element
  * on the way down. A segment starts with its length, so whatever lies within a value has that
- * value's place as a prefix, and nothing else has. The empty place stands for the whole key.
+ * value's place as a prefix, and nothing else has. The empty place stands for the whole key. A
+ * row's place may have one more segment, for its {@link Omissions}.
  */
 public final class Places {
   private Places() {}

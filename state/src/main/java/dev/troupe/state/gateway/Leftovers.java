@@ -1,5 +1,6 @@
 package dev.troupe.state.gateway;
 
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * no place in the order of its writes, and follow the write itself.
  *
  * @param places finds them
+ * @param omitted the fields that this version leaves out of the element or key
  * @param isOptional whether the write stands if they cannot be found, as a {@code set} does that
  *     can observe nothing
  */
-public record Leftovers(Supplier<CompletableFuture<List<Bytes>>> places, boolean isOptional) {
+public record Leftovers(
+    Supplier<CompletableFuture<List<Bytes>>> places, OmittedFields omitted, boolean isOptional) {
   /** A little early, since the outcome has yet to reach its caller. */
   private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
 
@@ -56,11 +59,11 @@ public record Leftovers(Supplier<CompletableFuture<List<Bytes>>> places, boolean
     return whole;
   }
 
-  private static CompletableFuture<Void> remove(
+  private CompletableFuture<Void> remove(
       Gateway gateway, String key, List<Bytes> places, @Nullable Author author) {
     return CompletableFuture.allOf(
         places.stream()
-            .map(place -> gateway.write(new Mutation.Remove(key, place, false), author))
+            .map(place -> gateway.write(new Mutation.Remove(key, place, omitted, false), author))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -18,7 +18,7 @@ final class CounterHandle extends WholeHandle<Long> implements SharedCounter {
 
   @Override
   public Write add(long amount) {
-    return location.write(new Mutation.Increment(location.key(), location.place(), amount));
+    return location.write(new Mutation.Increment(location.key(), location.written(), amount));
   }
 
   @Override

@@ -1,12 +1,14 @@
 package dev.troupe.state.handle;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Where a handle's value lives.
  *
  * @param replica the only node to read from, if any
+ * @param omitted the fields that the segments of the place have left out
  * @param stem the part of the place above its first segment that another version may {@linkplain
  *     Spellings spell} in another way, if it has such a segment
  */
@@ -39,12 +42,38 @@ record Location(
     @Nullable String replica,
     String key,
     Bytes place,
+    OmittedFields omitted,
     @Nullable Bytes stem) {
   /** The location of a set's element or a map's entry. */
   Location child(Object segment) {
     Bytes below = Places.child(place, codec.encodeBriefly(segment));
-    Bytes above = stem == null && Spellings.mayDiffer(segment.getClass()) ? place : stem;
-    return new Location(gateway, codec, spellings, replica, key, below, above);
+    return Spellings.mayDiffer(segment.getClass())
+        ? new Location(
+            gateway,
+            codec,
+            spellings,
+            replica,
+            key,
+            below,
+            omitted.and(codec.omittedFrom(segment)),
+            stem == null ? place : stem)
+        : at(below);
+  }
+
+  /** The place of the rows that this version writes here. */
+  Bytes written() {
+    return Omissions.below(place, omitted);
+  }
+
+  /** Some rows, unless a field that an element or key above one has left out has another type. */
+  List<Row> checked(List<Row> rows) {
+    for (Row row : rows) {
+      OmittedFields left = Omissions.of(row);
+      if (!left.equals(omitted)) {
+        codec.check(left);
+      }
+    }
+    return rows;
   }
 
   Subject subject() {
@@ -62,7 +91,7 @@ record Location(
   }
 
   Location at(Bytes other) {
-    return new Location(gateway, codec, spellings, replica, key, other, stem);
+    return new Location(gateway, codec, spellings, replica, key, other, omitted, stem);
   }
 
   /** The element or map key that a place below this one lies under. */
@@ -104,7 +133,7 @@ record Location(
   }
 
   Write remove(boolean isLeaf) {
-    return write(new Mutation.Remove(key, place, isLeaf));
+    return write(new Mutation.Remove(key, place, omitted, isLeaf));
   }
 
   private Write write(Mutation mutation, int placeBytes) {
@@ -113,7 +142,7 @@ record Location(
     }
     boolean replaces = mutation instanceof Mutation.Replace;
     return stem != null && (replaces || mutation instanceof Mutation.Remove)
-        ? gateway.write(mutation, new Leftovers(() -> otherSpellings(null), replaces))
+        ? gateway.write(mutation, new Leftovers(() -> otherSpellings(null), omitted, replaces))
         : gateway.write(mutation);
   }
 
@@ -144,7 +173,7 @@ record Location(
 
   private <T> CompletableFuture<T> readAt(Bytes at, int limit, Function<List<Row>, T> toValue) {
     var scan = new Scan(key, at, Bytes.EMPTY, limit);
-    return gateway.read(scan, replica, slice -> toValue.apply(slice.rows()));
+    return gateway.read(scan, replica, slice -> toValue.apply(checked(slice.rows())));
   }
 
   /** Has {@code reader} read all rows of this value in one scan, however they are spelt. */
@@ -155,14 +184,16 @@ record Location(
         .thenCompose(
             others ->
                 stem == null || others.isEmpty()
-                    ? reader.apply(Scan.all(key, readable()), slice -> toValue.apply(slice.rows()))
+                    ? reader.apply(
+                        Scan.all(key, readable()), slice -> toValue.apply(checked(slice.rows())))
                     : reader.apply(
                         Scan.all(key, stem),
                         slice ->
                             toValue.apply(
-                                Stream.concat(Stream.of(place), others.stream())
-                                    .flatMap(spelling -> moved(slice.rows(), spelling))
-                                    .toList())));
+                                checked(
+                                    Stream.concat(Stream.of(place), others.stream())
+                                        .flatMap(spelling -> moved(slice.rows(), spelling))
+                                        .toList()))));
   }
 
   /** Those of some rows that lie within another spelling of this place, as if they lay here. */
@@ -206,7 +237,7 @@ record Location(
   /** The next page starts after this version's bytes, which says nothing about any others. */
   private <T> Page<T> page(Class<T> type, Slice slice, boolean isFirst) {
     List<Bytes> children =
-        slice.rows().stream()
+        checked(slice.rows()).stream()
             .map(row -> Places.childToward(row.place(), place.length()))
             .distinct()
             .toList();

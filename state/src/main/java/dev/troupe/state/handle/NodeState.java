@@ -3,6 +3,7 @@ package dev.troupe.state.handle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.Kind;
@@ -77,7 +78,7 @@ public final class NodeState implements State {
 
   @Override
   public Write delete(String key) {
-    return gateway.write(new Mutation.Remove(usable(key), Bytes.EMPTY, false));
+    return gateway.write(new Mutation.Remove(usable(key), Bytes.EMPTY, OmittedFields.NONE, false));
   }
 
   @Override
@@ -117,7 +118,8 @@ public final class NodeState implements State {
   }
 
   private Location location(String key, Bytes root) {
-    return new Location(gateway, codec, spellings, replica, usable(key), root, null);
+    return new Location(
+        gateway, codec, spellings, replica, usable(key), root, OmittedFields.NONE, null);
   }
 
   private String type(Kind<?, ?> kind) {

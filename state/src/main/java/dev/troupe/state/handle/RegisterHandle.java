@@ -35,7 +35,7 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
 
   private Write replace(T value, @Nullable Codec codec) {
     Bytes encoded = location.encode(type.cast(value));
-    return location.write(new Mutation.Replace(location.key(), location.place(), encoded, codec));
+    return location.write(new Mutation.Replace(location.key(), location.written(), encoded, codec));
   }
 
   @Override

@@ -137,11 +137,13 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   }
 
   private void sendSnapshot(List<Row> rows) {
+    var _ = handle.location.checked(rows);
     children = handle.mayRespellChildren() ? new Children(handle.location, rows) : null;
     convertAndSend(handle.snapshot(rows));
   }
 
   private void sendChange(List<Difference> differences) {
+    differences.forEach(difference -> handle.location.checked(difference.after()));
     handle
         .change(children == null ? differences : children.inOneSpelling(differences))
         .ifPresent(this::convertAndSend);

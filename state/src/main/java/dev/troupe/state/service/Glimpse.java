@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.store.Slice;
@@ -30,7 +31,7 @@ public record Glimpse(List<Entry> entries, boolean more) {
     Map<Bytes, List<Row>> byPlace = new LinkedHashMap<>();
     for (Row row : Row.latest(slice.rows())) {
       // Part of a counter's rows would add up to a wrong number.
-      Bytes place = placeOf(row);
+      Bytes place = Row.isEphemeral(row.writer()) ? row.place() : Omissions.leafOf(row.place());
       if (!slice.hasMore() || !Places.isWithin(slice.next(), place)) {
         byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(row);
       }
@@ -51,20 +52,12 @@ public record Glimpse(List<Entry> entries, boolean more) {
           List.of("<" + process.node().name() + "." + process.number() + ">"),
           leaf.equals("presence") ? List.of(text(Attendee.metadata(first), codec)) : List.of());
     }
-    return new Entry(type, path(placeOf(first), codec), values(leaf, rows, codec));
+    return new Entry(type, path(first, codec), values(leaf, rows, codec));
   }
 
   /** The kind of value at the bottom of any maps. */
   private static String leafOf(String type) {
     return type.substring(type.lastIndexOf(',') + 1).split("[<>]")[0];
-  }
-
-  /** A counter's rows lie below its place, each under the number of a share. */
-  private static Bytes placeOf(Row row) {
-    Bytes place = row.place();
-    return leafOf(Places.type(place)).equals("counter")
-        ? Bytes.copyOf(place.toArray(), 0, place.length() - Long.BYTES)
-        : place;
   }
 
   private static List<String> values(String leaf, List<Row> rows, Codec codec) {
@@ -77,7 +70,13 @@ public record Glimpse(List<Entry> entries, boolean more) {
     };
   }
 
-  private static List<String> path(Bytes place, Codec codec) {
+  private static List<String> path(Row row, Codec codec) {
+    Bytes place = Omissions.leafOf(row.place());
+    try {
+      codec.check(Omissions.of(row));
+    } catch (DecodeException changed) {
+      return List.of("(" + changed.getMessage() + ")");
+    }
     var path = new ArrayList<String>();
     for (int at = Places.rootLength(place); at < place.length(); ) {
       path.add(text(Places.segment(place, at), codec));

@@ -4,6 +4,7 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.State;
 import dev.troupe.state.WriteOutcome.Why;
 import dev.troupe.state.author.Author;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.write.Attempt.Stage;
 import dev.troupe.state.write.Mutation.*;
@@ -114,10 +115,11 @@ public final class Admission {
   private ProgramOrder.@Nullable Turn enter(Mutation mutation) {
     return switch (mutation) {
       case Add(var key, var places) ->
-          order.enter(key, places.size() == 1 ? places.getFirst() : null, true);
-      case Increment(var key, var place, var _) -> order.enter(key, place, true);
-      case Replace(var key, var place, var _, var _) -> order.enter(key, place, false);
-      case Remove(var key, var scope, var isLeaf, var _) ->
+          order.enter(key, places.size() == 1 ? Omissions.leafOf(places.getFirst()) : null, true);
+      case Increment(var key, var place, var _) -> order.enter(key, Omissions.leafOf(place), true);
+      case Replace(var key, var place, var _, var _) ->
+          order.enter(key, Omissions.leafOf(place), false);
+      case Remove(var key, var scope, var _, var isLeaf, var _) ->
           order.enter(key, isLeaf ? scope : null, false);
       // These observe nothing, so among themselves it is enough that they start in order.
       case Track track -> order.enter(track.key(), track.root(), true);

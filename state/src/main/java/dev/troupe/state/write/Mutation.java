@@ -1,6 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.state.fact.Delta;
@@ -50,7 +51,7 @@ public sealed interface Mutation {
   }
 
   /**
-   * Adds a row, and removes those observed at its place.
+   * Adds a row, and removes those observed within its leaf.
    *
    * @param codec if given, what it does not know in the old values is kept in the new one
    */
@@ -64,12 +65,14 @@ public sealed interface Mutation {
   /**
    * Removes the rows observed within a place, from a position on.
    *
-   * @param isLeaf whether there can be no places below it
+   * @param isLeaf whether there can be no elements or entries below it
+   * @param omitted what the elements and keys in the scope have left out
    */
-  record Remove(String key, Bytes scope, boolean isLeaf, Bytes from) implements Mutation {
+  record Remove(String key, Bytes scope, OmittedFields omitted, boolean isLeaf, Bytes from)
+      implements Mutation {
     /** Removes all the rows observed within a place. */
-    public Remove(String key, Bytes scope, boolean isLeaf) {
-      this(key, scope, isLeaf, Bytes.EMPTY);
+    public Remove(String key, Bytes scope, OmittedFields omitted, boolean isLeaf) {
+      this(key, scope, omitted, isLeaf, Bytes.EMPTY);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
@@ -9,6 +10,7 @@ import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Mint;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
@@ -131,7 +133,7 @@ public final class Mutator {
     Row carrying = ownValues.carrying(new Spot(replace.key(), replace.place()));
     observe(
         replace,
-        Scan.all(replace.key(), replace.place()),
+        Scan.all(replace.key(), Omissions.leafOf(replace.place())),
         carrying == null ? Bytes.EMPTY : Dots.of(List.of(carrying)).encode(),
         own.isPresent() ? Bytes.EMPTY : ownWrites.in(shard),
         attempt,
@@ -161,9 +163,10 @@ public final class Mutator {
     Optional<Stamp> stamp = attempt.stamp();
     long serial = mint.next(shard);
     Row row = mint.row(replace.key(), replace.place(), serial, value);
+    Bytes leaf = Omissions.leafOf(replace.place());
     List<Row> rows =
         stamp
-            .map(by -> List.of(row.stamped(by), fence(shard, row.key(), row.place(), by, serial)))
+            .map(by -> List.of(row.stamped(by), fence(shard, row.key(), leaf, by, serial)))
             .orElse(List.of(row));
     Dots replaced = Dots.of(seen.slice().rows());
     replaced.addAll(own);
@@ -175,7 +178,7 @@ public final class Mutator {
         value.equals(replace.value()) ? null : row);
     Delta completing = traces.completing(shard, rows, seen.traces());
     write(
-        traces.removing(completing, replace.key(), replace.place(), replaced),
+        traces.removing(completing, replace.key(), leaf, replaced),
         false,
         attempt,
         outcome -> {
@@ -211,7 +214,8 @@ public final class Mutator {
             : List.of(fence(shard, remove.key(), remove.scope(), by.get(), mint.peek(shard)));
     Delta completing = traces.completing(shard, fence, seen.traces());
     Delta delta = traces.removingObserved(completing, remove.key(), remove.scope(), slice.rows());
-    var rest = new Remove(remove.key(), remove.scope(), remove.isLeaf(), slice.next());
+    var rest =
+        new Remove(remove.key(), remove.scope(), remove.omitted(), remove.isLeaf(), slice.next());
     writtenBytes += delta.bytes();
     send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), attempt);
   }
@@ -297,10 +301,26 @@ public final class Mutator {
           String held = seen.slice().otherType();
           if (!held.isEmpty() && scan.from().length() == 0) {
             attempt.finish(Ending.wrongType(scan.key(), scan.scope(), held));
+          } else if (wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
+            attempt.decline(
+                WriteOutcome.Why.WRONG_TYPE,
+                ("'%s' holds an element or key that has the same bytes, but another type of a field."
+                        + " Remove it with the version that wrote it, or clear the collection")
+                    .formatted(scan.key()));
           } else if (attempt.mayWrite()) {
             then.accept(seen);
           }
         });
+  }
+
+  private static boolean wouldRemoveAnotherValue(Mutation mutation, List<Row> observed) {
+    OmittedFields own =
+        switch (mutation) {
+          case Remove remove -> remove.omitted();
+          case Replace replace -> Omissions.at(replace.place());
+          default -> OmittedFields.NONE;
+        };
+    return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
   /** {@code ended} hears how the delivery ended, which may be after the attempt's deadline. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +49,12 @@ class ChangedKeysTest {
 
     record Member(int number, String nick) {}
 
+    record Seat(int row) {}
+
+    record Desk(int number) {}
+
+    public static final List<Object> AT_DEFAULTS = List.of(new Seat(0), new Desk(7));
+
     @Override
     public Object apply(int number) {
       return new Member(number, "ada");
@@ -63,6 +71,12 @@ class ChangedKeysTest {
     record UserId(long number) {}
 
     record Member(int number) {}
+
+    record Seat(String row) {}
+
+    record Desk(int number, String label) {}
+
+    public static final List<Object> AT_DEFAULTS = List.of(new Seat(""), new Desk(7, ""));
 
     @Override
     public Object apply(int number) {
@@ -220,6 +234,113 @@ class ChangedKeysTest {
     await(entry.add(5));
 
     simulation.runUntil(Duration.ofSeconds(1), () -> told.get() == 5);
+  }
+
+  /** C8. The two seats have the same bytes. */
+  @Test
+  void anElementThatHeldZeroIsNotTakenForOneWithAnEmptyText() throws Exception {
+    Object before = Version1.AT_DEFAULTS.getFirst();
+    Object after = upgradedAtDefaults().getFirst();
+    start();
+    var old = otherState().set("seats", typeOf(before));
+    var seats = state().set("seats", typeOf(after));
+    var subscribedEarlier = seats.subscribe(_ -> {}).ended();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    await(old.add(before));
+
+    assertUnreadable(seats.read());
+    assertUnreadable(seats.readAgreed());
+    assertUnreadable(seats.page(10));
+    assertUnreadable(seats.contains(after));
+    assertUnreadable(subscribedEarlier);
+    assertUnreadable(seats.subscribe(_ -> {}).ended());
+    assertThatThrownBy(() -> await(seats.remove(after))).hasMessageContaining("another type");
+    assertThat(await(old.read())).containsOnly(before);
+    await(seats.clear());
+    assertThat(await(seats.read())).isEmpty();
+  }
+
+  /** C8. */
+  @Test
+  void norIsAKey() throws Exception {
+    Object before = Version1.AT_DEFAULTS.getFirst();
+    Object after = upgradedAtDefaults().getFirst();
+    start();
+    var oldGuest = otherState().map("guests", typeOf(before), Kind.register(String.class));
+    await(oldGuest.at(before).set("ada"));
+    await(otherState().map("credit", typeOf(before), Kind.counter()).at(before).add(100));
+    await(otherState().map("taken", typeOf(before), Kind.flag()).at(before).enable());
+    var guest = state().map("guests", typeOf(after), Kind.register(String.class)).at(after);
+    var credit = state().map("credit", typeOf(after), Kind.counter());
+
+    assertUnreadable(guest.read());
+    assertUnreadable(credit.read());
+    assertUnreadable(credit.keys(10));
+    assertUnreadable(credit.at(after).read());
+    assertUnreadable(state().map("taken", typeOf(after), Kind.flag()).at(after).read());
+    assertThatThrownBy(() -> await(guest.set("bob"))).hasMessageContaining("another type");
+    assertThat(await(oldGuest.read())).containsEntry(before, Set.of("ada"));
+  }
+
+  /** The rows of the two versions differ in what they say was left out, and in nothing else. */
+  @Test
+  void aKeyThatHasGainedAFieldIsTheSameKey() throws Exception {
+    Object before = Version1.AT_DEFAULTS.getLast();
+    Object after = upgradedAtDefaults().getLast();
+    start();
+    var oldGuests = otherState().map("guests", typeOf(before), Kind.register(String.class));
+    var oldCredit = otherState().map("credit", typeOf(before), Kind.counter());
+    var guests = state().map("guests", typeOf(after), Kind.register(String.class));
+    var credit = state().map("credit", typeOf(after), Kind.counter());
+    var told = new AtomicLong();
+    credit.at(after).subscribe(told::set);
+
+    await(oldGuests.at(before).set("ada"));
+    await(guests.at(after).set("bob"));
+    await(oldCredit.at(before).add(100));
+    await(credit.at(after).add(5));
+
+    assertThat(await(oldGuests.read())).containsEntry(before, Set.of("bob"));
+    assertThat(await(credit.keys(10)).items()).containsExactly(after);
+    simulation.runUntil(Duration.ofSeconds(1), () -> told.get() == 105);
+    await(oldGuests.at(before).set("eve"));
+    await(oldCredit.at(before).reset());
+    await(credit.at(after).add(1));
+    assertThat(await(guests.read())).containsEntry(after, Set.of("eve"));
+    assertThat(await(oldCredit.read())).containsEntry(before, 1L);
+  }
+
+  @Test
+  void writesOfAnElementWithAFieldAtItsDefaultKeepTheirOrder() {
+    Object seat = Version1.AT_DEFAULTS.getFirst();
+    start();
+    var seats = state().set("seats", typeOf(seat));
+
+    var _ = seats.add(seat);
+    var _ = seats.add(seat);
+    await(seats.remove(seat));
+    assertThat(await(seats.read())).isEmpty();
+
+    var removed = seats.remove(seat);
+    await(seats.add(seat));
+    await(removed);
+    assertThat(await(seats.read())).containsOnly(seat);
+  }
+
+  private void assertUnreadable(CompletableFuture<?> result) {
+    assertThatThrownBy(() -> await(result))
+        .hasCauseInstanceOf(DecodeException.class)
+        .hasMessageContaining("Seat.row");
+  }
+
+  private State otherState() {
+    return StateCluster.state(simulation.machine(1).node());
+  }
+
+  private static List<?> upgradedAtDefaults() throws ReflectiveOperationException {
+    Class<?> type = new Upgrade().loadClass(Version1.class.getName());
+    return (List<?>) type.getField("AT_DEFAULTS").get(null);
   }
 
   private static IntFunction<?> upgradedMembers() throws ReflectiveOperationException {

@@ -1,0 +1,85 @@
+package dev.troupe.cluster.codec;
+
+import dev.troupe.process.Bytes;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The fields that the {@linkplain Codec#encodeBriefly(Object) brief form} of a value leaves out,
+ * each with the kind of its default. Kept beside the value, they tell a zero from an empty text.
+ *
+ * @param encoded for each field, in rising order: its record's id, its tag and that kind
+ */
+public record OmittedFields(Bytes encoded) {
+  /** Those of a value in which no field holds its default. */
+  public static final OmittedFields NONE = new OmittedFields(Bytes.EMPTY);
+
+  static OmittedFields in(Tree value) {
+    return of(fieldsIn(value));
+  }
+
+  /** Whether there are none. */
+  public boolean isEmpty() {
+    return encoded.length() == 0;
+  }
+
+  /** These and some others. */
+  public OmittedFields and(OmittedFields others) {
+    return others.isEmpty() ? this : of(LongStream.concat(fields(), others.fields()));
+  }
+
+  /** Whether one of these fields is among the others too, with another type. */
+  public boolean clashWith(OmittedFields others) {
+    return !equals(others)
+        && fields()
+            .anyMatch(
+                own ->
+                    others
+                        .fields()
+                        .anyMatch(other -> other != own && other >> Byte.SIZE == own >> Byte.SIZE));
+  }
+
+  /** Throws {@link DecodeException} if one of these fields has another type in this version. */
+  void check(Registry registry) {
+    fields()
+        .forEach(
+            field -> {
+              if (registry.find((int) (field >> Integer.SIZE)) instanceof RecordFormat format) {
+                format.checkDefault((int) field >>> Byte.SIZE, (int) field & 0xFF);
+              }
+            });
+  }
+
+  private LongStream fields() {
+    ByteBuffer all = encoded.asBuffer();
+    return IntStream.range(0, encoded.length() / Long.BYTES)
+        .mapToLong(index -> all.getLong(index * Long.BYTES));
+  }
+
+  private static OmittedFields of(LongStream fields) {
+    long[] sorted = fields.sorted().distinct().toArray();
+    ByteBuffer out = ByteBuffer.allocate(sorted.length * Long.BYTES);
+    out.asLongBuffer().put(sorted);
+    return new OmittedFields(Bytes.copyOf(out.array()));
+  }
+
+  private static LongStream fieldsIn(Tree value) {
+    return switch (value) {
+      case Tree.Fields(int type, var fields) ->
+          fields.entrySet().stream()
+              .flatMapToLong(
+                  field ->
+                      field.getValue() instanceof Tree.Default(int kind)
+                          ? LongStream.of(pack(type, field.getKey(), kind))
+                          : fieldsIn(field.getValue()));
+      case Tree.Items(_, var items) -> items.stream().flatMapToLong(OmittedFields::fieldsIn);
+      case Tree.Entry(Tree key, Tree held) -> LongStream.concat(fieldsIn(key), fieldsIn(held));
+      case Tree.Leaf _, Tree.Default _, Tree.Constant _ -> LongStream.empty();
+    };
+  }
+
+  private static long pack(int type, long tag, int kind) {
+    return (long) type << Integer.SIZE | tag << Byte.SIZE | kind;
+  }
+}
