@@ -45,7 +45,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S8](S8-old-writers-make-heals-slow.md). After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed) (*open*)
 - [S9](S9-a-rolling-restart-forgets-a-removed-node.md). A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove (*open*)
 - [S10](S10-a-disk-that-comes-back-undoes-a-remove.md). A disk that comes back after an empty one undoes a remove (*open*)
-- [S11](S11-changed-records-as-elements-and-keys.md). After a record has changed, elements cannot be removed and map entries split in two (partly fixed) (*open*)
+- [S11](S11-changed-records-as-elements-and-keys.md). After a record has changed, elements cannot be removed and map entries split in two
 - [S12](S12-a-disk-that-hangs-while-it-opens.md). A disk that hangs while the store opens keeps every other restarting node from becoming ready
 - [S13](S13-chosen-names-remove-other-entries.md). A process that joins two groups with chosen names removes other processes' entries
 - [S14](S14-many-counters-add-rows.md). Beyond 100,000 counters on a node, each increment adds a row for ever (*open*)

@@ -1,4 +1,4 @@
-# S11. After a record has changed, elements cannot be removed and map entries split in two (partly fixed)
+# S11. After a record has changed, elements cannot be removed and map entries split in two
 
 **How it showed.** After an `int` was widened to a `long`, or a field was removed, the remove of an element that had just been read was acknowledged, and it stayed. A counter with 100 got 5 more, and its map read 100.
 
@@ -8,14 +8,15 @@
 
 - A remove, a reset and a `set` also remove the other spellings, before they are acknowledged (`Leftovers`). A `set` does without if no home answers.
 - `contains`, the read of a map, and the reads of one of its entries merge all spellings. So does a subscription to a set or map (`Children`).
-- A page, and a subscription to one entry, fail with an explanation where they would be wrong.
+- A page, and a subscription to one entry, fail with an explanation where they would be wrong. For such subscriptions a node follows the whole map (`Lookouts`), so they also end when another spelling comes later.
+- Each answer comes from a pass that began after the call. Calls that come during a pass over more than 256 rows share the next one. If a pass outlasts a write, its outcome is `Unknown`, and a retry waits for the same pass.
 
 **Test.** `ChangedKeysTest`, `ChangedElementsTest` on a real node, and `ChangedTypesTest#aNumberHasTheSameBytesInAFieldOfAnyWidth`.
+`whatAnotherVersionHasJustAddedToALargeSetCanBeRemoved` and `aSubscriberOfOneEntryIsToldOfWhatAnotherVersionWritesThereLater` were expected to fail until the second fix, and `removesThatAreMadeAtOnceFindWhatWasAddedJustBefore` was seen to fail without it. A pass that outlasts a write has no test.
 
 **What failed on the way.** To look only when a remove has found nothing misses an element that is there in both spellings. No index by value is possible, since the homes neither decode nor know what a later version will drop.
+The first fix used what it had found in a large collection again for 1 ms a row, and so missed what the other version had added since. It also checked a subscription to one entry only at its start.
 
-**Still open.** Two cases remain while both versions are running, and each has a test in `ChangedKeysTest` that is expected to fail. What was found in a collection of over 256 rows is used again for 1 ms a row, or until the next view, so an element that the other version has added since is missed by a remove, by `contains` and by the read of an entry. And a subscription to one entry is not told of what the other version writes there later.
+**Cost.** Format and protocol: the new kind, which earlier builds cannot read; their bytes are still read. Where elements or keys are records, a remove, a `set`, a `contains` and the read of an entry read the whole collection, unless `contains` finds its own spelling. So a run of such calls, each awaited, takes quadratic time. A subscriber keeps an entry for each element, and a node with a subscriber of one entry holds the whole map. An old version's remove or `set` now also takes away what differs only in a field that it does not know. Not measured.
 
-**Cost.** Format and protocol: the new kind, which earlier builds cannot read; their bytes are still read. Where elements or keys are records, a remove, a `set`, a `contains` and the read of an entry take one more read, of up to 256 rows or at times of the whole collection, and a subscriber keeps an entry for each element. An old version's remove or `set` now also takes away what differs only in a field that it does not know. Not measured.
-
-**Review.** By reading, nothing was found beyond the open cases. The original tests are as strict as they were. Elements and keys are now written in the brief form of [C8](C8-a-changed-type-gives-a-wrong-value.md), which has the same bytes.
+**Review.** By reading, nothing was found in the first fix beyond those two cases. The original tests are as strict as they were. Elements and keys are now written in the brief form of [C8](C8-a-changed-type-gives-a-wrong-value.md), which has the same bytes.

@@ -10,6 +10,7 @@ import dev.troupe.state.write.Mutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +18,34 @@ import org.jspecify.annotations.Nullable;
  * What a write must remove besides: the same element or entry, where another version of the
  * application has stored it under other bytes. This node never writes there, so those removals need
  * no place in the order of its writes, and follow the write itself.
- *
- * @param places finds them
- * @param omitted the fields that this version leaves out of the element or key
- * @param isOptional whether the write stands if they cannot be found, as a {@code set} does that
- *     can observe nothing
  */
-public record Leftovers(
-    Supplier<CompletableFuture<List<Bytes>>> places, OmittedFields omitted, boolean isOptional) {
+public final class Leftovers {
   /** A little early, since the outcome has yet to reach its caller. */
   private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
+
+  private final Supplier<CompletableFuture<List<Bytes>>> places;
+  private final OmittedFields omitted;
+  private final BooleanSupplier isOptional;
+
+  /** The last search for them. */
+  private volatile @Nullable CompletableFuture<List<Bytes>> search;
+
+  /**
+   * The leftovers of one write, and of its retries.
+   *
+   * @param places finds them
+   * @param omitted the fields that this version leaves out of the element or key
+   * @param isOptional whether the write stands although they have not been found, as a {@code set}
+   *     does that can observe nothing
+   */
+  public Leftovers(
+      Supplier<CompletableFuture<List<Bytes>>> places,
+      OmittedFields omitted,
+      BooleanSupplier isOptional) {
+    this.places = places;
+    this.omitted = omitted;
+    this.isOptional = isOptional;
+  }
 
   /** Makes a write, which is acknowledged only when the leftovers are gone too. */
   PendingWrite removeAfter(Gateway gateway, Mutation mutation, @Nullable Author author) {
@@ -35,7 +54,7 @@ public record Leftovers(
     var whole = new PendingWrite(gateway, author, this);
     var _ = ending.thenAccept(whole::end);
     PendingWrite first = gateway.write(mutation, author);
-    CompletableFuture<List<Bytes>> found = places.get();
+    CompletableFuture<List<Bytes>> found = find(mutation);
     first.whenEnded(
         own -> {
           if (!(own.outcome() instanceof WriteOutcome.Acknowledged)) {
@@ -45,7 +64,8 @@ public record Leftovers(
           Runnable giveUp =
               () -> {
                 boolean areKnown = found.isDone() && !found.isCompletedExceptionally();
-                ending.complete(isOptional && !areKnown ? own : unfinished(mutation.key()));
+                ending.complete(
+                    !areKnown && isOptional.getAsBoolean() ? own : unfinished(mutation.key()));
               };
           var _ =
               found
@@ -57,6 +77,16 @@ public record Leftovers(
           }
         });
     return whole;
+  }
+
+  /** A search may take longer than a write has, so the retry of an unfinished one waits on. */
+  private CompletableFuture<List<Bytes>> find(Mutation mutation) {
+    CompletableFuture<List<Bytes>> found = search;
+    if (found == null || found.isCompletedExceptionally() || !(mutation instanceof Mutation.Add)) {
+      found = places.get();
+      search = found;
+    }
+    return found;
   }
 
   private CompletableFuture<Void> remove(

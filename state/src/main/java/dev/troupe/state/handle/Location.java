@@ -1,5 +1,7 @@
 package dev.troupe.state.handle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -141,9 +144,17 @@ record Location(
       return gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES);
     }
     boolean replaces = mutation instanceof Mutation.Replace;
-    return stem != null && (replaces || mutation instanceof Mutation.Remove)
-        ? gateway.write(mutation, new Leftovers(() -> otherSpellings(null), omitted, replaces))
-        : gateway.write(mutation);
+    if (stem == null || !(replaces || mutation instanceof Mutation.Remove)) {
+      return gateway.write(mutation);
+    }
+    var collection = new Subject(key, stem, null);
+    BooleanSupplier isOptional = () -> replaces && !spellings.isBeingRead(place, collection);
+    return gateway.write(mutation, new Leftovers(() -> otherSpellings(null), omitted, isOptional));
+  }
+
+  /** Has a subscriber warned of other spellings of this place, until the result is run. */
+  Runnable lookOutFor(Lookouts.Ward ward) {
+    return spellings.lookouts().add(place, new Subject(key, requireNonNull(stem), replica), ward);
   }
 
   /** The other places at which this value is stored; on the node {@code at}, if one is given. */
@@ -218,7 +229,10 @@ record Location(
 
   /** Whether there is any row here. */
   CompletableFuture<Boolean> exists() {
-    return read(1, rows -> !rows.isEmpty());
+    CompletableFuture<Boolean> own = readAt(readable(), 1, rows -> !rows.isEmpty());
+    return stem == null
+        ? own
+        : own.thenCompose(isThere -> isThere ? own : read(1, rows -> !rows.isEmpty()));
   }
 
   /** The segments of the first children; of those that follow {@code after}, if it is given. */

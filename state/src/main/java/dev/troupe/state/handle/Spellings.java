@@ -1,5 +1,6 @@
 package dev.troupe.state.handle;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
@@ -13,58 +14,74 @@ import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.store.Slice;
-import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the other places at which an element or a map's key is stored. Its place is its bytes, and
  * a version of the application whose record has other fields <em>spells</em> the same value with
  * other bytes. Only decoding can tell, so the collection is read through. Thread-safe.
  *
- * <p>What was found in a large collection is used again for a while, so that a run of removals does
- * not take quadratic time. Never across views: once the last node of the other version has
- * restarted, all that it wrote is found.
+ * <p>Invariant: each answer comes from a pass that began after the question, since the other
+ * version may write at any time. Those who ask while a large collection is being read share the
+ * next pass.
  */
 final class Spellings {
-  /** A collection of up to so many rows is read each time. */
+  /** A collection of up to so many rows is read by each who asks. */
   private static final int FEW_ROWS = 256;
 
   private static final int ROWS_PER_READ = 8192;
   private static final int BYTES_PER_READ = 1 << 20;
-  private static final int REMEMBERED = 1024;
-  private static final long TRUSTED_PER_ROW = Duration.ofMillis(1).toNanos();
 
   /** The places that lie so many segments below a stem. */
-  private record Level(Subject stem, int depth) {}
+  record Level(Subject stem, int depth) {
+    static Level of(Bytes place, Subject stem) {
+      int depth = 0;
+      for (int end = stem.scope().length(); end < place.length(); depth++) {
+        end = Places.childToward(place, end).length();
+      }
+      return new Level(stem, depth);
+    }
+
+    /** The place of this level within which a row's place lies. */
+    Bytes above(Bytes below) {
+      Bytes place = stem.scope();
+      for (int step = 0; step < depth; step++) {
+        place = Places.childToward(below, place.length());
+      }
+      return place;
+    }
+  }
 
   /** One pass over a level, which is not changed once it has ended. */
   private static final class Pass {
     final Map<Bytes, Set<Bytes>> othersByOwn = new HashMap<>();
     Bytes next = Bytes.EMPTY;
-    long rows;
   }
 
-  private record Finding(long view, long since, CompletableFuture<Pass> pass) {
-    boolean holds(long currentView, long now) {
-      return view == currentView
-          && !pass.isCompletedExceptionally()
-          && (!pass.isDone() || now - since < pass.join().rows * TRUSTED_PER_ROW);
-    }
+  /** A large level that is being read. */
+  private static final class Reading {
+    /** The pass that follows, if anyone waits for one. */
+    @Nullable CompletableFuture<Pass> next;
   }
 
   private final Gateway gateway;
   private final Codec codec;
-  private final LinkedHashMap<Level, Finding> findings = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Guarded by its own lock. The gateway's bound on reads is a bound on these too. */
+  private final Map<Level, Reading> readings = new HashMap<>();
+
+  private final Lookouts lookouts;
 
   Spellings(Gateway gateway, Codec codec) {
     this.gateway = gateway;
     this.codec = codec;
+    lookouts = new Lookouts(gateway, this::respell);
   }
 
   /** Whether another version may spell such a value in another way, as it may hold a record. */
@@ -77,13 +94,19 @@ final class Spellings {
 
   /** The other spellings of a place, all of which lie within {@code stem}. */
   CompletableFuture<List<Bytes>> othersOf(Bytes place, Subject stem) {
-    int depth = 0;
-    for (int end = stem.scope().length(); end < place.length(); depth++) {
-      end = Places.childToward(place, end).length();
-    }
-    var level = new Level(stem, depth);
-    return find(level)
+    return find(Level.of(place, stem))
         .thenApply(pass -> List.copyOf(pass.othersByOwn.getOrDefault(place, Set.of())));
+  }
+
+  /** Whether a home has answered for the collection of a place, which is still being read. */
+  boolean isBeingRead(Bytes place, Subject stem) {
+    synchronized (readings) {
+      return readings.containsKey(Level.of(place, stem));
+    }
+  }
+
+  Lookouts lookouts() {
+    return lookouts;
   }
 
   /** A place whose last segments, those after {@code stemLength}, are as this version has them. */
@@ -103,34 +126,44 @@ final class Spellings {
   }
 
   private CompletableFuture<Pass> find(Level level) {
-    long view = gateway.protocol().view().number();
-    long now = gateway.nanoTime();
-    synchronized (findings) {
-      Finding known = findings.get(level);
-      if (known != null && known.holds(view, now)) {
-        return known.pass;
+    synchronized (readings) {
+      if (readings.get(level) instanceof Reading reading) {
+        return nextPass(reading);
       }
     }
     return read(level, new Pass(), FEW_ROWS)
         .thenCompose(
-            begun ->
-                begun.next.length() == 0 ? completedFuture(begun) : share(level, begun, view, now));
+            begun -> begun.next.length() == 0 ? completedFuture(begun) : goOn(level, begun));
   }
 
-  /** Those who have begun on a large collection at the same time go on with one pass. */
-  private CompletableFuture<Pass> share(Level level, Pass begun, long view, long since) {
-    synchronized (findings) {
-      Finding known = findings.get(level);
-      if (known == null || !known.holds(view, since)) {
-        known = new Finding(view, since, new CompletableFuture<>());
-        findings.put(level, known);
-        if (findings.size() > REMEMBERED) {
-          findings.pollFirstEntry();
-        }
-        readOn(level, begun, known.pass);
+  private CompletableFuture<Pass> goOn(Level level, Pass begun) {
+    synchronized (readings) {
+      if (readings.putIfAbsent(level, new Reading()) instanceof Reading reading) {
+        return nextPass(reading);
       }
-      return known.pass;
     }
+    var ended = new CompletableFuture<Pass>();
+    readOn(level, begun, ended);
+    return ended;
+  }
+
+  private static CompletableFuture<Pass> nextPass(Reading reading) {
+    if (reading.next == null) {
+      reading.next = new CompletableFuture<>();
+    }
+    return reading.next;
+  }
+
+  private void beginNextPass(Level level) {
+    CompletableFuture<Pass> next;
+    synchronized (readings) {
+      next = requireNonNull(readings.remove(level)).next;
+      if (next == null) {
+        return;
+      }
+      readings.put(level, new Reading());
+    }
+    readOn(level, new Pass(), next);
   }
 
   private void readOn(Level level, Pass pass, CompletableFuture<Pass> ended) {
@@ -138,12 +171,15 @@ final class Spellings {
         read(level, pass, ROWS_PER_READ)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null) {
-                    ended.completeExceptionally(failure);
-                  } else if (pass.next.length() == 0) {
+                  if (failure == null && pass.next.length() > 0) {
+                    readOn(level, pass, ended);
+                    return;
+                  }
+                  beginNextPass(level);
+                  if (failure == null) {
                     ended.complete(pass);
                   } else {
-                    readOn(level, pass, ended);
+                    ended.completeExceptionally(failure);
                   }
                 });
   }
@@ -156,16 +192,12 @@ final class Spellings {
 
   private Pass take(Level level, Pass pass, Slice slice) {
     for (Row row : slice.rows()) {
-      Bytes stored = level.stem.scope();
-      for (int step = 0; step < level.depth; step++) {
-        stored = Places.childToward(row.place(), stored.length());
-      }
+      Bytes stored = level.above(row.place());
       Bytes own = respell(stored, level.stem.scope().length());
       if (!own.equals(stored)) {
         pass.othersByOwn.computeIfAbsent(own, _ -> new TreeSet<>()).add(stored);
       }
     }
-    pass.rows += slice.rows().size();
     pass.next = slice.next();
     return pass;
   }

@@ -11,7 +11,6 @@ import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.read.Follower;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -29,9 +28,8 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: the protocol's thread only queues rows here. A worker decodes them, since that runs
  * the application's constructors, and then calls {@code toMessage}.
  */
-final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>> {
+final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
-  private static final Duration BEFORE_CHECKING_AGAIN = Duration.ofMillis(500);
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
 
   private final Handle<?, C> handle;
@@ -43,6 +41,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private final WorkClass madeIn = WorkClass.current();
 
   private @Nullable Runnable unwatch;
+  private @Nullable Runnable endLookout;
   private @Nullable CompletableFuture<Subscription> ended;
   private volatile boolean closed;
 
@@ -84,46 +83,39 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
   private synchronized Subscription start() {
     boolean mustCheck = handle.location.stem() != null;
     if (mustCheck) {
-      // As if a worker were sending, so that nothing is sent until the check has ended.
+      // As if a worker were sending, so that nothing is sent until the lookout has answered.
       waiting = new ArrayDeque<>(2);
     }
     try {
       handle.location.gateway().follow(this);
+      if (mustCheck && !closed) {
+        endLookout = handle.location.lookOutFor(this);
+      }
     } catch (IllegalStateException tooMany) {
       close();
       throw tooMany;
     }
     if (!closed) {
       unwatch = processes().watch(process, this);
-    }
-    if (mustCheck) {
-      checkSpellings();
+    } else if (endLookout != null) {
+      endLookout.run();
     }
     return this;
   }
 
-  /** It follows one place, so it would tell only part of a value that also lies at another. */
-  private void checkSpellings() {
-    Location location = handle.location;
-    var _ =
-        location
-            .otherSpellings(location.replica())
-            .whenComplete(
-                (others, failure) -> {
-                  if (failure == null && others.isEmpty()) {
-                    processes().execute(this::sendWaiting);
-                  } else if (failure == null) {
-                    end(location.hasOtherSpellings("subscribed to by itself"));
-                  } else if (!closed) {
-                    location.gateway().after(BEFORE_CHECKING_AGAIN, this::checkSpellingsAgain);
-                  }
-                });
+  @Override
+  public void onClear() {
+    sendWaiting();
   }
 
-  private void checkSpellingsAgain() {
-    if (!handle.location.gateway().isClosed()) {
-      guard(this::checkSpellings);
-    }
+  @Override
+  public void onOtherSpelling() {
+    end(handle.location.hasOtherSpellings("subscribed to by itself"));
+  }
+
+  @Override
+  public void onFailed(Throwable failure) {
+    end(failure);
   }
 
   @Override
@@ -242,17 +234,22 @@ final class Subscriber<C, M> implements Subscription, Follower, Consumer<Pid<?>>
 
   private void end(@Nullable Throwable failure) {
     Runnable release;
+    Runnable releaseLookout;
     synchronized (this) {
       if (closed) {
         return;
       }
       closed = true;
       release = unwatch;
+      releaseLookout = endLookout;
       waiting = null;
     }
     handle.location.gateway().unfollow(this);
     if (release != null) {
       release.run();
+    }
+    if (releaseLookout != null) {
+      releaseLookout.run();
     }
     if (ownsProcess) {
       processes().stop(process);

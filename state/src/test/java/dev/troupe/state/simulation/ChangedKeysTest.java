@@ -10,13 +10,13 @@ import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
@@ -188,7 +188,6 @@ class ChangedKeysTest {
 
   /** S11. The subscription follows one spelling, and the other comes after it has begun. */
   @Test
-  @KnownBug("S11")
   void aSubscriberOfOneEntryIsToldOfWhatAnotherVersionWritesThereLater() throws Exception {
     Object before = OLD_MEMBERS.apply(7);
     Object after = upgradedMembers().apply(7);
@@ -206,9 +205,8 @@ class ChangedKeysTest {
     assertThat(told.get() == 105 || ended.isCompletedExceptionally()).isTrue();
   }
 
-  /** S11. What was found in a large set is used again for a while. */
+  /** S11. What an earlier pass over a large set has found is out of date. */
   @Test
-  @KnownBug("S11")
   void whatAnotherVersionHasJustAddedToALargeSetCanBeRemoved() throws Exception {
     IntFunction<?> after = upgradedMembers();
     start();
@@ -221,6 +219,51 @@ class ChangedKeysTest {
     await(members.remove(after.apply(0)));
 
     assertThat(await(members.read()).contains(after.apply(0))).isFalse();
+  }
+
+  /** S11. They ask while the set is being read, and so share the next pass. */
+  @Test
+  void removesThatAreMadeAtOnceFindWhatWasAddedJustBefore() throws Exception {
+    IntFunction<?> after = upgradedMembers();
+    start();
+    var members = state().set("members", typeOf(after.apply(0)));
+    var old = otherState().set("members", typeOf(OLD_MEMBERS.apply(0)));
+    await(members.addAll(IntStream.range(1_000, 21_000).mapToObj(after).toList()));
+    var removes = new ArrayList<CompletableFuture<?>>();
+
+    for (int number = 0; number < 20; number++) {
+      await(old.add(OLD_MEMBERS.apply(number)));
+      removes.add(members.remove(after.apply(number)));
+    }
+    removes.forEach(this::await);
+
+    assertThat(await(members.read()).size()).isEqualTo(20_000);
+  }
+
+  /** S11. */
+  @Test
+  void onlyTheEntryWithAnotherSpellingIsRefusedAndOnlyWhileItHasOne() throws Exception {
+    IntFunction<?> after = upgradedMembers();
+    start();
+    var credit = state().map("credit", typeOf(after.apply(0)), Kind.counter());
+    var old = otherState().map("credit", typeOf(OLD_MEMBERS.apply(0)), Kind.counter());
+    var told = new AtomicLong();
+    var bystander = credit.at(after.apply(8)).subscribe(_ -> {});
+    await(old.at(OLD_MEMBERS.apply(7)).add(100));
+    simulation.runFor(Duration.ofSeconds(1));
+    var refused = credit.at(after.apply(7)).subscribe(told::set).ended();
+    assertThatThrownBy(() -> await(refused)).hasMessageContaining("has other fields");
+
+    await(credit.remove(after.apply(7)));
+    await(credit.at(after.apply(7)).add(105));
+    simulation.runFor(Duration.ofSeconds(1));
+    var again = credit.at(after.apply(7)).subscribe(told::set);
+
+    simulation.runUntil(Duration.ofSeconds(1), () -> told.get() == 105);
+    assertThat(bystander.ended()).isNotDone();
+    bystander.close();
+    again.close();
+    simulation.runUntil(Duration.ofMinutes(2), () -> state().metrics().subscribedValues() == 0);
   }
 
   @Test

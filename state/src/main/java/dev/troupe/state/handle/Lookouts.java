@@ -1,0 +1,209 @@
+package dev.troupe.state.handle;
+
+import dev.troupe.process.Bytes;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.state.WrongTypeException;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.gateway.Gateway;
+import dev.troupe.state.handle.Spellings.Level;
+import dev.troupe.state.read.Follower;
+import dev.troupe.state.read.Subject;
+import dev.troupe.state.read.Transition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscription to one entry follows one place, so it would tell only part of a value that also
+ * lies under another {@linkplain Spellings spelling} of its key. A <em>lookout</em> follows the
+ * whole collection, once for all such subscriptions of this node, and warns them. Thread-safe.
+ */
+final class Lookouts {
+  /** The subscriber of one entry. It is called on a worker. */
+  interface Ward {
+    /** The entry has no other spelling so far. This comes once at most. */
+    void onClear();
+
+    /** It has one. */
+    void onOtherSpelling();
+
+    /** Nobody looks out for it any more. */
+    void onFailed(Throwable failure);
+  }
+
+  private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
+
+  private final Gateway gateway;
+  private final BiFunction<Bytes, Integer, Bytes> respell;
+  private final Map<Level, Lookout> byLevel = new HashMap<>();
+
+  Lookouts(Gateway gateway, BiFunction<Bytes, Integer, Bytes> respell) {
+    this.gateway = gateway;
+    this.respell = respell;
+  }
+
+  /** Looks out for a place within {@code stem}, until the result is run. */
+  synchronized Runnable add(Bytes place, Subject stem, Ward ward) {
+    Level level = Level.of(place, stem);
+    Lookout lookout = byLevel.get(level) instanceof Lookout open ? open : begin(level);
+    lookout.wards.computeIfAbsent(place, _ -> new LinkedHashSet<>(2)).add(ward);
+    if (lookout.hasSnapshot) {
+      gateway.processes().execute(lookout.verdict(place, ward));
+    }
+    return () -> remove(lookout, place, ward);
+  }
+
+  private Lookout begin(Level level) {
+    var lookout = new Lookout(level);
+    gateway.follow(lookout);
+    byLevel.put(level, lookout);
+    return lookout;
+  }
+
+  private synchronized void remove(Lookout lookout, Bytes place, Ward ward) {
+    removeFrom(lookout.wards, place, ward);
+    if (lookout.wards.isEmpty()) {
+      lookout.close();
+    }
+  }
+
+  private static <T> void removeFrom(Map<Bytes, Set<T>> sets, Bytes place, T member) {
+    sets.computeIfPresent(place, (_, all) -> all.remove(member) && all.isEmpty() ? null : all);
+  }
+
+  /** Its fields are guarded by the lock of all lookouts, under which no application's code runs. */
+  private final class Lookout implements Follower {
+    private final Level level;
+    private final Map<Bytes, Set<Ward>> wards = new HashMap<>(2);
+    private final Map<Bytes, Set<Bytes>> othersByOwn = new HashMap<>(2);
+    private boolean hasSnapshot;
+
+    /** What a worker has yet to decode, in order. It is null unless one is at it. */
+    private @Nullable Queue<Runnable> waiting;
+
+    Lookout(Level level) {
+      this.level = level;
+    }
+
+    @Override
+    public Subject subject() {
+      return level.stem();
+    }
+
+    @Override
+    public void onSnapshot(List<Row> rows) {
+      onWorker(() -> takeSnapshot(rows));
+    }
+
+    @Override
+    public void onChange(Transition transition) {
+      for (Bytes stored :
+          transition.changedPlaces().stream().map(level::above).distinct().toList()) {
+        boolean isThere = !transition.after(stored).isEmpty();
+        onWorker(() -> take(stored, isThere));
+      }
+    }
+
+    @Override
+    public void onWrongType(String held) {
+      fail(new WrongTypeException(subject().key(), Places.type(subject().scope()), held));
+    }
+
+    @Override
+    public void onStopped() {
+      // Its wards are stopped too.
+    }
+
+    private void takeSnapshot(List<Row> rows) {
+      rows.forEach(row -> take(level.above(row.place()), true));
+      var verdicts = new ArrayList<Runnable>();
+      synchronized (Lookouts.this) {
+        if (!hasSnapshot) {
+          wards.forEach((place, all) -> all.forEach(ward -> verdicts.add(verdict(place, ward))));
+        }
+        hasSnapshot = true;
+      }
+      verdicts.forEach(gateway.processes()::execute);
+    }
+
+    private Runnable verdict(Bytes place, Ward ward) {
+      return othersByOwn.containsKey(place) ? ward::onOtherSpelling : ward::onClear;
+    }
+
+    private void take(Bytes stored, boolean isThere) {
+      Bytes own = respell.apply(stored, subject().scope().length());
+      if (own.equals(stored)) {
+        return;
+      }
+      List<Ward> warned = List.of();
+      synchronized (Lookouts.this) {
+        if (isThere) {
+          othersByOwn.computeIfAbsent(own, _ -> new HashSet<>(2)).add(stored);
+          warned = List.copyOf(wards.getOrDefault(own, Set.of()));
+        } else {
+          removeFrom(othersByOwn, own, stored);
+        }
+      }
+      warned.forEach(Ward::onOtherSpelling);
+    }
+
+    private void onWorker(Runnable step) {
+      synchronized (Lookouts.this) {
+        if (waiting == null) {
+          waiting = new ArrayDeque<>(List.of(step));
+          gateway.processes().execute(this::runWaiting);
+        } else if (waiting.size() < MAX_WAITING) {
+          waiting.add(step);
+        } else {
+          fail(
+              new IllegalStateException(
+                  "The keys of '%s' are decoded too slowly. Look for a slow constructor"
+                      .formatted(subject().key())));
+        }
+      }
+    }
+
+    private void runWaiting() {
+      for (Runnable step; (step = dequeue()) != null; ) {
+        try {
+          step.run();
+        } catch (Throwable failure) {
+          fail(failure);
+        }
+      }
+    }
+
+    private @Nullable Runnable dequeue() {
+      synchronized (Lookouts.this) {
+        Runnable next = waiting == null ? null : waiting.poll();
+        if (next == null) {
+          waiting = null;
+        }
+        return next;
+      }
+    }
+
+    private void fail(Throwable failure) {
+      synchronized (Lookouts.this) {
+        List<Ward> all = wards.values().stream().flatMap(Set::stream).toList();
+        wards.clear();
+        close();
+        all.forEach(ward -> gateway.processes().execute(() -> ward.onFailed(failure)));
+      }
+    }
+
+    private void close() {
+      byLevel.remove(level, this);
+      gateway.unfollow(this);
+    }
+  }
+}
