@@ -5,17 +5,13 @@ If it was linked to the job it died.
 
 **Cause.** Two fixes met. Since that of N4, a lobby lets messages in only as far as the high mark. Since that of [N2](N2-a-normal-end-is-reported-as-no-connection.md), a receiver whose messages have not come after 4 s is told that it has missed them.
 
-**Fix.** `LastWords` lets a signal wait on while its watcher is busy and over a quarter full, and looks again every 100 ms. Had the name been cached, the signal would have stood behind the same messages in the mailbox.
-This holds only for what goes through the mailbox: the monitor of a pid, and a link that is trapped or ends with `NORMAL`. The lobby's own limits bound the wait.
+**Fix.** A watcher whose signal has waited 2 s fetches its messages (`LastWords`, `Fetching`). The dead process's node asks for an [overdraft](N4-a-backlog-overflows-the-successor.md) of the mailbox, and then hands over
+all that dead senders have in that lobby. The signal follows them, with the true reason and within 5 s. That holds for futures, calls and links too.
 
-**Test.** `BacklogByNameTest`, with the holder on the job's node and on another.
+**Test.** `BacklogByNameTest`, with the holder on the job's node and on another. `#aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds` failed before the fetch.
 
-**What failed on the way.** Nothing that was built. Sending the rest unpaced was rejected, since it could overflow the mailbox, and so lose all the rows for the sake of a reason.
+**What failed on the way.** The first fix let the signal wait for as long as its watcher was busy. That broke P2's 5 s with no fault: another sender kept the mailbox half full, a job's 400 rows got a small
+share of the room, and its `Down` was handled after 5.8 s. It did nothing for futures, calls and links that kill. It has been removed.
 
-**What is left.** A future, a call, a monitor of a name, a link that kills and a watcher that waits in a selective receive still get `NO_CONNECTION` after 4 s. That is what is left of N2.
-
-**Cost.** The signal enters the mailbox later than 5 s after the death. If the watcher's backlog is from others, and the dead process's message waits for another reason, it may also be handled later than it would have been. Not measured.
-
-**Review. The fix can break P2's 5 s, with no fault.** A holder on another node took 1 ms for each row, and another sender kept its mailbox of 1,000 half full. A job's 400 rows got so small a share of the room that its `Down` was handled 5.8 s after its death, with the true reason.
-By reading, it would have had `NO_CONNECTION` in time before the fix. The wait grows with the number of rows, and lasts 30 s if the holder reports no room.
-`BacklogByNameTest#aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds` shows it, and is marked as expected to fail. With a cached name the signal is in time.
+**Cost.** Two round trips. The mailbox can be past its limit for a while, and a move of its process must first work that off, as if the name had been cached. If more waits than an overdraft allows, 128 MiB or a quarter of the
+node's budget, the messages stay paced, and the watcher gets `NO_CONNECTION` after 4 s.

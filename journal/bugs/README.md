@@ -58,7 +58,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
 - [N2](N2-a-normal-end-is-reported-as-no-connection.md). A process that ends normally can kill those that are linked to it, or be run again (*open*)
 - [N3](N3-giving-up-a-large-kind-costs-all-names.md). Giving up a large kind costs the node all its names
-- [N4](N4-a-backlog-overflows-the-successor.md). After a move, the messages that have waited overflow the successor's mailbox (*open*)
+- [N4](N4-a-backlog-overflows-the-successor.md). After a move, the messages that have waited overflow the successor's mailbox
 - [N5](N5-a-link-ends-a-kept-process-for-good.md). A kept process that is killed through a link on its own node is forgotten for good
 - [N6](N6-a-resting-singleton-is-lost-in-a-drain.md). A singleton that rests while its node is drained never starts again
 - [N7](N7-a-drain-ends-early-after-brief-trouble.md). A drain reports success without moving anything, after a second of trouble
@@ -78,7 +78,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N21](N21-a-move-drops-what-has-waited-for-room.md). A move drops what has waited for room
 - [N22](N22-a-backlog-never-drains-and-its-sender-is-refused.md). In a large cluster a backlog never drains, and its sender is refused
 - [N23](N23-a-fault-during-a-move-breaks-the-15-s.md). A fault during a move keeps a message waiting beyond its 15 s
-- [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION` (*open*)
+- [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION`
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -3,7 +3,8 @@ package dev.troupe.process;
 /**
  * How much may wait for one process. Half of either bound is the high mark, past which an alarm is
  * logged and {@link Recipient#offer} refuses. Past a bound the process dies with {@link
- * Reason#MAILBOX_OVERFLOW}.
+ * Reason#MAILBOX_OVERFLOW}. Messages that have waited for a cluster-wide name to be looked up, and
+ * then arrive in one burst, may pass the bounds by up to 128 MiB.
  *
  * @param messages the bound on their number
  * @param bytes the bound on their estimated size on the heap

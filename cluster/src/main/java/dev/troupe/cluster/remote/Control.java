@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Addressees;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -73,8 +74,16 @@ sealed interface Control {
   /** How much may follow the {@link AskRoom} that this answers. */
   record Room(long from, long messages, long bytes) implements Control {}
 
+  /** Precedes messages that have had to wait. If its id is 0, it wants no answer. */
+  record AskOverdraft(long to, int messages, long bytes, long id) implements Control {}
+
+  record Overdraft(long id, boolean granted) implements Control {}
+
   /** Precedes the signals of a process that has died with sends waiting. It may come in parts. */
   record SendsWait(long from, long nanosSinceDeath, Addressees waiting) implements Control {}
+
+  /** A watcher asks for what the dead process {@code to} has yet to send it. */
+  record Fetch(long from, long to, List<String> names, boolean stays) implements Control {}
 
   /** Follows the last send for each of these. */
   record Sent(long from, Addressees done) implements Control {}

@@ -3,6 +3,7 @@ package dev.troupe.cluster.remote;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Addressees;
+import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.LastWords;
 import dev.troupe.process.runtime.Watch;
@@ -10,7 +11,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * whom the sends are for, and signals the death at once. The other knows whose each watch is, and
  * so which signals must wait: see {@link LastWords}.
  *
- * <p>{@link #announce} and {@link #report} are for any thread. The peer's lock guards the rest.
+ * <p>{@link #announce}, {@link #report} and {@link #onFetch} are for any thread. The peer's lock
+ * guards the rest.
  */
 final class LastWordsTable {
   /** The network's thread decodes these frames, so they are kept small. */
@@ -31,7 +32,7 @@ final class LastWordsTable {
 
   private final Engine engine;
   private final Consumer<Control> out;
-  private final Set<Long> announced = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Consumer<LastWords.Fetch>> announced = new ConcurrentHashMap<>();
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
 
   LastWordsTable(Engine engine, Consumer<Control> out) {
@@ -40,25 +41,40 @@ final class LastWordsTable {
   }
 
   /** The calls about one process must not overlap. */
-  void announce(long local, long nanosSinceDeath, Supplier<Addressees> waiting) {
-    if (announced.add(local)) {
+  void announce(
+      long local,
+      long nanosSinceDeath,
+      Supplier<Addressees> waiting,
+      Consumer<LastWords.Fetch> fetch) {
+    if (announced.putIfAbsent(local, fetch) == null) {
       inParts(
           waiting.get(), part -> out.accept(new Control.SendsWait(local, nanosSinceDeath, part)));
     }
   }
 
   void report(long local, @Nullable Addressees done) {
-    if (done != null && announced.contains(local)) {
+    if (done != null && announced.containsKey(local)) {
       inParts(done, part -> out.accept(new Control.Sent(local, part)));
-    } else if (done == null && announced.remove(local)) {
+    } else if (done == null && announced.remove(local) != null) {
       out.accept(new Control.AllSent(local));
+    }
+  }
+
+  void onFetch(long local, LastWords.Fetch fetch) {
+    if (announced.get(local) instanceof Consumer<LastWords.Fetch> sender) {
+      engine.execute(() -> sender.accept(fetch));
     }
   }
 
   /** The process died no earlier than {@code diedAfter}, by this node's clock. */
   void onSendsWait(Pid<?> remote, long diedAfter, Addressees waiting) {
+    long dead = remote.number();
+    Consumer<LastWords.Fetch> fetcher =
+        it ->
+            out.accept(
+                new Control.Fetch(AnyPid.of(it.watcher()).number(), dead, it.names(), it.stays()));
     entries
-        .computeIfAbsent(remote.number(), _ -> new Entry(new LastWords(engine, remote), diedAfter))
+        .computeIfAbsent(dead, _ -> new Entry(new LastWords(engine, remote, fetcher), diedAfter))
         .words()
         .expect(waiting);
   }

@@ -5,8 +5,10 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.LastWords;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -117,9 +119,13 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public void announceLastWords(long sender, long nanosSinceDeath, Supplier<Addressees> waiting) {
+  public void announceLastWords(
+      long sender,
+      long nanosSinceDeath,
+      Supplier<Addressees> waiting,
+      Consumer<LastWords.Fetch> fetch) {
     if (session() instanceof Session open) {
-      open.lastWords.announce(sender, nanosSinceDeath, waiting);
+      open.lastWords.announce(sender, nanosSinceDeath, waiting, fetch);
     }
   }
 
@@ -178,6 +184,13 @@ sealed class RemotePid<M> extends AnyPid<M> {
   public boolean admitShare(int bytes) {
     Session session = session();
     return session == null || session.credits.spendAtOnce(number, bytes);
+  }
+
+  @Override
+  public void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {
+    if (session() instanceof Session open) {
+      open.overdrafts.ask(number, messages, bytes, ifGranted);
+    }
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.FanOut;
+import dev.troupe.process.runtime.LastWords;
 import dev.troupe.process.runtime.LinkSignal;
 import dev.troupe.process.runtime.MailboxRoom;
 import dev.troupe.process.schedule.Rank;
@@ -39,6 +40,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   final LinkTable links;
   final WatchedTable watched;
   final Credits credits;
+  final OverdraftRequests overdrafts;
   final Throttle throttle;
   final HeldFrames held;
   final Arrivals arrivals;
@@ -63,6 +65,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.watched = new WatchedTable(this::send, this::later, peers.engine::nanoTime);
     this.watchers = new WatcherTable(node, this::send);
     this.credits = new Credits(this::send, this::later, peers.engine);
+    this.overdrafts = new OverdraftRequests(this::send);
     this.problems = new UnreadableMessages(node, peers.codec, this::send);
     this.held = new HeldFrames(peers, this, problems);
     this.arrivals = new Arrivals(this::send);
@@ -246,6 +249,9 @@ final class Session implements Receiver, HeldFrames.Owner {
           Control.SendsWait _,
           Control.Arrived _,
           Control.Room _,
+          Control.AskOverdraft _,
+          Control.Overdraft _,
+          Control.Fetch _,
           Control.Behind _,
           Control.AskTypeName _,
           Control.TypeName _ ->
@@ -282,6 +288,18 @@ final class Session implements Receiver, HeldFrames.Owner {
       case Control.AskRoom(long to) -> send(shareOfRoom(to));
       case Control.Behind(boolean behind) -> throttle.setPeerBehind(behind);
       case Control.Room room -> credits.onRoom(room);
+      case Control.AskOverdraft request -> onAskOverdraft(request);
+      case Control.Overdraft answer -> overdrafts.onAnswer(answer);
+      case Control.Fetch(long from, long to, List<String> names, boolean stays) ->
+          lastWords.onFetch(to, new LastWords.Fetch(remote(from), names, stays));
+    }
+  }
+
+  private void onAskOverdraft(Control.AskOverdraft request) {
+    boolean granted =
+        peers.engine.overdraw(peers.local(request.to()), request.messages(), request.bytes());
+    if (request.id() != 0) {
+      send(new Control.Overdraft(request.id(), granted));
     }
   }
 

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * no bystander waits.
  *
  * <p>A receiver's signal cannot wait for look-ups, which may take 10 s. So each watching node is
- * asked whether it has the holder. If so, the holder is found, and is hurried if it is moving.
+ * asked whether it has the holder. If so, the holder is found, and is hurried if it is moving. A
+ * watcher that is still waiting after that fetches its messages.
  */
 final class DeathSignals {
   /** No signal waits for longer, so no node is asked for longer after its last watch. */
@@ -78,7 +79,7 @@ final class DeathSignals {
       router
           .resolver
           .nobodyOn(node)
-          .announceLastWords(dead.number(), age, () -> order.addresseesOn(node));
+          .announceLastWords(dead.number(), age, () -> order.addresseesOn(node), this::onFetch);
       searchOn(node);
     } else if (!over) {
       free = watches.stream().filter(watch -> !holdsBackHere(watch, reason)).toList();
@@ -127,9 +128,20 @@ final class DeathSignals {
     lastOfQueues.clear();
   }
 
+  /** Call this without the sender's lock, since a lobby goes on to take those of other senders. */
+  private void onFetch(LastWords.Fetch fetch) {
+    List<Route<?>> routes = new ArrayList<>();
+    sender.step(
+        () -> {
+          order.onNamesKnown(fetch.watcher(), fetch.names());
+          fetch.names().stream().filter(this::isWaiting).map(order::routeOf).forEach(routes::add);
+        });
+    routes.forEach(route -> route.onFetch(fetch));
+  }
+
   private boolean holdsBackHere(Watch watch, Reason reason) {
     if (here == null) {
-      here = new LastWords(router.engine, dead);
+      here = new LastWords(router.engine, dead, this::onFetch);
       here.expect(order.addresseesOn(router.engine.id()));
     }
     return here.holdsBack(watch, reason, router.engine.nanoTime());

@@ -5,6 +5,7 @@ import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ final class HolderChecks {
   private final Consumer<SendQueue> answered;
   private final Map<String, Map<NodeId, Check>> byName = new HashMap<>(2);
 
+  /** What watchers have said of themselves since the sender's death. */
+  private final Map<Pid<?>, List<String>> namesHeld = new HashMap<>(0);
+
   HolderChecks(Router router, Sender sender, Consumer<SendQueue> answered) {
     this.router = router;
     this.sender = sender;
@@ -46,6 +50,9 @@ final class HolderChecks {
    * that followed the send counts, since the process may have got the name just before that.
    */
   boolean rulesOut(Pid<?> receiver, String name, SendQueue queue) {
+    if (namesHeld.get(receiver) instanceof List<String> held && !held.contains(name)) {
+      return true;
+    }
     Check check =
         byName
             .computeIfAbsent(name, _ -> new HashMap<>(2))
@@ -62,6 +69,10 @@ final class HolderChecks {
       ask(receiver.node(), name, check);
     }
     return false;
+  }
+
+  void onNamesKnown(Pid<?> receiver, List<String> held) {
+    namesHeld.put(receiver, held);
   }
 
   void forget(String name) {

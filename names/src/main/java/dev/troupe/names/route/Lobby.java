@@ -356,17 +356,10 @@ final class Lobby extends Gated implements Slot {
         chosen.computeIfAbsent(sender, Sender::holdsUpOthers);
       }
     }
-    if (binding.enter()) {
-      try {
-        Ration ration = rationFor(binding);
-        Predicate<SendByName> goes =
-            send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send.bytes());
-        take(parcel -> !(parcel instanceof SendByName send) || goes.test(send))
-            .forEach(parcel -> parcel.hand(binding));
-      } finally {
-        binding.leave();
-      }
-    }
+    Ration ration = rationFor(binding);
+    Predicate<SendByName> goes =
+        send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send.bytes());
+    hand(binding, parcel -> !(parcel instanceof SendByName send) || goes.test(send));
     binding.recall(this::onLeavingHolderServed);
   }
 
@@ -377,7 +370,23 @@ final class Lobby extends Gated implements Slot {
     searchAgainOrClose();
   }
 
-  private synchronized List<Parcel> all() {
+  /** Hands these parcels over out of turn, unless the binding has closed. */
+  void hand(Binding binding, Predicate<Parcel> which) {
+    if (binding.enter()) {
+      try {
+        take(which).forEach(parcel -> parcel.hand(binding));
+      } finally {
+        binding.leave();
+      }
+    }
+  }
+
+  /** Null unless parcels are being handed to this very process. */
+  synchronized @Nullable Binding bindingTo(Pid<?> holder) {
+    return found != null && found.holder.equals(holder) ? found : null;
+  }
+
+  synchronized List<Parcel> all() {
     return Stream.concat(earlier.stream(), later.stream()).toList();
   }
 

@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * <p>Invariant: beyond its first message, each node sends on trust only its share of a quarter of
  * the mailbox. After that it sends only its share of the room that the holder reports. But a holder
- * that reports none for a long time gets all, as it would have if it had been cached.
+ * that reports none for a long time gets all, as an overdraft of its mailbox.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
@@ -43,8 +43,11 @@ final class Ration {
     boolean isTrusted =
         !hasAdmitted
             || (messagesOnTrust >= 0 && bytesOnTrust >= 0 && !binding.holder.isCongested());
-    if (!isTrusted && !binding.holder.admitShare(bytes) && !hasWaitedEnough()) {
-      return false;
+    if (!isTrusted && !binding.holder.admitShare(bytes)) {
+      if (!hasWaitedEnough()) {
+        return false;
+      }
+      binding.holder.overdraw(1, bytes, null);
     }
     hasAdmitted = true;
     admittedAt = router.engine.nanoTime();

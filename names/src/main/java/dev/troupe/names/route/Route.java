@@ -5,6 +5,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.LastWords;
 import dev.troupe.process.runtime.Watch;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +191,13 @@ public abstract class Route<M> extends Destination<M> {
   final void searchOn(NodeId node) {
     if (routes.slot(id) instanceof Lobby lobby) {
       lobby.runInTurn(() -> lobby.searchOn(node));
+    }
+  }
+
+  /** See {@link Fetching}. */
+  final void onFetch(LastWords.Fetch fetch) {
+    if (routes.slot(id) instanceof Lobby lobby) {
+      new Fetching(this, lobby, fetch).start();
     }
   }
 

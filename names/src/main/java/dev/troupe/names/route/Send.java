@@ -10,6 +10,21 @@ sealed interface Send permits Send.ToPid, SendByName {
   /** What it counts for against the node's bound on all that waits. */
   int bytes();
 
+  /** What it will weigh in a mailbox. That is more than its bytes if a fan-out shares it. */
+  default int weight() {
+    return bytes();
+  }
+
+  /** Whether a lobby has it, so that it cannot leave its sender yet. */
+  default boolean isInLobby() {
+    return this instanceof SendByName byName && byName.inLobby;
+  }
+
+  /** When it was made, by the engine's clock. */
+  long madeAt();
+
   /** A message or an exit signal to a known process. */
-  record ToPid(long number, AnyPid<?> receiver, int bytes, Runnable delivery) implements Send {}
+  record ToPid(
+      long number, AnyPid<?> receiver, int bytes, int weight, long madeAt, Runnable delivery)
+      implements Send {}
 }

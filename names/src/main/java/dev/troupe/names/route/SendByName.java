@@ -21,6 +21,7 @@ final class SendByName implements Send, Parcel {
   private final long number;
   private final Object message;
   private final int bytes;
+  private final long madeAt;
   private final long deadline;
   private final long newestMonitor;
 
@@ -32,6 +33,7 @@ final class SendByName implements Send, Parcel {
     this.bytes = bytes;
     route = mail.route();
     name = route.name();
+    madeAt = route.engine().nanoTime();
     deadline = route.deadline();
     newestMonitor = route.routes.monitors.newest();
   }
@@ -44,6 +46,11 @@ final class SendByName implements Send, Parcel {
   @Override
   public int bytes() {
     return bytes;
+  }
+
+  @Override
+  public long madeAt() {
+    return madeAt;
   }
 
   @Override

@@ -165,6 +165,15 @@ final class SendOrder {
     return ahead == null;
   }
 
+  /** This process has said, after the last send, which of the waiting names it holds. */
+  void onNamesKnown(Pid<?> receiver, List<String> held) {
+    checks.onNamesKnown(receiver, held);
+    Stream.concat(
+            Stream.ofNullable(byPid.get(receiver)),
+            held.stream().flatMap(name -> Stream.ofNullable(queuesLike(name).get(name))))
+        .forEach(due::add);
+  }
+
   /** A reply to this process is waiting, perhaps behind a message by its name. */
   void hurryNamesOf(Pid<?> caller) {
     for (String name : namesThatMayBeHeldBy(caller, null)) {

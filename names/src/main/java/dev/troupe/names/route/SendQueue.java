@@ -1,5 +1,7 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.runtime.AnyPid;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -10,12 +12,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One sender's waiting sends to one name or to one pid, oldest first. Its lock guards this. */
 final class SendQueue {
+  /** A shorter wait makes no more of a burst than any thread does that has waited for a core. */
+  private static final long NOTICEABLE_WAIT = Duration.ofMillis(10).toNanos();
+
+  private static final int SENDS_PER_OVERDRAFT = 64;
+
+  /** An overdraft that is not used lapses after 5 s, of which the messages may need most. */
+  private static final long TO_USE_AN_OVERDRAFT = Duration.ofSeconds(1).toNanos();
+
   private final SequencedSet<Send> sends = new LinkedHashSet<>(2);
 
   /** The queues whose first send waits for an older one here, by the number of that first send. */
   private final NavigableMap<Long, SendQueue> followers = new TreeMap<>();
 
   private @Nullable Binding reserved;
+
+  /** The number of the last send for which an overdraft has been asked, of whom, and when. */
+  private long overdrawnUpTo;
+
+  private @Nullable AnyPid<?> overdrawn;
+  private long overdrawnAt;
 
   /**
    * Stays inside a binding until {@link #release}, so that its recall waits. Otherwise a holder
@@ -41,6 +57,27 @@ final class SendQueue {
       reserved = null;
       entered.leave();
     }
+  }
+
+  /**
+   * Call this before the first send leaves. What has gathered here leaves in one burst, which must
+   * not overflow a receiver that keeps up with its sender. Pacing it instead would hold up the
+   * replies and signals behind it, for which that receiver may be waiting.
+   */
+  void announceBurst(AnyPid<?> receiver, long now) {
+    boolean isCovered =
+        first().number() <= overdrawnUpTo
+            && receiver.equals(overdrawn)
+            && now - overdrawnAt < TO_USE_AN_OVERDRAFT;
+    if (isCovered || now - first().madeAt() < NOTICEABLE_WAIT) {
+      return;
+    }
+    List<Send> next =
+        sends.stream().limit(SENDS_PER_OVERDRAFT).takeWhile(send -> !send.isInLobby()).toList();
+    receiver.overdraw(next.size(), next.stream().mapToLong(Send::weight).sum(), null);
+    overdrawnUpTo = next.getLast().number();
+    overdrawn = receiver;
+    overdrawnAt = now;
   }
 
   void add(Send send) {

@@ -97,7 +97,12 @@ final class Sender implements Sequencer {
       lastQueued = message;
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
-    step(() -> add(new Send.ToPid(sends, receiver.process(), repeated ? 0 : bytes, delivery)));
+    long now = router.engine.nanoTime();
+    step(
+        () ->
+            add(
+                new Send.ToPid(
+                    sends, receiver.process(), repeated ? 0 : bytes, bytes, now, delivery)));
     boolean isReply = !receiver.equals(receiver.process());
     if (isReply) {
       order.hurryNamesOf(receiver.process());
@@ -113,7 +118,7 @@ final class Sender implements Sequencer {
         || order.letsGo(++sends, null, target, null)) {
       return false;
     }
-    step(() -> add(new Send.ToPid(sends, target, 0, signal)));
+    step(() -> add(new Send.ToPid(sends, target, 0, 0, router.engine.nanoTime(), signal)));
     return true;
   }
 
@@ -196,6 +201,11 @@ final class Sender implements Sequencer {
     return queued() > 0 || isFinishing() || (deathSignals != null && deathSignals.areWaiting());
   }
 
+  /** Whether it is a process that has ended, by itself or not. */
+  synchronized boolean hasEnded() {
+    return deathSignals != null || abandoned;
+  }
+
   /** Whether it is a process that is finishing its work, so as to stop. It takes no lock. */
   boolean isFinishing() {
     return author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid);
@@ -234,7 +244,7 @@ final class Sender implements Sequencer {
           if (abandoned && !(lastSends != null && lastSends.isNotAwaited(send.name))) {
             discard(send);
           }
-          while (isFirstOutOfLobby(queue) && goes(queue, binding.holder)) {}
+          while (isFirstOutOfLobby(queue) && goes(queue, binding.holder, send)) {}
           if (isFirstOutOfLobby(queue)) {
             queue.reserve(binding);
           }
@@ -278,7 +288,7 @@ final class Sender implements Sequencer {
     step(
         () -> {
           abandoned = true;
-          order.all().stream().filter(send -> !isInLobby(send)).forEach(this::discard);
+          order.all().stream().filter(send -> !send.isInLobby()).forEach(this::discard);
         });
   }
 
@@ -358,6 +368,7 @@ final class Sender implements Sequencer {
     if (!send.receiver().isReachable()) {
       order.remove(send);
     } else if (order.letsGo(send.number(), null, send.receiver(), queue)) {
+      queue.announceBurst(send.receiver(), router.engine.nanoTime());
       order.remove(send);
       send.delivery().run();
     }
@@ -365,13 +376,13 @@ final class Sender implements Sequencer {
 
   private void tryFirst(SendQueue queue, SendByName send) {
     if (queue.reserved() instanceof Binding reserved) {
-      goes(queue, reserved.holder);
+      goes(queue, reserved.holder, null);
       return;
     }
     Binding binding = send.route.binding();
     if (binding != null && binding.enter()) {
       try {
-        goes(queue, binding.holder);
+        goes(queue, binding.holder, null);
       } finally {
         binding.leave();
       }
@@ -384,12 +395,19 @@ final class Sender implements Sequencer {
     }
   }
 
-  /** Delivers or drops the first send by a name, unless it must wait for an older one. */
-  private boolean goes(SendQueue queue, AnyPid<Object> holder) {
+  /**
+   * Delivers or drops the first send by a name, unless it must wait for an older one.
+   *
+   * @param admitted a send for which a lobby has just found room
+   */
+  private boolean goes(SendQueue queue, AnyPid<Object> holder, @Nullable Send admitted) {
     var send = (SendByName) queue.first();
     if (order.isOvertaken(send, holder)) {
       send.drop(Reason.NO_PROCESS); // It has got the name only since the send.
     } else if (order.letsGo(send.number(), send.name, holder, queue)) {
+      if (!send.equals(admitted)) {
+        queue.announceBurst(holder, router.engine.nanoTime());
+      }
       extendTrail(holder);
       send.deliverTo(holder);
     } else {
@@ -433,10 +451,6 @@ final class Sender implements Sequencer {
   }
 
   private static boolean isFirstOutOfLobby(SendQueue queue) {
-    return !queue.isEmpty() && !isInLobby(queue.first());
-  }
-
-  private static boolean isInLobby(Send send) {
-    return send instanceof SendByName byName && byName.inLobby;
+    return !queue.isEmpty() && !queue.first().isInLobby();
   }
 }

@@ -164,6 +164,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
         pid(), ifUnused, stopsLater -> desk.post(() -> ifAlive.accept(stopsLater)));
   }
 
+  @Override
+  public boolean requestsStops() {
+    return true;
+  }
+
   /** The senders are recalled first, so that a stop in {@code onIdle} loses nothing. */
   @Override
   public boolean deferIdle() {

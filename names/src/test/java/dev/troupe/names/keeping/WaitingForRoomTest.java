@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -20,6 +19,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog goes to its holder only as fast as there is room, and that must cost no message. */
 class WaitingForRoomTest {
@@ -110,9 +111,49 @@ class WaitingForRoomTest {
 
   /** N4. They wait in their sender until its node has learnt that the pid has not got the name. */
   @Test
-  @KnownBug("N4")
   void whatHasWaitedInItsSenderDoesNotOverflowAMailbox() {
     assertThatSendsByPidAreHandled(ofSeconds(2));
+  }
+
+  /** N4. No one of them has sent much, and the receiver is on their node or on another. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void norDoesWhatHasWaitedInManySenders(int node) {
+    start(3);
+    Pid<Job> pid = cluster.await(worker(node).whereIs()).orElseThrow();
+    var audit = cluster.node(node).names().name("audit", Job.class);
+    cluster.await(cluster.node(0).names().name("audit", Job.class).register(localPid()));
+    cluster.node(node).simulated().holdUp(NamesProtocol.NAME, ofSeconds(2));
+    for (int sender = 0; sender < 150; sender++) {
+      var _ =
+          cluster.spawn(
+              node,
+              self -> {
+                audit.send(QUICK);
+                for (int number = 0; number < 19; number++) {
+                  pid.send(new Job(1));
+                  self.processes().sleep(ofMillis(200));
+                }
+              });
+    }
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(handled).isEqualTo(150 * 20);
+  }
+
+  @Test
+  void afterSuchABurstTheMailboxHasItsOwnLimitAgain() {
+    assertThatSendsByPidAreHandled(ofSeconds(2));
+    CompletableFuture<Reason> down = cluster.node(0).processes().whenDown(localPid());
+    simulation.runFor(ofSeconds(5));
+    sendByPid(1_100, new Job(100));
+    simulation.runFor(ofSeconds(1));
+
+    assertThat(down).isCompletedWithValue(Reason.MAILBOX_OVERFLOW);
+  }
+
+  private Pid<Job> localPid() {
+    return cluster.await(worker(0).whereIs()).orElseThrow();
   }
 
   private void assertThatSendsByPidAreHandled(Duration lagOfNames) {

@@ -3,6 +3,7 @@ package dev.troupe.process.runtime;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,12 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     deliver(message, bytes);
   }
 
+  /**
+   * Asks that messages which have had to wait, and which follow now, may go past the limit of this
+   * process's mailbox. See {@link Overdrafts}. {@code ifGranted} must be brief.
+   */
+  public void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {}
+
   /** Throws now what a delivery of this message would throw. */
   public void requireSendable(M message) {}
 
@@ -119,9 +126,14 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
 
   /**
    * Tells this pid's node, unless it knows, that the local process {@code sender} has died with
-   * sends waiting. The signals of that death must follow this. See {@link LastWords}.
+   * sends waiting. The signals of that death must follow this. See {@link LastWords}. {@code fetch}
+   * runs on a worker.
    */
-  public void announceLastWords(long sender, long nanosSinceDeath, Supplier<Addressees> waiting) {}
+  public void announceLastWords(
+      long sender,
+      long nanosSinceDeath,
+      Supplier<Addressees> waiting,
+      Consumer<LastWords.Fetch> fetch) {}
 
   /** Tells that node that all sends for these have left or been dropped; with null, for anybody. */
   public void reportLastWords(long sender, @Nullable Addressees done) {}

@@ -20,6 +20,11 @@ public interface Attachment {
     return null;
   }
 
+  /** Whether this may stop the process by a {@link StopRequest}, which must lose it no message. */
+  default boolean requestsStops() {
+    return false;
+  }
+
   /** What the process's sends must pass through just now, if anything. */
   default @Nullable Sequencer sequencer() {
     return null;

@@ -46,6 +46,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final ProcessTable table;
   final Reports reports;
   final MailboxBudget budget;
+  final Overdrafts overdrafts;
 
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
@@ -61,6 +62,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     this.table = new ProcessTable(scheduler);
     this.reports = new Reports(clock);
     this.budget = new MailboxBudget(settings.mailboxBudgetBytes(), this);
+    this.overdrafts = new Overdrafts(this, settings.mailboxBudgetBytes());
   }
 
   /** Starts an engine in real time. */
@@ -194,6 +196,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
    */
   public boolean hasMailbox(Pid<?> pid) {
     return pid instanceof Process<?> process && process.engine == this;
+  }
+
+  /** Like {@link AnyPid#overdraw}, for a local process. A dead one takes anything. */
+  public boolean overdraw(Pid<?> local, int messages, long bytes) {
+    return !(process(local) instanceof Process<?> it) || overdrafts.grant(it, messages, bytes);
   }
 
   /** What a local process has room for. A dead one takes anything. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,35 +23,59 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the news of a death overtakes no message to its watcher. Only a watcher for whose
  * pid or name a send is waiting can tell, so all others get the news at once.
  *
- * <p>A send may wait 10 s, and a signal is due within 5. So when its time is up, such a watcher
- * gets {@link Reason#NO_CONNECTION}: it has missed a message, which may yet follow. One that takes
- * no more messages has missed nothing, and gets the true reason.
- *
- * <p>Messages also wait for room in their receiver's mailbox. While that is working off a large
- * backlog, its signal waits on, as it would have behind them in the mailbox if they had fitted.
+ * <p>A send may wait 10 s for its holder to be found, and longer for room in that one's mailbox,
+ * but a signal is due within 5. So a watcher that has waited 2 s {@linkplain Fetch fetches} its
+ * messages, which takes neither a look-up nor room. If even that brings nothing in time, it gets
+ * {@link Reason#NO_CONNECTION}: it has missed a message, which may yet follow. One that takes no
+ * more messages has missed nothing, and gets the true reason.
  */
 public final class LastWords {
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
-  private static final long BETWEEN_LOOKS = Duration.ofMillis(100).toNanos();
+  private static final long BEFORE_FETCHING = Duration.ofSeconds(2).toNanos();
+
+  /** A signal that has spent its time on the way still leaves this much for a fetch, if it can. */
+  private static final long FOR_FETCHING = Duration.ofSeconds(1).toNanos();
+
+  private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
+
+  /**
+   * A watcher asks the dead process's node for the messages that its signal waits for.
+   *
+   * @param names those that it holds, among the names for which sends are waiting
+   * @param stays whether it will be neither moved nor passivated until they have come. If not, only
+   *     a node that has looked it up may send them, since only such a node is recalled.
+   */
+  public record Fetch(Pid<?> watcher, List<String> names, boolean stays) {}
 
   private final class Signal {
     final Watch watch;
     final Reason reason;
-    Alarm deadline;
+    final long deadline;
+    Alarm nextLook;
+    boolean hasAskedToStay;
 
-    Signal(Watch watch, Reason reason, long nanosLeft) {
+    /** Counts as work of the watcher's, so that a request to stop waits for the messages. */
+    @Nullable PendingCallback stay;
+
+    Signal(Watch watch, Reason reason, long deadline) {
       this.watch = watch;
       this.reason = reason;
-      deadline = expiry(nanosLeft);
+      this.deadline = deadline;
+      nextLook = lookAfter(Math.min(BEFORE_FETCHING, nanosLeft() - FOR_FETCHING));
     }
 
-    Alarm expiry(long nanosLeft) {
-      return engine.clock.after(nanosLeft, () -> engine.execute(() -> expire(this)));
+    long nanosLeft() {
+      return deadline - engine.nanoTime();
+    }
+
+    Alarm lookAfter(long nanos) {
+      return engine.clock.after(Math.max(0, nanos), () -> engine.execute(() -> look(this)));
     }
   }
 
   private final Engine engine;
   private final Pid<?> sender;
+  private final Consumer<Fetch> fetcher;
 
   /** The names, and the numbers of pids, for which sends are waiting. */
   private final Set<Object> addressees = new HashSet<>();
@@ -60,8 +85,9 @@ public final class LastWords {
   /** Each signal stands under one of the addressees that it waits for. */
   private final Map<Object, List<Signal>> byAddressee = new HashMap<>();
 
-  /** Expects nothing yet. */
-  public LastWords(Engine engine, Pid<?> sender) {
+  /** Expects nothing yet. {@code fetcher} runs on a worker, outside this object's lock. */
+  public LastWords(Engine engine, Pid<?> sender, Consumer<Fetch> fetcher) {
+    this.fetcher = fetcher;
     this.engine = engine;
     this.sender = sender;
   }
@@ -80,7 +106,7 @@ public final class LastWords {
   public synchronized boolean holdsBack(Watch watch, Reason reason, long since) {
     Object addressee = awaitedBy(watch);
     if (addressee != null) {
-      var signal = new Signal(watch, reason, Math.max(0, since + PATIENCE - engine.nanoTime()));
+      var signal = new Signal(watch, reason, since + PATIENCE);
       held.add(signal);
       file(signal, addressee);
     }
@@ -134,43 +160,67 @@ public final class LastWords {
 
   private Runnable release(Signal signal, Reason told) {
     held.remove(signal);
-    signal.deadline.cancel();
-    return () -> signal.watch.fire(sender, told);
+    signal.nextLook.cancel();
+    PendingCallback stay = signal.stay;
+    return () -> {
+      signal.watch.fire(sender, told);
+      if (stay != null) {
+        stay.post(() -> {});
+      }
+    };
   }
 
-  private void expire(Signal signal) {
-    Runnable fire;
+  private void look(Signal signal) {
+    Runnable action;
     synchronized (this) {
       if (!held.contains(signal)) {
         return;
       }
-      boolean hasMissed =
-          awaitedBy(signal.watch) != null
-              && !(processOf(signal.watch) instanceof Process<?> it && it.isInStopHook());
-      if (hasMissed && wouldStandBehindABacklog(signal)) {
-        signal.deadline = signal.expiry(BETWEEN_LOOKS);
-        return;
+      Process<?> watcher = processOf(signal.watch);
+      boolean isMissing =
+          awaitedBy(signal.watch) != null && (watcher == null || !watcher.isInStopHook());
+      if (signal.nanosLeft() <= 0) {
+        action = release(signal, isMissing ? Reason.NO_CONNECTION : signal.reason);
+      } else {
+        signal.nextLook = signal.lookAfter(Math.min(BETWEEN_FETCHES, signal.nanosLeft()));
+        action = isMissing ? fetch(signal, watcher) : () -> {};
       }
-      fire = release(signal, hasMissed ? Reason.NO_CONNECTION : signal.reason);
     }
-    fire.run();
+    action.run();
   }
 
-  /** A call, a future and a link that kills take effect ahead of the mailbox. */
-  private boolean wouldStandBehindABacklog(Signal signal) {
-    return processOf(signal.watch) instanceof Process<?> watcher
-        && isWorkingOffABacklog(watcher)
-        && (signal.watch instanceof ProcessMonitor
-            || (signal.watch instanceof LinkSignal
-                && (signal.reason == Reason.NORMAL || watcher.isTrapping())));
+  private Runnable fetch(Signal signal, @Nullable Process<?> watcher) {
+    if (watcher == null) {
+      return () -> fetcher.accept(new Fetch(engine.pid(signal.watch.owner()), List.of(), true));
+    }
+    List<String> names = new ArrayList<>();
+    boolean mayBeStopped = false;
+    for (Attachment attachment : watcher.attachments()) {
+      if (attachment.veto() != null) {
+        return () -> {}; // It has lost a name, and the messages may be for its successor.
+      }
+      mayBeStopped |= attachment.requestsStops();
+      if (attachment.clusterName() instanceof String name && addressees.contains(name)) {
+        names.add(name);
+      }
+    }
+    var fetch = new Fetch(watcher, List.copyOf(names), !mayBeStopped || signal.stay != null);
+    boolean asksToStay = !fetch.stays() && !signal.hasAskedToStay;
+    signal.hasAskedToStay = true;
+    return () -> {
+      if (asksToStay) {
+        watcher.post(Letter.notice((Errand) () -> stay(signal, watcher)));
+      }
+      fetcher.accept(fetch);
+    };
   }
 
-  /** Whether it is busy, and at least half way to its high mark, where paced senders keep it. */
-  private static boolean isWorkingOffABacklog(Mailbox<?> mailbox) {
-    return !mailbox.awaitsMail()
-        && (mailbox.isCongested()
-            || mailbox.backlog() > mailbox.limit.messages() / 4
-            || mailbox.backlogBytes() > mailbox.limit.bytes() / 4);
+  /** Runs as a turn of the watcher, so it cannot race with a stop. */
+  private synchronized void stay(Signal signal, Process<?> watcher) {
+    if (held.contains(signal)) {
+      signal.stay = new PendingCallback(watcher, true);
+      signal.stay.count();
+    }
   }
 
   /** One of the addressees that stand for the watch's owner, if there is any. */

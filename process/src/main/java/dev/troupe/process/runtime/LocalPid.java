@@ -78,6 +78,13 @@ abstract class LocalPid<M> extends AnyPid<M> {
     return !buried;
   }
 
+  @Override
+  public final void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {
+    if (engine.overdraw(this, messages, bytes) && ifGranted != null) {
+      ifGranted.run();
+    }
+  }
+
   /** Answers a watch that has come after the burial. */
   void fireLate(Watch watch) {
     watch.fire(this, Reason.NO_PROCESS);

@@ -345,8 +345,7 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     long after = before + ONE_MESSAGE + letter.bytes;
     engine.budget.add(letter, bytesOf(before));
     if (isPastHighMark(after)) {
-      if (after >>> BYTES_BITS > Math.min(limit.messages(), MAX_MESSAGES)
-          || bytesOf(after) > limit.bytes()) {
+      if (overflows(after)) {
         engine.reports.overflow(this, limit);
         terminate(Reason.MAILBOX_OVERFLOW);
         return false;
@@ -474,6 +473,13 @@ abstract class Mailbox<M> extends LocalPid<M> implements Task {
     } else if (letter.isBudgetedExit) {
       engine.budget.exits.remove(this, letter);
     }
+  }
+
+  private boolean overflows(long value) {
+    long messagesOver = (value >>> BYTES_BITS) - Math.min(limit.messages(), MAX_MESSAGES);
+    long bytesOver = bytesOf(value) - limit.bytes();
+    return (messagesOver > 0 || bytesOver > 0)
+        && !engine.overdrafts.covers(this, messagesOver, bytesOver);
   }
 
   private boolean isPastHighMark(long value) {

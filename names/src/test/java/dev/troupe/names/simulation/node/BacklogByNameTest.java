@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -35,6 +34,7 @@ class BacklogByNameTest {
   private final SimulatedCluster cluster =
       SimulatedCluster.start(1, 3, node -> node.cluster().register(Job.class));
   private final List<Object> heard = new ArrayList<>();
+  private int rows = ROWS;
   private Duration perRow = ofMillis(20);
 
   @ParameterizedTest
@@ -65,12 +65,22 @@ class BacklogByNameTest {
     startJob(startArchive(1, (self, job) -> down.add(self.processes().whenDown(job))));
     cluster.simulation().runFor(ofSeconds(1 + 5));
 
-    assertThat(down.getFirst()).isDone();
+    assertThat(down.getFirst()).isCompletedWithValue(Reason.NORMAL);
   }
 
-  /** The signal waits for the rows, and they get only a small share of the mailbox's room. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rowsThatAreFetchedDoNotOverflowTheMailbox(int node) {
+    rows = 5_000;
+    startJob(startArchive(node, Context::monitor));
+    cluster.simulation().runFor(ofSeconds(110));
+
+    assertThat(heard).hasSize(rows + 1).endsWith(Reason.NORMAL);
+    assertThat(heard.subList(0, rows)).map(Integer.class::cast).isSorted();
+  }
+
+  /** The signal waits for the rows, whose share of the mailbox's room is small. */
   @Test
-  @KnownBug("N30")
   void aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds() {
     assertThatABusyArchiveIsToldInTime("archive");
   }
@@ -105,7 +115,9 @@ class BacklogByNameTest {
         });
     cluster.simulation().runFor(ofSeconds(5));
 
-    assertThat(heard.stream().filter(Reason.class::isInstance)).as("signals after 5 s").hasSize(1);
+    assertThat(heard.stream().filter(Reason.class::isInstance))
+        .as("signals after 5 s")
+        .containsExactly(Reason.NORMAL);
   }
 
   private void startJob(Pid<Object> archive) {
@@ -113,7 +125,7 @@ class BacklogByNameTest {
         self -> {
           archive.send(new Job(self.pid()));
           self.processes().sleep(ofSeconds(1));
-          for (int row = 0; row < ROWS; row++) {
+          for (int row = 0; row < rows; row++) {
             name(0, "archive").send(row);
           }
         };

@@ -182,6 +182,7 @@ class UnfoundHolderTest {
           bystanderPid.send(new Watch(tie, sender));
           cluster.simulation().after(ofMillis(990), () -> holdUpTheSendersNames(ofMillis(4400)));
         });
+    stallTheFetch(ofMillis(1800));
     assertThat(bystander.heard).containsExactly(Reason.NORMAL);
     cluster.simulation().runFor(ofSeconds(4));
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
@@ -199,6 +200,7 @@ class UnfoundHolderTest {
           holderPid.send(new Watch(tie, sender));
           cluster.simulation().after(ofMillis(990), this::holdUpTheSendersNamesAndStallItsLink);
         });
+    stallTheFetch(ofMillis(2300));
     cluster.simulation().runFor(ofMillis(4500));
 
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
@@ -210,6 +212,7 @@ class UnfoundHolderTest {
   void orFromTheWatchIfThatCameLater(Tie tie) {
     Pid<Object> sender = sayLastWords(_ -> {});
     holdUpTheSendersNamesAndStallItsLink();
+    stallTheFetch(ofMillis(2400));
     var there = (RemoteProcesses) cluster.node(1).cluster();
     there
         .pidOf(holderPid.node(), holderPid.number())
@@ -219,11 +222,41 @@ class UnfoundHolderTest {
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
-  /** PRO-2: neither the stream nor the message is lost. */
+  @ParameterizedTest
+  @EnumSource
+  void aHolderThatCannotBeLookedUpFetchesTheLastWords(Tie tie) {
+    endWithTheSignalHeldBack(tie, ofMillis(4400));
+    cluster.simulation().runFor(ofSeconds(3));
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
+
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesABystanderWhoseMessageWaitsBehindThem(Tie tie) {
+    cluster.<Object>run(
+        0,
+        self -> {
+          bystanderPid.send(new Watch(tie, self.pid()));
+          self.processes().sleep(ofSeconds(1));
+          holdUpTheSendersNames(ofMillis(4400));
+          name(0, desk).send("last words");
+          bystanderPid.send("aside");
+        });
+    cluster.simulation().runFor(ofSeconds(3));
+
+    assertThat(bystander.heard).containsExactly("aside", Reason.NORMAL);
+    assertThat(holder.heard).isEmpty();
+  }
+
+  /** PRO-2: neither the stream nor the message is lost, but both are held up. */
   @Test
   @KnownBug("N2")
   void noMessageFollowsTheNewsOfItsSendersEnd() {
     endWithTheSignalHeldBack(Tie.MONITOR, ofMillis(4400));
+    stallTheFetch(ofMillis(1800));
     cluster.simulation().runFor(ofSeconds(10));
 
     assertThat(holder.heard)
@@ -279,6 +312,14 @@ class UnfoundHolderTest {
     holdUpTheSendersNames(ofSeconds(6));
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
     cluster.simulation().after(ofSeconds(2), cluster.simulation().network().cut(sides)::heal);
+  }
+
+  /** Stalls the link for so short a time that its stream lives on. */
+  private void stallTheFetch(Duration after) {
+    List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+    var simulation = cluster.simulation();
+    simulation.after(
+        after, () -> simulation.after(ofMillis(2150), simulation.network().cut(sides)::heal));
   }
 
   private void holdUpTheSendersNames(Duration time) {

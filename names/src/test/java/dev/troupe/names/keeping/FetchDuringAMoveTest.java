@@ -1,0 +1,98 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * N2. A job on n0, whose names are stalled, sends its result to a kept process on n1 and ends. That
+ * process watches the job, and fetches the result although n0 has not looked it up.
+ */
+class FetchDuringAMoveTest {
+  record Job(Pid<?> pid) {}
+
+  @Test
+  void aKeptProcessGetsTheResultAndThenTheTrueReason() {
+    var story = new Story();
+    story.cluster.simulation().runFor(ofSeconds(3));
+
+    assertThat(story.heard).containsExactly("result", Reason.NORMAL);
+  }
+
+  /** No recall reaches n0, so only the process itself can keep its move behind the result. */
+  @Test
+  void aMoveAtAnyMomentOfTheFetchLosesNothing() {
+    for (int millis = 1_900; millis < 2_900; millis += 50) {
+      var story = new Story();
+      story.moveAfter(ofMillis(millis));
+
+      assertThat(story.heard).as("moved after %d ms", millis).containsOnlyOnce("result");
+    }
+  }
+
+  private static final class Story {
+    final List<Object> heard = new ArrayList<>();
+    final SimulatedCluster cluster =
+        SimulatedCluster.start(
+            1,
+            5,
+            node -> {
+              node.cluster().register(Job.class);
+              node.names().keepAlive("boss", _ -> new Boss());
+            });
+
+    Story() {
+      cluster.await(boss(1).start(Placement.NEAR_CALLER));
+      Pid<Object> pid = cluster.await(boss(0).whereIs()).orElseThrow();
+      cluster.run(
+          0,
+          self -> {
+            pid.send(new Job(self.pid()));
+            self.processes().sleep(ofSeconds(1));
+            cluster.node(0).simulated().holdUp(NamesProtocol.NAME, ofMillis(4_400));
+            boss(0).send("result");
+          });
+    }
+
+    void moveAfter(Duration time) {
+      var _ = cluster.simulation().network().delay(cluster.machine(0), ofMillis(100));
+      cluster.simulation().runFor(time);
+      var _ = boss(1).moveTo("n2");
+      cluster.simulation().runFor(ofSeconds(10));
+    }
+
+    private Kept<Object> boss(int seenFrom) {
+      return cluster.node(seenFrom).kept("boss", "main");
+    }
+
+    private final class Boss implements Behavior<Object> {
+      @Override
+      public void onMessage(Context<Object> self, Object message) {
+        if (message instanceof Job(Pid<?> job)) {
+          self.monitor(job);
+        } else {
+          heard.add(message);
+        }
+      }
+
+      @Override
+      public void onDown(Context<Object> self, Down down) {
+        heard.add(down.reason());
+      }
+    }
+  }
+}

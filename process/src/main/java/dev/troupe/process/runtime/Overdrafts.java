@@ -1,0 +1,91 @@
+package dev.troupe.process.runtime;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * How far mailboxes may go past their limits, for messages that the runtime has made wait and now
+ * delivers all at once. Such a burst says nothing of whether the receiver keeps up, so it must not
+ * end it. Thread-safe.
+ *
+ * <p>Invariant: a mailbox's overdraft is no more than the messages that were announced for it, and
+ * weighs 128 MiB or a quarter of the node's budget at most. It shrinks as the mailbox empties, and
+ * ends once that is below its high mark. The node's budget counts these messages like any others.
+ */
+final class Overdrafts {
+  private static final long MOST_BYTES = 128 << 20;
+
+  /** A grant lasts for this long at least, which no stream outlives without delivering. */
+  private static final long BETWEEN_REVIEWS = Duration.ofSeconds(5).toNanos();
+
+  private record Amount(long messages, long bytes) {
+    static final Amount NONE = new Amount(0, 0);
+
+    Amount plus(Amount more) {
+      return new Amount(messages + more.messages, bytes + more.bytes);
+    }
+  }
+
+  /** The {@code recent} part was granted since the last review, and may still be on its way. */
+  private record Account(Amount older, Amount recent) {
+    static final Account NONE = new Account(Amount.NONE, Amount.NONE);
+
+    Amount total() {
+      return older.plus(recent);
+    }
+  }
+
+  private final Engine engine;
+  private final long mostBytes;
+
+  /** Changed only under this object's lock. */
+  private final Map<Mailbox<?>, Account> accounts = new ConcurrentHashMap<>();
+
+  Overdrafts(Engine engine, long budgetBytes) {
+    this.engine = engine;
+    mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
+  }
+
+  /** Makes room for all of these messages, or for none. */
+  synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes) {
+    var asked = new Amount(messages, bytes + (long) messages * Letter.OVERHEAD_BYTES);
+    Account account = accounts.getOrDefault(mailbox, Account.NONE);
+    if (account.total().plus(asked).bytes > mostBytes) {
+      return false;
+    }
+    if (accounts.isEmpty()) {
+      reviewLater();
+    }
+    accounts.put(mailbox, new Account(account.older, account.recent.plus(asked)));
+    return true;
+  }
+
+  /** Whether a mailbox may be past its limit by so much. */
+  boolean covers(Mailbox<?> mailbox, long messages, long bytes) {
+    Amount granted = accounts.getOrDefault(mailbox, Account.NONE).total();
+    return messages <= granted.messages && bytes <= granted.bytes;
+  }
+
+  private synchronized void review() {
+    accounts.replaceAll(
+        (mailbox, account) ->
+            new Account(stillUsed(mailbox, account.older).plus(account.recent), Amount.NONE));
+    accounts.values().removeIf(Account.NONE::equals);
+    if (!accounts.isEmpty()) {
+      reviewLater();
+    }
+  }
+
+  private static Amount stillUsed(Mailbox<?> mailbox, Amount granted) {
+    return mailbox.isCongested()
+        ? new Amount(
+            Math.min(granted.messages, mailbox.backlog()),
+            Math.min(granted.bytes, mailbox.backlogBytes()))
+        : Amount.NONE;
+  }
+
+  private void reviewLater() {
+    engine.clock.after(BETWEEN_REVIEWS, () -> engine.execute(this::review));
+  }
+}
