@@ -115,7 +115,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D11](D11-json-prints-control-characters.md). `--json` prints the control characters of a stored value
 - [D12](D12-a-damaged-small-file-keeps-a-node-down.md). A damaged `id` or `stopped`, or a missing manifest, keeps a node down
 - [D13](D13-renewed-certificates-leave-old-ones-behind.md). Renewing certificates leaves the old ones in the nodes' folders under `init`'s
-- [D14](D14-starts-just-before-a-stop-are-forgotten.md). Kept processes that started just before a stop of all nodes are forgotten (partly fixed) (*open*)
+- [D14](D14-starts-just-before-a-stop-are-forgotten.md). Kept processes that started just before a stop of all nodes are forgotten
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

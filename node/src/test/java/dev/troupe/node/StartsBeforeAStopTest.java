@@ -3,7 +3,6 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAlive;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,11 +47,10 @@ class StartsBeforeAStopTest {
 
   /** Without the other disks, the node of the rooms can write nothing more. */
   @Test
-  @KnownBug(value = "D14", failsWith = ConditionTimeoutException.class, race = true)
   void ifTheOtherNodesStopFirst() throws InterruptedException {
     startRoomsAndStop(nodes -> nodes.reversed().forEach(Node::close));
 
-    expectAllBackWithin(Duration.ofSeconds(10));
+    expectAllBackWithin(PATIENCE);
   }
 
   /** All rooms run on the first node. */

@@ -4,6 +4,7 @@ import dev.troupe.names.directory.Directory;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.lock.Fencing;
 import dev.troupe.names.site.Site;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
 final class Bookkeeper {
   private static final int WRITES_AT_ONCE = 32;
   private static final int NAMES_PER_WRITE = 512;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
   /** The stamps of a name's newest start and stop, each 0 if there is none. */
   record History(long started, long stopped) {
@@ -34,11 +36,19 @@ final class Bookkeeper {
     }
   }
 
+  /** Starts of one shard. None was given before the one with the number {@code first}. */
+  private record Starts(long first, List<Enrolment> wards) {}
+
   private final Site site;
   private final Directory directory;
   private final Ledger ledger;
-  private final SequencedMap<Integer, List<Enrolment>> unsaved = new LinkedHashMap<>();
-  private int writing;
+  private final SequencedMap<Integer, Starts> unsaved = new LinkedHashMap<>();
+
+  /** For each write that is under way, the {@link Starts#first} of its starts. */
+  private final List<Long> writing = new ArrayList<>();
+
+  /** How many starts it has been given. */
+  private long starts;
 
   Bookkeeper(Site site, Directory directory, Ledger ledger) {
     this.site = site;
@@ -46,14 +56,27 @@ final class Bookkeeper {
     this.ledger = ledger;
   }
 
-  /** Whether every start that it was given has had an outcome. */
-  boolean isIdle() {
-    return writing == 0 && unsaved.isEmpty();
+  /** Runs {@code then} once every start that it has been given so far has had an outcome. */
+  void afterStarts(Runnable then) {
+    afterStartsBefore(starts, then);
+  }
+
+  private void afterStartsBefore(long number, Runnable then) {
+    if (writing.stream().anyMatch(first -> first < number)
+        || unsaved.values().stream().anyMatch(waiting -> waiting.first() < number)) {
+      site.after(BETWEEN_LOOKS, () -> afterStartsBefore(number, then));
+    } else {
+      then.run();
+    }
   }
 
   /** Writes a start, and tells the ward. */
   void save(Enrolment ward) {
-    unsaved.computeIfAbsent(shardOf(ward.name()), _ -> new ArrayList<>()).add(ward);
+    long number = starts++;
+    unsaved
+        .computeIfAbsent(shardOf(ward.name()), _ -> new Starts(number, new ArrayList<>()))
+        .wards()
+        .add(ward);
     write();
   }
 
@@ -133,24 +156,26 @@ final class Bookkeeper {
   }
 
   private void write() {
-    while (writing < WRITES_AT_ONCE && !unsaved.isEmpty()) {
+    while (writing.size() < WRITES_AT_ONCE && !unsaved.isEmpty()) {
       var next = unsaved.pollFirstEntry();
-      List<Enrolment> wards = next.getValue();
+      long first = next.getValue().first();
+      List<Enrolment> wards = next.getValue().wards();
       if (wards.size() > NAMES_PER_WRITE) {
-        unsaved.put(next.getKey(), new ArrayList<>(wards.subList(NAMES_PER_WRITE, wards.size())));
+        var rest = new ArrayList<>(wards.subList(NAMES_PER_WRITE, wards.size()));
+        unsaved.put(next.getKey(), new Starts(first, rest));
       }
       List<Enrolment> batch =
           wards.stream().limit(NAMES_PER_WRITE).filter(Enrolment::isKept).toList();
       if (!batch.isEmpty()) {
-        writing++;
-        stamp(batch.getFirst(), stamp -> write(next.getKey(), batch, stamp));
+        writing.add(first);
+        stamp(batch.getFirst(), stamp -> write(next.getKey(), new Starts(first, batch), stamp));
       }
     }
   }
 
-  private void write(int shard, List<Enrolment> batch, OptionalLong drawn) {
+  private void write(int shard, Starts batch, OptionalLong drawn) {
     List<Enrolment> wards = new ArrayList<>();
-    for (Enrolment ward : batch) {
+    for (Enrolment ward : batch.wards()) {
       if (drawn.isPresent() && ward.isKept() && directory.holds(ward)) {
         ward.onStamped(drawn.getAsLong());
         wards.add(ward);
@@ -159,7 +184,7 @@ final class Bookkeeper {
       }
     }
     if (wards.isEmpty()) {
-      onWritten();
+      onWritten(batch);
       return;
     }
     long stamp = drawn.orElseThrow();
@@ -169,12 +194,12 @@ final class Bookkeeper {
             .thenApply(_ -> true),
         done -> {
           wards.forEach(done.isPresent() ? ward -> ward.onSaved(stamp) : Enrolment::onNotSaved);
-          onWritten();
+          onWritten(batch);
         });
   }
 
-  private void onWritten() {
-    writing--;
+  private void onWritten(Starts batch) {
+    writing.remove(Long.valueOf(batch.first()));
     write();
   }
 

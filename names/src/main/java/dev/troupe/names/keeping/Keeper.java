@@ -19,10 +19,12 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -123,9 +125,25 @@ public final class Keeper {
     return directory.get(name) instanceof Ward ward && ward.hasResource() && directory.holds(ward);
   }
 
-  /** Whether no start is on its way to the ledger. */
-  public boolean hasWrittenStarts() {
-    return bookkeeper.isIdle();
+  /**
+   * Runs {@code then} once the starts that are on their way to the ledger have had an outcome, on
+   * every node in reach, since any of them may need this node's disk. Its own come last, so as to
+   * include those that it has made meanwhile.
+   */
+  public void afterStartsAreWritten(Runnable then) {
+    List<NodeId> peers = site.peers();
+    Set<NodeId> awaited = new HashSet<>(peers);
+    for (NodeId peer : peers) {
+      site.ask(
+          peer,
+          new Question.AwaitStarts(),
+          _ -> {
+            awaited.remove(peer);
+            if (awaited.isEmpty()) {
+              bookkeeper.afterStarts(then);
+            }
+          });
+    }
   }
 
   /** Whether no kept process runs here any more, and all their writes have had an outcome. */
@@ -147,6 +165,7 @@ public final class Keeper {
       case Question.Dismiss(String name) -> dismiss(name, asker);
       case Question.Move(String name, String heir) -> move(name, heir, asker);
       case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
+      case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }

@@ -303,10 +303,13 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         : CompletableFuture.completedFuture(true);
   }
 
-  /** Completes when the starts of the kept processes here are on disk, or have failed to be. */
+  /**
+   * Completes when the kept processes that run now, on any node in reach, have their starts on
+   * disk, or have failed to write them.
+   */
   public CompletableFuture<Boolean> whenStartsAreWritten() {
     return desk.request(
-        request -> when(protocol.keeper::hasWrittenStarts, () -> request.succeed(true)));
+        request -> protocol.keeper.afterStartsAreWritten(() -> request.succeed(true)));
   }
 
   /** Call this before the node's processes are stopped, or the kept ones would be forgotten. */

@@ -66,6 +66,9 @@ public sealed interface Question {
   /** Have all members of the view of this number been in touch with you for a while? */
   record IsCalm(long view) implements ToKeeper {}
 
+  /** I am closing. Answer once the starts that you are writing now have had an outcome. */
+  record AwaitStarts() implements ToKeeper {}
+
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}
 

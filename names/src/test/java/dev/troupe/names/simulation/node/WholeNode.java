@@ -5,6 +5,7 @@ import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
+import dev.troupe.names.KeepAlive;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Names;
 import dev.troupe.names.resource.Resources;
@@ -82,6 +83,14 @@ public final class WholeNode {
             .get(id);
   }
 
+  /** How many kept processes of a kind run here. */
+  public int localCount(String kind) {
+    return names.kinds().stream()
+        .filter(it -> it.kind().equals(kind))
+        .mapToInt(KeepAlive::localCount)
+        .sum();
+  }
+
   /** Whether it is in the view, grants names and has caught up with shared state. */
   public boolean isReady() {
     return servingSince != Long.MAX_VALUE && simulated.view().isPresent();
@@ -96,7 +105,12 @@ public final class WholeNode {
     return names.drain();
   }
 
-  /** What a node does first when it is closed without a drain. */
+  /** What a node that is closed waits for, before it stops anything. */
+  public CompletableFuture<?> whenStartsAreWritten() {
+    return names.whenStartsAreWritten();
+  }
+
+  /** What a node does next when it is closed without a drain. */
   public CompletableFuture<?> stopKeptProcesses() {
     names.beginClosing();
     return names.stopKept(Duration.ofSeconds(5));
