@@ -49,7 +49,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S12](S12-a-disk-that-hangs-while-it-opens.md). A disk that hangs while the store opens keeps every other restarting node from becoming ready
 - [S13](S13-chosen-names-remove-other-entries.md). A process that joins two groups with chosen names removes other processes' entries
 - [S14](S14-many-counters-add-rows.md). Beyond 100,000 counters on a node, each increment adds a row for ever (*open*)
-- [S15](S15-a-damaged-log-drops-commits.md). A flipped bit in RocksDB's log drops all later commits without a word (*open*)
+- [S15](S15-a-damaged-log-drops-commits.md). A flipped bit in RocksDB's log drops all later commits without a word
 - [S16](S16-a-backup-lacks-a-write.md). A backup can lack a write that was acknowledged before it
 - [S17](S17-a-remove-misses-an-add-on-stand-ins.md). A remove misses an acknowledged add that nodes in its reach have
 - [S18](S18-a-delete-undoes-the-next-join.md). A `delete` undoes the join that follows it

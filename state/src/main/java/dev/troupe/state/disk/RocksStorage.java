@@ -53,6 +53,8 @@ public final class RocksStorage implements Storage, Table {
       RocksLibrary.load();
       synced = new Watermark(directory);
       database = openDatabase(synced.get());
+      // A commit that was never confirmed may have been recovered, and is relied on from now on.
+      synced.set(database.getLatestSequenceNumber());
       milestones = new Milestones(database);
       return this;
     } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {

@@ -9,8 +9,9 @@ import java.nio.file.Path;
  * A small file that says how far the database beside it has been synced. RocksDB cannot tell a log
  * that was damaged or cut from one that a power cut has torn, and silently drops the rest of both.
  *
- * <p>Invariant: the mark is never ahead of what was synced, as it is written only afterwards. It is
- * not synced itself, so a power cut may leave it behind or spoil it, and then it proves less.
+ * <p>Invariant: the mark is never ahead of what was synced, as it is written only afterwards. Nor
+ * is it behind what was confirmed, as it is synced before that. So a commit is either torn and was
+ * never confirmed, or its loss shows.
  */
 final class Watermark implements AutoCloseable {
   static final String FILE = "SYNCED";
@@ -21,7 +22,7 @@ final class Watermark implements AutoCloseable {
   private final RandomAccessFile file;
 
   Watermark(Path directory) throws IOException {
-    file = new RandomAccessFile(directory.resolve(FILE).toFile(), "rw");
+    file = new RandomAccessFile(directory.resolve(FILE).toFile(), "rwd");
   }
 
   /** RocksDB's sequence number after a commit that was synced, or 0 if none is known. */
@@ -34,6 +35,7 @@ final class Watermark implements AutoCloseable {
     return file.readLong() == ~sequence ? sequence : 0;
   }
 
+  /** Returns once it is synced. */
   void set(long sequence) throws IOException {
     file.seek(0);
     file.write(ByteBuffer.allocate(BYTES).putLong(sequence).putLong(~sequence).array());
@@ -44,7 +46,7 @@ final class Watermark implements AutoCloseable {
     try {
       file.close();
     } catch (IOException _) {
-      // At worst the mark stays behind.
+      // Each mark was synced when it was set.
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.troupe.state.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -13,11 +13,14 @@ import java.util.Arrays;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A damaged store opens with all that was synced, or else says that it is damaged. */
 class DamagedFilesTest {
   private static final int COMMITS = 200;
+  private static final int O_DSYNC = 0x1000;
 
   @TempDir Path folder;
 
@@ -77,13 +80,15 @@ class DamagedFilesTest {
     }
   }
 
-  /** The power fails before the system has written back the marks of the last few commits. */
+  /** S15. The power fails before the system has written back what was not synced. */
   @Test
-  @KnownBug("S15")
+  @EnabledOnOs(OS.LINUX)
   void soIsAFlippedBitInTheLastCommitBeforeAPowerCut() throws IOException {
     Path crashed = asAfterACrash(1);
     try (var mark = new Watermark(crashed)) {
-      mark.set(mark.get() - 10);
+      if (!syncsEachWrite(crashed.resolve(Watermark.FILE))) {
+        mark.set(mark.get() - 10);
+      }
     }
     Path log = only(crashed, "*.log");
     byte[] bytes = Files.readAllBytes(log);
@@ -91,6 +96,42 @@ class DamagedFilesTest {
     Files.write(log, bytes);
 
     assertWholeOrDamaged(crashed);
+  }
+
+  /** Asks the kernel whether a file that is open here was opened with O_DSYNC. */
+  private static boolean syncsEachWrite(Path file) throws IOException {
+    try (var descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          if (Files.readSymbolicLink(descriptor).equals(file.toRealPath())) {
+            Path info = Path.of("/proc/self/fdinfo").resolve(descriptor.getFileName());
+            return Files.readAllLines(info).stream()
+                .filter(line -> line.startsWith("flags:"))
+                .anyMatch(line -> (Long.parseLong(line.split("\\s+")[1], 8) & O_DSYNC) != 0);
+          }
+        } catch (NoSuchFileException _) {
+          // Another thread has closed it meanwhile.
+        }
+      }
+    }
+    throw new AssertionError(file + " is not open");
+  }
+
+  /** S15. Its writer may repeat it, and is then told that it is stored, with no new commit. */
+  @Test
+  void aCommitThatWasRecoveredBeyondTheMarkIsMarkedToo() throws IOException {
+    Path crashed = asAfterACrash(1);
+    long last;
+    try (var mark = new Watermark(crashed)) {
+      last = mark.get();
+      mark.set(last - 1);
+    }
+
+    assertThat(entriesIn(crashed)).isEqualTo(COMMITS);
+
+    try (var mark = new Watermark(crashed)) {
+      assertThat(mark.get()).isEqualTo(last);
+    }
   }
 
   /** All three homes may lose their power at once, and must not all set their stores aside. */
