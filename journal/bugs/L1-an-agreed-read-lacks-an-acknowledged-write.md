@@ -24,10 +24,14 @@ To wait until a shard has no holder would hold up all its keys, and for good whe
 It fails while a holder in reach has a row of the value that it cannot bring to any home. `byAllHomes` is false more often: during the loss of a zone, and until
 its nodes have handed over or are given up. A post to a room that the user is not in is then refused as `unavailable`, and a client that signs in is not yet told of a room that was left meanwhile. Speed was not measured.
 
-**Left.** A plain `read` may be behind, as before.
-If one of three stand-ins has had its folder rolled back in place and the other two are out of reach, the flag is true and should not be.
-`HiddenWritesTest.anAgreedReadIsNotSureIfOneStandInWasRolledBackInPlaceAndTheOthersAreAway` shows that, and is expected to fail. No cure was built: nothing tells that start from one after a crash,
-and to count every restarted node as a missing disk would make the flag false through any rolling restart beside a dead machine.
+A plain `read` may be behind, as before.
+
+**A folder that is rolled back in place.** If one of a write's three nodes was rolled back and the other two were away, the flag was true.
+That start cannot be told from one after a crash, so now every start after a crash is *in doubt*, and counts as a missing disk. So does a node whose damaged store was set aside.
+It vouches for a shard again once a conclusive roll call of its own has found no holder of that, which in a calm cluster takes a second. A new node, and one that stopped in order, is never in doubt, so a rolling restart costs nothing.
+`HiddenWritesTest` has a stand-in and a home that are rolled back, which both failed without this, and crashes that do not add up.
+The cost: `byAllHomes` is false while two members are away and one is in doubt, or one is away and two are. If two former members count and a member crashes before they are excused, it stays false until one returns or is given up.
+One former member is excused however many are in doubt, or a dead machine would count for good after each power cut. That is wrong only if both other nodes of its write were rolled back unnoticed, which is what is left of [S10](S10-a-disk-that-comes-back-undoes-a-remove.md).
 
 **Review.** Someone who did not write the fix broke it in two ways, and mended both. Each has tests that failed before.
 - After three machines had died and been replaced, however far apart, `byAllHomes` stayed false until `down`, so the chat could never say `left` or `not_in_room`. After two lost disks, one absent member did the same.

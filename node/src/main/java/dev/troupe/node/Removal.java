@@ -44,6 +44,11 @@ final class Removal implements Handover, AutoCloseable {
   }
 
   @Override
+  public void onWholeDisk() {
+    state.onWholeDisk();
+  }
+
+  @Override
   public void onView(View view) {
     state.onView(view);
   }

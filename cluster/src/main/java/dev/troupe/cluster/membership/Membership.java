@@ -68,9 +68,11 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Convener convener;
   private final Notices notices;
   private final Platform platform;
+  private final Handover handover;
   private long confirmedAt;
   private Optional<NodeId> predecessor = Optional.empty();
   private volatile boolean hasOldFolder;
+  private boolean hasWholeDisk = true;
   private boolean loaded;
   private long ticks;
 
@@ -109,6 +111,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     this.settledView = settledView;
     NodeId self = host.self().id();
     this.platform = platform;
+    this.handover = handover;
     confirmedAt = host.nanoTime() - CONFIRMED_FOR.toNanos();
     peers = new Peers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
@@ -344,6 +347,11 @@ public final class Membership implements Protocol<MembershipMessage> {
           last != null
               && !(predecessor.equals(Optional.of(last.id()))
                   && evidence().isAsLeftBy(last.id(), known));
+      Optional<NodeId> earlier = last != null ? Optional.of(last.id()) : predecessor;
+      hasWholeDisk =
+          earlier.isEmpty() || earlier.map(NodeId::incarnation).equals(platform.stopped());
+    } else if (standing.published() == 0 && hasWholeDisk) {
+      handover.onWholeDisk();
     }
   }
 

@@ -43,6 +43,12 @@ public interface Handover {
    */
   default void onAwaited(List<NodeId> removed, List<NodeId> running) {}
 
+  /**
+   * Before a member's first view: no earlier start can have stored anything that its disk lacks,
+   * since there was none, or the last one stopped in order and left this disk.
+   */
+  default void onWholeDisk() {}
+
   /** A newer view. It holds no node of this name, and is given to no protocol otherwise. */
   void onView(View view);
 

@@ -57,8 +57,10 @@ public sealed interface StateMessage {
   /**
    * The shards, as bits, of which the sender is no home in that view, and holds no acknowledged
    * write that all homes may lack.
+   *
+   * @param vouched the shards of which it has lost no acknowledged write that all homes may lack
    */
-  record Cleared(long view, Bytes shards) {}
+  record Cleared(long view, Bytes shards, Bytes vouched) {}
 
   /** These former members hold no acknowledged write that all homes lack, and never will. */
   record Excused(List<NodeId> nodes) implements StateMessage {}

@@ -44,6 +44,11 @@ final class FormerMembers {
     return counted;
   }
 
+  /** Whether one of those had this name. */
+  boolean counts(String name) {
+    return counted.stream().anyMatch(node -> node.name().equals(name));
+  }
+
   /** How many of those may still run. Of the others only a disk is missing. */
   int countedAsRunning() {
     return (int) counted.stream().filter(running::contains).count();

@@ -40,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Former members cannot be asked. But while they are too few to have acknowledged a write among
  * themselves, a member has a copy of each that they hold, and none stands in for them again. So
  * once every member has cleared every shard, they are {@linkplain FormerMembers excused}.
+ *
+ * <p>A start after a crash cannot know that its disk has all that it once confirmed, since a folder
+ * that was rolled back in place looks the same. So it counts as a missing disk, until it can
+ * <em>vouch</em> for a shard: a conclusive roll call of its own has found no holder of that.
  */
 public final class Holders {
   /** Whoever has not answered a reader's call by then counts as a holder. */
@@ -62,7 +66,8 @@ public final class Holders {
    * @param holders the members in reach that may have more than the homes
    * @param unasked how many nodes may have more and cannot be asked: members that are out of reach,
    *     and former ones that have not handed over and are not excused
-   * @param copies an acknowledged write is on so many nodes, less those whose disks are missing
+   * @param copies an acknowledged write is on so many nodes, less those whose disks are missing or
+   *     in doubt
    */
   public record Roll(List<NodeId> holders, int unasked, int copies) {
     /** Whether no write can lie only with those that were not asked and so many silent holders. */
@@ -74,6 +79,7 @@ public final class Holders {
   private static final class Word {
     long view;
     BitSet cleared = new BitSet();
+    BitSet vouched = new BitSet();
     long answeredCall;
   }
 
@@ -87,12 +93,14 @@ public final class Holders {
   private final Peers peers;
   private final int copies;
   private final BitSet cleared = new BitSet();
+  private final BitSet vouched = new BitSet();
   private final Map<NodeId, Word> words = new HashMap<>();
   private final Map<Integer, List<NodeId>> byShard = new HashMap<>();
   private final Deque<Call> open = new ArrayDeque<>();
   private final Deque<Call> announcements = new ArrayDeque<>();
   private final FormerMembers former = new FormerMembers();
   private final Alarm nextReview;
+  private final Alarm nextInquiry;
 
   /** By shard, the view in which this node learnt of its present homes. */
   private long[] homesSince = {};
@@ -102,6 +110,8 @@ public final class Holders {
   private long announcedBy;
   private long heardByAll;
   private @Nullable Calm lastReview;
+  private boolean startedWhole;
+  private boolean wasSetAside;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
   public Holders(Host<StateMessage> host, Peers peers, int copies) {
@@ -110,6 +120,7 @@ public final class Holders {
     this.copies = copies;
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
     nextReview = new Alarm(host, BETWEEN_REVIEWS, this::callReview);
+    nextInquiry = new Alarm(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
   }
 
   /** The members in reach that are a shard's holders, as far as they have told. */
@@ -125,18 +136,67 @@ public final class Holders {
   public void callRoll(String key, Consumer<Roll> done) {
     Call call = nextCall();
     call.waiting.add(
+        () ->
+            done.accept(
+                peers.hasJoined()
+                    ? roll(peers.view().shardOf(key), call)
+                    : new Roll(List.of(), copies, copies)));
+  }
+
+  private Roll roll(int shard, Call call) {
+    int away = peers.view().members().size() - peers.membersInReach().size();
+    int running = former.countedAsRunning();
+    int missingDisks = former.counted().size() - running + disksInDoubt(shard);
+    return new Roll(holders(shard, call.number), away + running, copies - missingDisks);
+  }
+
+  /** The copies of a write are under distinct names, so none is counted twice. */
+  private int disksInDoubt(int shard) {
+    return (int)
+        peers.membersInReach().stream()
+            .filter(member -> !vouches(member.id(), shard) && !former.counts(member.name()))
+            .count();
+  }
+
+  private boolean vouches(NodeId node, int shard) {
+    if (node.equals(peers.self())) {
+      return vouched.get(shard);
+    }
+    Word word = words.get(node);
+    return word != null && word.vouched.get(shard);
+  }
+
+  /** This node has had no earlier start, or the last one stopped in order and left this disk. */
+  public void onWholeDisk() {
+    startedWhole = true;
+  }
+
+  /** The store was damaged, and begins anew. */
+  public void onSetAside() {
+    wasSetAside = true;
+    vouched.clear();
+    if (peers.hasJoined()) {
+      inquire();
+    }
+  }
+
+  private void planInquiry() {
+    if (vouched.cardinality() < homesSince.length) {
+      nextInquiry.set();
+    }
+  }
+
+  private void inquire() {
+    Call call = nextCall();
+    call.waiting.add(
         () -> {
-          View view = peers.view();
-          int away = view.members().size() - peers.membersInReach().size();
-          int running = former.countedAsRunning();
-          int missingDisks = former.counted().size() - running;
-          done.accept(
-              peers.hasJoined()
-                  ? new Roll(
-                      holders(view.shardOf(key), call.number),
-                      away + running,
-                      copies - missingDisks)
-                  : new Roll(List.of(), copies, copies));
+          for (int shard = vouched.nextClearBit(0);
+              shard < homesSince.length;
+              shard = vouched.nextClearBit(shard + 1)) {
+            Roll roll = roll(shard, call);
+            vouched.set(shard, roll.holders().isEmpty() && roll.isConclusive(0));
+          }
+          planInquiry();
         });
   }
 
@@ -234,7 +294,15 @@ public final class Holders {
             .map(words::get)
             .allMatch(word -> word != null && word.view == view.number())
         && IntStream.range(0, view.groups().size())
-            .allMatch(shard -> holders(shard, call.number).isEmpty());
+            .allMatch(shard -> holders(shard, call.number).isEmpty() && hasWitness(shard));
+  }
+
+  /**
+   * Whether a member would have a copy of a former member's write, even if one disk in doubt was
+   * rolled back. To allow for more would leave one dead machine counted after each power cut.
+   */
+  private boolean hasWitness(int shard) {
+    return former.counted().size() + Math.min(1, disksInDoubt(shard)) < copies;
   }
 
   private List<NodeId> othersInReach() {
@@ -253,6 +321,10 @@ public final class Holders {
         cleared.clear(shard);
         homesSince[shard] = view.number();
       }
+    }
+    if (last.groups().isEmpty()) {
+      vouched.set(0, homesSince.length, startedWhole && !wasSetAside);
+      planInquiry();
     }
     byShard.clear();
     announcedBy = nextCall().number;
@@ -289,6 +361,7 @@ public final class Holders {
   private Word hear(NodeId from, Cleared told) {
     Word word = words.computeIfAbsent(from, _ -> new Word());
     BitSet shards = BitSet.valueOf(told.shards().toArray());
+    word.vouched = BitSet.valueOf(told.vouched().toArray());
     if (word.view != told.view() || !word.cleared.equals(shards)) {
       word.view = told.view();
       word.cleared = shards;
@@ -298,7 +371,10 @@ public final class Holders {
   }
 
   private Cleared ownWord() {
-    return new Cleared(peers.view().number(), Bytes.copyOf(cleared.toByteArray()));
+    return new Cleared(
+        peers.view().number(),
+        Bytes.copyOf(cleared.toByteArray()),
+        Bytes.copyOf(vouched.toByteArray()));
   }
 
   private List<NodeId> holders(int shard, long sinceCall) {

@@ -173,6 +173,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     }
 
     @Override
+    public void onSetAside() {
+      holders.onSetAside();
+    }
+
+    @Override
     public void onCommitted(List<KeyChange> changes) {
       feeds.onCommitted(changes);
       baselines.onCommitted(changes);

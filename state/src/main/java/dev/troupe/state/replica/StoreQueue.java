@@ -44,6 +44,9 @@ public final class StoreQueue {
     /** The store has failed. */
     void onLost();
 
+    /** The store is damaged, and is about to be replaced by an empty one. */
+    void onSetAside();
+
     /** A turn has synced changes under watched keys. This precedes the results of its jobs. */
     void onCommitted(List<KeyChange> changes);
   }
@@ -86,6 +89,9 @@ public final class StoreQueue {
     watchForHang();
     boolean setAside = damaged && hasOtherCopies;
     damaged = false;
+    if (setAside) {
+      listener.onSetAside();
+    }
     long random = host.random().nextLong();
     host.offload(
         () -> {

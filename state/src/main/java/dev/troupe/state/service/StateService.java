@@ -105,6 +105,11 @@ public final class StateService implements AutoCloseable {
       }
 
       @Override
+      public void onWholeDisk() {
+        protocolThread.execute(() -> gateway.protocol().holders().onWholeDisk());
+      }
+
+      @Override
       public void onView(View view) {
         protocolThread.execute(() -> gateway.protocol().onView(view));
       }

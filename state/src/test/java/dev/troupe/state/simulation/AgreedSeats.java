@@ -37,6 +37,11 @@ public final class AgreedSeats implements Seats {
       }
 
       @Override
+      public void onWholeDisk() {
+        state.onWholeDisk();
+      }
+
+      @Override
       public void onView(View view) {
         removed.add(node.id());
         state.onView(view);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
@@ -89,9 +88,8 @@ class HiddenWritesTest {
     assertThat(await(read)).isEqualTo(new Agreed<>(Set.of(), true));
   }
 
-  /** What is left of L1: nothing tells such a start from one after a crash. */
+  /** L1. Nothing tells such a start from one after a crash, so it cannot vouch for its disk. */
   @Test
-  @KnownBug("L1")
   void anAgreedReadIsNotSureIfOneStandInWasRolledBackInPlaceAndTheOthersAreAway() {
     List<Machine> side = others.subList(0, 3);
     Machine rolledBack = side.getFirst();
@@ -108,6 +106,39 @@ class HiddenWritesTest {
 
     assertThat(await(rooms(homes.getFirst()).readAgreed()))
         .isNotEqualTo(new Agreed<>(Set.of(), true));
+  }
+
+  /** L1. The doubt ends once the others could be asked, so crashes do not add up. */
+  @Test
+  void anAgreedReadIsSureIfNodesCrashedOneByOneBeforeTwoOthersWentAway() {
+    for (Machine machine : List.of(homes.getLast(), others.get(0), others.get(1))) {
+      machine.crash();
+      machine.start();
+      simulation.runFor(ofSeconds(10));
+    }
+    simulation.network().isolate(others.get(2), others.get(3));
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(await(rooms(homes.getFirst()).readAgreed()).byAllHomes()).isTrue();
+  }
+
+  /** L1. No stand-in had to announce this write, since a home had it. */
+  @Test
+  void anAgreedReadIsNotSureIfTheOnlyHomeWithAWriteWasRolledBackInPlace() {
+    Machine rolledBack = homes.getLast();
+    rolledBack.backUpDisk();
+    Damage cut = simulation.network().isolate(rolledBack, others.get(0), others.get(1));
+    simulation.runFor(ofSeconds(5));
+    await(rooms(rolledBack).add("hall"));
+    rolledBack.crash();
+    rolledBack.restoreOldDisk();
+    simulation.network().isolate(others.get(0), others.get(1));
+    cut.heal();
+    rolledBack.start();
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(await(rooms(homes.getFirst()).readAgreed()))
+        .isEqualTo(new Agreed<>(Set.of(), false));
   }
 
   /** S17. The remover's streams stay open, and its packets are only held up. */

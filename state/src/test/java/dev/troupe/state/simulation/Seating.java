@@ -49,6 +49,9 @@ final class Seating implements Seats {
 
   @Override
   public void onBoot(SimulatedNode node) {
+    if (node.machine().starts() == 1) {
+      node.part(StateService.class).handover().onWholeDisk();
+    }
     members.put(node.id().name(), node.member());
     stoppedAt.remove(node.id().name());
     if (view.number() > 0) {
