@@ -5,18 +5,17 @@
 **Cause.** Fences waited for a removed node only in the memory of the members that had seen it go, and only for an hour.
 
 **Fix.** Fences wait for the nodes on the agreed list of those that have not handed over, which now has replaced nodes too ([S2](S2-replaced-nodes-that-restart-never-hand-over.md)).
-A dead machine stays on that list until an operator acts, so the pile needs a bound. It is one of size: once some member has known of each listed node for an hour, a shard gives up the fences that it has beyond 8,192.
-A restart begins that member's hour again, which only keeps fences longer, and no clocks are compared. A store with many fences now opens ([S5](S5-a-store-with-many-fences-never-opens.md)).
+No fence goes while any node is on that list, however many there are. A store with many fences now opens ([S5](S5-a-store-with-many-fences-never-opens.md)).
 
-**Test.** `LateWritesTest`: `anAddOnARemovedNodesDiskDoesNotUndoARemoveAfterARollingRestart` and `norDoesItAfterMoreThanAnHour`. `ComingBackTest.fencesForANodeThatNeverComesBackStayWithinABound`.
-The scenario `entity-writes` waited an hour and then demanded that all fences be gone. It now gives up the listed nodes, and demands the same at once.
+**Test.** `LateWritesTest`: `anAddOnARemovedNodesDiskDoesNotUndoARemoveAfterARollingRestart`, `norDoesItAfterMoreThanAnHour` and `norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals`, which each failed before.
+`ComingBackTest.fencesForANodeThatNeverComesBackStayUntilItIsGivenUp`. The scenario `entity-writes` gives up the listed nodes, and then demands that all fences go.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix had a bound: after an hour, a shard gave up the fences that it had beyond 8,192. The add could then undo the remove again, so the bound was taken out.
 
-**Cost.** While any node is listed, each shard may keep 8,192 fences, and more in the first hour. If every member restarts more often than hourly there is no bound until `down`. The answer to a survey has two more lists. Speed was not measured.
+No bound can be right while the returning disk is taken in. It may hold an add of any element. Take two histories in which a kept process has removed different elements, and which a shard of bounded size remembers alike.
+The same late add must be dropped in one and kept in the other. To drop all that the disk brings would lose acknowledged writes if it has their only copies.
 
-**Left.** After an hour, and beyond 8,192 fences in its shard, a late add counts as concurrent. Without its fence nothing tells it from an acknowledged add, and to drop one of those is the worse error.
-`LateWritesTest.norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals` shows that, and is expected to fail.
-A node that an operator has given up is no longer waited for at all.
+**Cost.** While any node is listed, a hidden row stays on disk for each element that a kept process has removed, and each register that one has set. Doing so again adds none.
+`status` warns for so long, and `bin/troupe down` ends it. A node that an operator has given up is no longer waited for, and nor is one that 1,000 later ones have pushed off the list.
 
-**Review.** By reading only: fences for dead machines stay within the bound, but the hour begins again with each newly listed node. So a cluster that loses a machine more often than hourly has no bound either, until `down`. `entity-writes` still demands that all fences go in the end; the hour is now checked by `ComingBackTest` alone.
+**Left.** That growth has no bound. `ComingBackTest.fencesForANodeThatNeverComesBackStayWithinABound` shows it, and is expected to fail.

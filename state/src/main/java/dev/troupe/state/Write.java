@@ -13,8 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>The writes of a kept process keep their order across its restarts and moves too. None takes
  * effect after a later one that was acknowledged, whatever its own outcome was. A write is a kept
  * process's if it is made in one of its handlers, and it can be retried only until that run ends.
- * For a write on a former member's disk, this holds until an operator gives that node up, or it has
- * been away for an hour and the key's shard has over 8,192 fences.
+ * For a write on a former member's disk, this holds until an operator gives that node up.
  */
 public abstract class Write extends CompletableFuture<WriteOutcome.Acknowledged> {
   /** Only the runtime makes writes. */

@@ -135,8 +135,7 @@ public sealed interface StateMessage {
    * @param begun how many deltas the sender has begun to deliver
    * @param arrived so many of the first of those are no longer on their way to any node
    * @param outOfReach the members that it has no stream to
-   * @param awaited the former members whose disks may yet bring old writes
-   * @param overdue those of them that it has waited an hour for
+   * @param awaitsFormerMembers whether the disk of a former member may yet bring old writes
    */
   record Surveyed(
       long survey,
@@ -144,7 +143,6 @@ public sealed interface StateMessage {
       long begun,
       long arrived,
       List<String> outOfReach,
-      List<NodeId> awaited,
-      List<NodeId> overdue)
+      boolean awaitsFormerMembers)
       implements StateMessage {}
 }

@@ -17,7 +17,6 @@ import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>So fences last for seconds in a calm cluster, and otherwise for as long as a member is away,
- * or a former one has not handed over. A dead machine never does. So once all such are overdue, a
- * shard gives up fences for as long as it has more than {@value #KEPT_FOR_THE_OVERDUE}.
+ * or a former one has not handed over. A dead machine never does, so an operator must give it up.
+ * Without its fence a late add looks like an acknowledged one, so no fence may go any sooner.
  */
 public final class FenceCollector {
   private static final Duration BETWEEN_STEPS = Duration.ofSeconds(1);
@@ -48,7 +47,6 @@ public final class FenceCollector {
   private static final int STEPS_TO_GIVE_UP = 30;
   private static final int FENCES_PER_SHARD = 4096;
   private static final int FENCES_PER_WEIGHT = 4;
-  private static final int KEPT_FOR_THE_OVERDUE = 8192;
 
   private enum Phase {
     COUNTING,
@@ -61,19 +59,14 @@ public final class FenceCollector {
   private static final class Collection {
     final long epoch;
     final Map<Integer, Dots> fences;
-
-    /** By shard, how many more fences there are than are kept for the overdue. */
-    final Map<Integer, Long> surplus;
-
     final Map<Integer, Dots> seenElsewhere = new HashMap<>();
     final Map<String, Long> begun = new HashMap<>();
     final Map<String, Surveyed> answers = new HashMap<>();
     Phase phase = Phase.COUNTING;
     boolean wasFull;
 
-    Collection(long epoch, Map<Integer, Dots> fences, Map<Integer, Long> surplus) {
+    Collection(long epoch, Map<Integer, Dots> fences) {
       this.epoch = epoch;
-      this.surplus = surplus;
       this.fences = fences;
     }
   }
@@ -120,11 +113,9 @@ public final class FenceCollector {
     if (!collection.answers.keySet().containsAll(view.members().keySet())) {
       return;
     }
-    if (collection.phase == Phase.COUNTING) {
-      spareForFormerMembers(collection);
-    }
-    if (collection.fences.isEmpty()
-        || collection.answers.values().stream().anyMatch(each -> each.view() != view.number())) {
+    // The list of former members belongs to the view, so it holds for the whole collection.
+    if (collection.answers.values().stream()
+        .anyMatch(each -> each.awaitsFormerMembers() || each.view() != view.number())) {
       end();
     } else if (collection.phase == Phase.COMPARING) {
       collection.phase = Phase.REMOVING;
@@ -138,22 +129,6 @@ public final class FenceCollector {
         ask(collection, List.copyOf(collection.fences.keySet()));
       }
     }
-  }
-
-  /** The list of former members belongs to the view, so it holds for the whole collection. */
-  private static void spareForFormerMembers(Collection collection) {
-    var awaited = new HashSet<NodeId>();
-    collection.answers.values().forEach(each -> awaited.addAll(each.awaited()));
-    if (awaited.isEmpty()) {
-      return;
-    }
-    collection.answers.values().forEach(each -> each.overdue().forEach(awaited::remove));
-    collection.fences.replaceAll(
-        (shard, fences) ->
-            awaited.isEmpty()
-                ? fences.first(collection.surplus.getOrDefault(shard, 0L))
-                : new Dots());
-    collection.fences.values().removeIf(Dots::isEmpty);
   }
 
   /** A stream that has ended at its sender may still be delivering, until both ends know it. */
@@ -203,16 +178,14 @@ public final class FenceCollector {
             1,
             store -> {
               var fences = new TreeMap<Integer, Dots>();
-              var surplus = new TreeMap<Integer, Long>();
               for (int shard = 0; shard < view.groups().size(); shard++) {
                 // Asking also lets the store forget the fences that another home has removed.
                 Dots some = store.fences(shard, FENCES_PER_SHARD);
                 if (!some.isEmpty() && view.group(shard).homes().getFirst().equals(self)) {
                   fences.put(shard, some);
-                  surplus.put(shard, Math.max(0, store.fenceCount(shard) - KEPT_FOR_THE_OVERDUE));
                 }
               }
-              return new Collection(epoch, fences, surplus);
+              return new Collection(epoch, fences);
             },
             noted -> {
               if (current == null && reachesAll && !noted.fences.isEmpty()) {

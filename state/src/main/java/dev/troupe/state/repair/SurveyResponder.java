@@ -11,29 +11,21 @@ import dev.troupe.state.peer.Peers;
 import dev.troupe.state.replica.StoreQueue;
 import dev.troupe.state.store.Store;
 import dev.troupe.state.write.Writer;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeSet;
 
 /**
  * Answers the surveys of a {@link FenceCollector}.
  *
  * <p>A former member that has not handed over can yet bring old writes that no other node has. The
- * members agree on a list of those, so it outlives any restart. How long each has been listed is
- * only counted here, from when this start first heard of it, which can only make fences last
- * longer.
+ * members agree on a list of those, so it outlives any restart.
  */
 public final class SurveyResponder {
-  private static final Duration OVERDUE_AFTER = Duration.ofHours(1);
-
   private final Host<StateMessage> host;
   private final Peers peers;
   private final StoreQueue queue;
   private final Writer writer;
-  private final Map<NodeId, Long> awaitedSince = new LinkedHashMap<>();
+  private boolean awaitsFormerMembers;
 
   /** It tells of this node's writes and of its store. */
   public SurveyResponder(Host<StateMessage> host, Peers peers, StoreQueue queue, Writer writer) {
@@ -45,19 +37,13 @@ public final class SurveyResponder {
 
   /** These former members have yet to hand over, as of the next view. */
   public void onAwaited(List<NodeId> removed) {
-    awaitedSince.keySet().retainAll(new HashSet<>(removed));
-    removed.forEach(node -> awaitedSince.putIfAbsent(node, host.nanoTime()));
+    awaitsFormerMembers = !removed.isEmpty();
   }
 
   /** The dots are read behind all the writes that have arrived here. A failed disk is silent. */
   public void onSurvey(NodeId from, Survey survey) {
     var outOfReach = new TreeSet<>(peers.view().members().keySet());
     peers.membersInReach().forEach(member -> outOfReach.remove(member.name()));
-    List<NodeId> overdue =
-        awaitedSince.entrySet().stream()
-            .filter(each -> host.nanoTime() - each.getValue() > OVERDUE_AFTER.toNanos())
-            .map(Map.Entry::getKey)
-            .toList();
     var answer =
         new Surveyed(
             survey.id(),
@@ -65,8 +51,7 @@ public final class SurveyResponder {
             writer.begun(),
             writer.arrived(),
             List.copyOf(outOfReach),
-            List.copyOf(awaitedSince.keySet()),
-            overdue);
+            awaitsFormerMembers);
     queue
         .clients()
         .run(

@@ -126,11 +126,6 @@ final class Fences {
     return live.first(limit);
   }
 
-  /** How many fences a shard has, with those that were removed since it was last asked for them. */
-  long count(int shard) {
-    return stored.getOrDefault(shard, new Dots()).size();
-  }
-
   /** Whether all that has arrived in a shard has been checked. */
   boolean areEnforced(int shard) {
     return arrivals.stream().noneMatch(arrival -> arrival.shard == shard)

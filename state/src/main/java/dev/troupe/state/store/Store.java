@@ -159,11 +159,6 @@ public final class Store {
     return shards.find(shard) != null ? fences.in(shard, ledger(shard), limit) : new Dots();
   }
 
-  /** How many fences a shard has, if {@link #fences} has just been asked for them. */
-  public long fenceCount(int shard) {
-    return fences.count(shard);
-  }
-
   /** Whether no fence of a shard has anything left to remove here. */
   public boolean hasEnforcedFences(int shard) {
     return fences.areEnforced(shard);

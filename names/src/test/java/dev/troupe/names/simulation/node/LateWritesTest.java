@@ -57,9 +57,8 @@ class LateWritesTest {
         .containsOnly("first", "kept");
   }
 
-  /** What is left of S9: the fences that are kept for a node that is overdue have a bound. */
+  /** S9. No fence is given up to make room. */
   @Test
-  @KnownBug("S9")
   void norDoesItAfterMoreThanAnHourAndThousandsOfOtherRemovals() {
     Damage cut = strandAnAdd();
     cluster.machine(OLD).crash();
