@@ -4,25 +4,43 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.schedule.BriefLock;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Retention;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of all messages that a node retains. Thread-safe.
  *
- * <p>Light, medium and heavy topics each write to a {@link Ring} of their own. When the budget is
- * used up, the largest ring gives up its oldest segment. So a heavy topic may use all memory that
+ * <p>Light, medium and heavy topics each write to a <em>tier</em> of their own. When the budget is
+ * used up, the largest tier gives up its oldest segment. So a heavy topic may use all memory that
  * nobody else wants, but cannot push the light ones below a third of it.
+ *
+ * <p>A {@link Ring} evicts in the order of writing, but the messages of a log that has moved here
+ * are old when they are written. So a tier has one ring for each <em>band</em> of ages at writing,
+ * and evicts from the ring whose oldest segment expires first.
  */
 public final class LogStore {
   /** The handle of a message that was too large to be retained. */
   static final long NOWHERE = -1;
 
-  /** The ring of the heaviest topics. */
+  /** The tier of the heaviest topics. */
   static final int HEAVY = 2;
 
-  private static final int RINGS = 3;
-  private static final int FEWEST_SEGMENTS = 32;
+  /** Retries and suspended subscribers need the messages of so long ago. */
+  static final long RECENT = Duration.ofSeconds(10).toNanos();
+
+  private static final int TIERS = 3;
+
+  /** The last band has all that is not recent. */
+  private static final int BANDS = 6;
+
+  private static final long BAND_WIDTH = RECENT / (BANDS - 1);
+  private static final int RINGS = TIERS * BANDS;
+
+  /** Each ring has a segment that is only partly used. */
+  private static final int FEWEST_SEGMENTS = 128;
+
   private static final int LARGEST_SEGMENT = 64 << 10;
 
   /** A message takes at least this much, which bounds the topics' arrays on the heap as well. */
@@ -66,14 +84,14 @@ public final class LogStore {
     return Math.max(SMALLEST_RECORD, length);
   }
 
-  /** The ring for a topic that retains so many bytes. */
-  int ringFor(long topicBytes) {
+  /** The tier for a topic that retains so many bytes. */
+  int tierFor(long topicBytes) {
     return topicBytes < budget / 2048 ? 0 : topicBytes < budget / 32 ? 1 : HEAVY;
   }
 
-  /** Whether this is the ring that loses its oldest messages when the budget is used up. */
-  boolean isLargest(int ring) {
-    return lock.get(() -> rings[ring] == largest());
+  /** Whether this is the tier that loses its oldest messages when the budget is used up. */
+  boolean isLargest(int tier) {
+    return lock.get(() -> tier == largest());
   }
 
   /** Whether so many bytes can be added without evicting what would expire after this time. */
@@ -82,19 +100,20 @@ public final class LogStore {
     return lock.get(
         () -> {
           long segments = mostSegments - allocated;
-          Ring largest = largest();
-          for (Ring ring : rings) {
-            segments += ring.segmentsExpiredBy(ring == largest ? time : now, needed - segments);
+          int largest = largest();
+          for (int ring = 0; ring < RINGS; ring++) {
+            long by = ring / BANDS == largest ? time : now;
+            segments += rings[ring].segmentsExpiredBy(by, needed - segments);
           }
           return segments >= needed;
         });
   }
 
   /** Stores a message, and returns a handle for it. */
-  long write(byte[] source, int offset, int length, int ring, long now) {
+  long write(byte[] source, int offset, int length, int tier, long now) {
     lock.lock();
     try {
-      long handle = place(length, ring, now);
+      long handle = place(length, tier * BANDS, now + age, now);
       if (handle != NOWHERE) {
         ringOf(handle).write(handle / RINGS, source, offset, length);
       }
@@ -105,8 +124,10 @@ public final class LogStore {
   }
 
   /** Gives a message its place in the order of eviction. Its bytes follow by {@link #fill}. */
-  long reserve(int length, int ring, long now) {
-    return lock.get(() -> place(length, ring, now));
+  long reserve(int length, int tier, long expiresAt, long now) {
+    long itsAge = Math.max(0, now + age - expiresAt);
+    int band = (int) Math.min(BANDS - 1, itsAge / BAND_WIDTH);
+    return lock.get(() -> place(length, tier * BANDS + band, now + age - itsAge, now));
   }
 
   /** Stores a message in its reserved place, unless that has been evicted since. */
@@ -134,7 +155,7 @@ public final class LogStore {
     }
   }
 
-  private long place(int length, int ringNumber, long now) {
+  private long place(int length, int ringNumber, long expiresAt, long now) {
     int size = sizeOf(length);
     if (size > budget / 4) {
       return NOWHERE;
@@ -143,15 +164,36 @@ public final class LogStore {
     while (ring.room() < size) {
       ring.add(takeSegment(now));
     }
-    return ring.reserve(size, now + age) * RINGS + ringNumber;
+    return ring.reserve(size, expiresAt) * RINGS + ringNumber;
   }
 
-  private Ring largest() {
-    Ring largest = rings[0];
-    for (Ring ring : rings) {
-      largest = ring.segmentCount() > largest.segmentCount() ? ring : largest;
+  private int largest() {
+    int largest = 0;
+    for (int tier = 1; tier < TIERS; tier++) {
+      largest = segmentsOf(tier) > segmentsOf(largest) ? tier : largest;
     }
     return largest;
+  }
+
+  private int segmentsOf(int tier) {
+    int segments = 0;
+    for (int band = 0; band < BANDS; band++) {
+      segments += rings[tier * BANDS + band].segmentCount();
+    }
+    return segments;
+  }
+
+  /** The ring of a tier whose oldest segment expires first. */
+  private Ring oldestOf(int tier) {
+    Ring oldest = null;
+    for (int band = 0; band < BANDS; band++) {
+      Ring ring = rings[tier * BANDS + band];
+      if (ring.hasMessages()
+          && (oldest == null || ring.oldestExpiresAt() - oldest.oldestExpiresAt() <= 0)) {
+        oldest = ring;
+      }
+    }
+    return Objects.requireNonNull(oldest);
   }
 
   private Ring ringOf(long handle) {
@@ -159,7 +201,7 @@ public final class LogStore {
   }
 
   /**
-   * Prefers an expired segment to new memory, and that to an eviction. The largest ring has a third
+   * Prefers an expired segment to new memory, and that to an eviction. The largest tier has a third
    * of the budget and a message at most a quarter, so no ring loses the room that it is gathering.
    */
   private Ring.Segment takeSegment(long now) {
@@ -169,7 +211,7 @@ public final class LogStore {
       }
     }
     if (allocated == mostSegments) {
-      return fresh(largest().removeOldest(), now);
+      return fresh(oldestOf(largest()).removeOldest(), now);
     }
     var segment = new Ring.Segment(segmentBytes);
     allocated = 1 + Arrays.stream(rings).mapToInt(Ring::segmentCount).sum();

@@ -50,6 +50,15 @@ final class Ring {
     return count > 0 && now - segmentAt(start).expiresAt >= 0;
   }
 
+  /** Whether its oldest segment holds a message, and has not just been added for the next one. */
+  boolean hasMessages() {
+    return end > start;
+  }
+
+  long oldestExpiresAt() {
+    return segmentAt(start).expiresAt;
+  }
+
   void add(Segment segment) {
     segments[indexOf(start + (long) count++ * segmentBytes)] = segment;
   }
@@ -79,7 +88,10 @@ final class Ring {
     long address = end;
     end += length;
     for (long at = address - address % segmentBytes; at < end; at += segmentBytes) {
-      segmentAt(at).expiresAt = expiresAt;
+      Segment segment = segmentAt(at);
+      if (at >= address || expiresAt - segment.expiresAt > 0) {
+        segment.expiresAt = expiresAt;
+      }
     }
     return address;
   }

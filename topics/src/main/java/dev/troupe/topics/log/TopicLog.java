@@ -4,7 +4,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -42,9 +41,6 @@ public final class TopicLog {
 
   private static final Enough FOR_A_COPY = new Enough(256, 32 << 10);
 
-  /** Retries and suspended subscribers need the messages of so long ago. */
-  private static final long RECENT = Duration.ofSeconds(10).toNanos();
-
   private static final Index EMPTY = new Index(0, 0);
 
   private final LogStore store;
@@ -60,8 +56,8 @@ public final class TopicLog {
   /** What the messages above the floor take in the store. */
   private long retainedBytes;
 
-  /** The store's ring for the next message. */
-  private int ring;
+  /** The store's tier for the next message. */
+  private int tier;
 
   /** Begins an epoch, whose first message will follow {@code start}. The seed is random. */
   public TopicLog(LogStore store, Position start, long keySeed) {
@@ -84,9 +80,13 @@ public final class TopicLog {
     uncopied = head;
     index = rows.isEmpty() ? EMPTY : new Index(floor + 1, rows.size());
     retainedBytes = Row.sizeOf(rows);
-    ring = store.ringFor(retainedBytes);
+    tier = store.tierFor(retainedBytes);
     for (Row row : rows) {
-      index.add(store.reserve(row.length(), ring, now), row.length(), row.key(), row.expiresAt());
+      index.add(
+          store.reserve(row.length(), tier, row.expiresAt(), now),
+          row.length(),
+          row.key(),
+          row.expiresAt());
     }
     dropEvicted(now);
   }
@@ -109,9 +109,9 @@ public final class TopicLog {
     }
     skipEvicted(floor, now);
     retainedBytes += LogStore.sizeOf(length);
-    // A topic that went back and forth between two rings would be left with many holes.
-    ring = Math.clamp(ring, store.ringFor(retainedBytes), store.ringFor(2 * retainedBytes));
-    long handle = store.write(bytes, offset, length, ring, now);
+    // A topic that went back and forth between two tiers would be left with many holes.
+    tier = Math.clamp(tier, store.tierFor(retainedBytes), store.tierFor(2 * retainedBytes));
+    long handle = store.write(bytes, offset, length, tier, now);
     index.add(handle, length, KeyHash.of(key, keySeed), now + store.age());
     head++;
     return head();
@@ -225,12 +225,12 @@ public final class TopicLog {
 
   private boolean fit(List<Row> rows, long now) {
     long bytes = Row.sizeOf(rows);
-    int itsRing = store.ringFor(bytes);
-    boolean isHeavy = itsRing == LogStore.HEAVY;
+    int itsTier = store.tierFor(bytes);
+    boolean isHeavy = itsTier == LogStore.HEAVY;
     long oldestLasts = rows.getFirst().expiresAt() - now;
-    long recentOnesLast = store.age() - RECENT;
+    long recentOnesLast = store.age() - LogStore.RECENT;
     if (rows.size() == 1
-        || (!isHeavy && (oldestLasts >= recentOnesLast || !store.isLargest(itsRing)))) {
+        || (!isHeavy && (oldestLasts >= recentOnesLast || !store.isLargest(itsTier)))) {
       return true;
     }
     long mayEvictUpTo = Math.max(oldestLasts, isHeavy ? recentOnesLast : store.age() / 2);

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.time.Clock;
 import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
@@ -215,9 +214,8 @@ class TopicLogTest {
     residents.forEach(each -> assertFindsKeys(each, 41, 50));
   }
 
-  /** The last 10 s of all logs would fit, but the first to arrive bring older messages too. */
+  /** T19. The last 10 s of all logs would fit, but the first to arrive bring older messages too. */
   @Test
-  @KnownBug("T19")
   void soDoLogsWhoseLastTenSecondsTakeHalfOfTheBudget() {
     LogStore heir = newStore();
     var residents = IntStream.range(0, 50).mapToObj(_ -> new TopicLog(heir, START, 1)).toList();
@@ -237,6 +235,35 @@ class TopicLogTest {
     }
 
     residents.forEach(each -> assertFindsKeys(each, 41, 50));
+  }
+
+  /** T19. The last 10 s of all topics take five sixths of the budget, and they go on publishing. */
+  @Test
+  void whatHasArrivedMakesWayForNewerMessagesAsItGrowsOld() {
+    LogStore heir = newStore();
+    var residents = IntStream.range(0, 50).mapToObj(_ -> new TopicLog(heir, START, 1)).toList();
+    var leavers = IntStream.range(0, 170).mapToObj(_ -> new TopicLog(store, START, 1)).toList();
+    for (int second = 0; second < 50; second++) {
+      pass(ofSeconds(1));
+      residents.forEach(each -> append(each, 1, 400));
+      leavers.forEach(each -> append(each, 1, 400));
+    }
+    var all = new ArrayList<>(residents);
+    for (TopicLog leaver : leavers) {
+      var next = new TopicLog(heir, leaver.header());
+      while (next.nextToCopy() > 0) {
+        next.addCopied(leaver.readBackFrom(next.nextToCopy()));
+      }
+      all.add(next);
+    }
+
+    for (int second = 50; second < 70; second++) {
+      for (TopicLog each : all) {
+        assertFindsKeys(each, second - 9, second);
+      }
+      pass(ofSeconds(1));
+      all.forEach(each -> append(each, 1, 400));
+    }
   }
 
   @Test
