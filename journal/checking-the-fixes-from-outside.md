@@ -24,7 +24,7 @@ The default load did not saturate 8 cores this time, so seed 5105 was given 4 on
 - [O1](bugs/O1-a-senders-end-is-reported-as-no-connection.md) did not show in 5,099 cases. It used to fail 13 runs of 17.
 - [O2](bugs/O2-a-passivation-loses-messages-that-are-being-decoded.md) did not show in 986 messages with a slow constructor. It used to lose 4 of 634.
 - [O3](bugs/O3-a-slow-machine-takes-minutes-to-catch-up.md): seed 3205 was first whole after 48 s, where it took 106 s, and recovered from its storms in 3, 73 and 31 s. The old figure is from another day, and we ran no control.
-- [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md) remains: both runs on saturated cores missed deadlines. [O5](bugs/O5-a-relay-chases-a-topic-that-keeps-moving.md) is new, and is not fixed.
+- [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md) remains: both runs on saturated cores missed deadlines. [O5](bugs/O5-a-relay-chases-a-topic-that-keeps-moving.md) is new, and was fixed later.
 
 ## What it does not show
 The runs were short. The checker drew 22 of its 35 kinds of fault. It did not draw a replaced machine, an old or corrupt disk, two empty disks, a kill of all nodes but in a restore, a silent death, a quick restart, a crash loop,

@@ -46,12 +46,14 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   private final Parts parts;
   private final Map<String, OwnedTopic> byId = new ConcurrentHashMap<>();
   private final SealedLogs sealedLogs;
+  private final Heirs heirs;
 
   public OwnedKind(String kind, Numbering numbering, Parts parts) {
     this.kind = kind;
     this.numbering = numbering;
     this.parts = parts;
     sealedLogs = new SealedLogs(clock());
+    heirs = new Heirs(clock());
   }
 
   /** For a new run of a topic's entity. */
@@ -63,6 +65,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   public OwnedTopic onHeld(Ownership ownership, @Nullable NodeId previous) {
     var topic = new OwnedTopic(this, ownership);
     byId.put(ownership.id(), topic);
+    heirs.forget(ownership.id());
     TopicLog own = sealedLogs.takeBack(ownership.id());
     if (parts.engine().id().equals(previous)) {
       topic.open(own != null ? own : newEpoch());
@@ -76,6 +79,9 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
 
   @Override
   public void onReleased(OwnedTopic topic, @Nullable TopicLog log, Release release) {
+    if (release instanceof Release.Moved(NodeId heir)) {
+      heirs.put(topic.id(), heir);
+    }
     byId.remove(topic.id(), topic);
     if (log != null && !(release instanceof Release.Unused)) {
       sealedLogs.add(topic.id(), log, topic.subscribingNodes(), release instanceof Release.Moved);
@@ -87,13 +93,13 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     return !sealedLogs.isAwaited() && parts.links().isDrainKnown();
   }
 
-  /** Returns false if this node does not own that topic. */
-  public boolean onMessage(Link from, TopicMessage.ToOwner message) {
-    OwnedTopic topic = byId.get(message.topic().id());
-    if (topic != null) {
+  public void onMessage(Link from, TopicMessage.ToOwner message) {
+    String id = message.topic().id();
+    if (byId.get(id) instanceof OwnedTopic topic) {
       topic.onMessage(from, message);
+    } else {
+      from.send(new TopicMessage.Ended(message.attachment(), heirs.of(id), false));
     }
-    return topic != null;
   }
 
   public void handOver(String id, Link.Reply reply) {
@@ -115,6 +121,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
   /** Frees what is needed no longer, a few topics at a time. */
   public void sweep() {
     sealedLogs.dropExpired();
+    heirs.dropExpired();
     sweep(byId.values().iterator());
   }
 

@@ -57,6 +57,12 @@ abstract class Upstream extends Serial {
   /** The open request for the owner. */
   private @Nullable CompletableFuture<Optional<NodeId>> search;
 
+  /** What a search has found while another attempt was open. It is tried if that one fails. */
+  private @Nullable NodeId found;
+
+  /** Null unless a former owner has named its heir since the last attachment. */
+  private @Nullable Trail trail;
+
   /** The node whose link has ended under the last attachment. Any thread may read it. */
   private volatile @Nullable NodeId cutOffFrom;
 
@@ -142,6 +148,8 @@ abstract class Upstream extends Serial {
     failures = 0;
     suspension = null;
     cutOffFrom = null;
+    found = null;
+    trail = null;
     cancelSuspension();
     cancelSearch();
     return workClass;
@@ -199,9 +207,48 @@ abstract class Upstream extends Serial {
         suspendAfter(SUSPEND_AFTER);
       }
       locate(heir);
-    } else if (search == null) {
-      after(FIRST_RETRY << failures, () -> locate(heir));
-      failures = (byte) Math.min(MOST_DOUBLINGS, failures + 1);
+      if (heir != null) {
+        trail = new Trail(heir);
+        followLater(trail);
+      }
+    } else if (found instanceof NodeId owner) {
+      found = null;
+      attachTo(owner);
+    } else {
+      if (search == null) {
+        after(FIRST_RETRY << failures, () -> locate(heir));
+        failures = (byte) Math.min(MOST_DOUBLINGS, failures + 1);
+      }
+      followOn(heir);
+    }
+  }
+
+  /** An attempt has failed. */
+  private void followOn(@Nullable NodeId heir) {
+    if (trail == null && heir != null) {
+      trail = new Trail(heir);
+    }
+    if (trail instanceof Trail open) {
+      if (open.leadsOnTo(heir)) {
+        follow(open);
+      } else {
+        followLater(open);
+      }
+    }
+  }
+
+  private void followLater(Trail open) {
+    if (open.mayPause()) {
+      after(Trail.PAUSE, () -> follow(open));
+    } else {
+      trail = null;
+    }
+  }
+
+  private void follow(Trail open) {
+    if (trail == open && link == null) {
+      open.onTried(open.next());
+      attachTo(open.next());
     }
   }
 
@@ -239,7 +286,7 @@ abstract class Upstream extends Serial {
   }
 
   private void locate(@Nullable NodeId likely) {
-    if (link != null || search != null) {
+    if (phase != Phase.ATTACHING || search != null || (link != null && trail == null)) {
       return;
     }
     CompletableFuture<Optional<NodeId>> begun =
@@ -259,6 +306,9 @@ abstract class Upstream extends Serial {
   private void onLocated(CompletableFuture<?> ended, @Nullable NodeId owner) {
     if (search == ended) {
       search = null;
+      if (link instanceof Link tried && !tried.node().equals(owner)) {
+        found = owner;
+      }
       attachTo(owner);
     }
   }

@@ -26,8 +26,9 @@ record Dispatcher(
 
   @Override
   public void onToOwner(Link from, TopicMessage.ToOwner message) {
-    LocalKind kind = kinds.get(message.topic().kind());
-    if (kind == null || !kind.owned().onMessage(from, message)) {
+    if (kinds.get(message.topic().kind()) instanceof LocalKind kind) {
+      kind.owned().onMessage(from, message);
+    } else {
       from.send(new TopicMessage.Ended(message.attachment(), null, false));
     }
   }

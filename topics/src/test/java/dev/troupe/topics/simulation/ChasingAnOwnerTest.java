@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.topics.From;
@@ -23,7 +22,6 @@ class ChasingAnOwnerTest {
   private Duration searchTakes = Duration.ZERO;
 
   @Test
-  @KnownBug("O5")
   void aSubscriberKeepsUpWithATopicThatMovesMoreOftenThanItsNodeCanSearch() {
     keepsUpWithAMoveEvery(ofMillis(1500));
   }
@@ -31,6 +29,22 @@ class ChasingAnOwnerTest {
   @Test
   void control_theTopicStaysForLongerThanASearchTakes() {
     keepsUpWithAMoveEvery(ofSeconds(3));
+  }
+
+  @Test
+  void soDoesOneThatComesWhileItIsMoving() {
+    cluster.place("lobby", 0);
+    cluster.subscribeAndAwait(0, "lobby", From.now());
+    cluster.runFor(ofSeconds(15));
+    searchTakes = SLOW_SEARCH;
+    List<String> transcript = cluster.subscribe(1, "lobby", From.now());
+
+    for (int move = 0; move < 10; move++) {
+      assertThat(cluster.nodes.await(cluster.startMove("lobby", 2 + move % 3))).isTrue();
+      cluster.runFor(ofMillis(450));
+    }
+
+    assertThat(transcript).contains("Live");
   }
 
   private void keepsUpWithAMoveEvery(Duration stay) {
