@@ -53,7 +53,7 @@ public final class Leftovers {
     var ending = new CompletableFuture<Ending>();
     var whole = new PendingWrite(gateway, author, this);
     var _ = ending.thenAccept(whole::end);
-    PendingWrite first = gateway.write(mutation, author);
+    PendingWrite first = isMade(mutation) ? made(gateway) : gateway.write(mutation, author);
     CompletableFuture<List<Bytes>> found = find(mutation);
     first.whenEnded(
         own -> {
@@ -79,10 +79,22 @@ public final class Leftovers {
     return whole;
   }
 
+  /** Whether it is the retry of an {@linkplain #unfinished unfinished} write. */
+  private static boolean isMade(Mutation mutation) {
+    return mutation instanceof Mutation.Add;
+  }
+
+  /** What is on three disks is not submitted again, since that could be refused. */
+  private static PendingWrite made(Gateway gateway) {
+    var write = new PendingWrite(gateway, null);
+    write.end(new Ending(new WriteOutcome.Acknowledged(), null));
+    return write;
+  }
+
   /** A search may take longer than a write has, so the retry of an unfinished one waits on. */
   private CompletableFuture<List<Bytes>> find(Mutation mutation) {
     CompletableFuture<List<Bytes>> found = search;
-    if (found == null || found.isCompletedExceptionally() || !(mutation instanceof Mutation.Add)) {
+    if (found == null || found.isCompletedExceptionally() || !isMade(mutation)) {
       found = places.get();
       search = found;
     }

@@ -12,6 +12,8 @@ import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -264,6 +266,36 @@ class ChangedKeysTest {
     bystander.close();
     again.close();
     simulation.runUntil(Duration.ofMinutes(2), () -> state().metrics().subscribedValues() == 0);
+  }
+
+  /** S21. The remove is on three disks, and the cut comes while the set is being read through. */
+  @Test
+  void aRemoveThatHasTakenEffectIsNeverRefused() {
+    simulation.start(cluster, 5);
+    awaitRest();
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "members/" + number)
+            .filter(each -> !state().homes(each).contains(simulation.machine(0).name()))
+            .findFirst()
+            .orElseThrow();
+    Object member = OLD_MEMBERS.apply(0);
+    var members = state().set(key, typeOf(member));
+    await(members.addAll(IntStream.range(0, 20_000).mapToObj(OLD_MEMBERS).toList()));
+    awaitRest();
+    simulation.network().delay(simulation.machine(0), Duration.ofMillis(30));
+    long acknowledged = state().metrics().writesAcknowledged();
+
+    Write remove = members.remove(member).retrying(Duration.ofSeconds(8));
+    simulation.runUntil(
+        Duration.ofSeconds(1), () -> state().metrics().writesAcknowledged() > acknowledged);
+    var cut = simulation.network().isolate(simulation.machine(0));
+
+    assertThat(await(remove.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    assertThat(await(otherState().set(key, typeOf(member)).contains(member))).isFalse();
+    cut.heal();
+    awaitRest();
+    await(remove.retry());
   }
 
   @Test
