@@ -54,6 +54,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S17](S17-a-remove-misses-an-add-on-stand-ins.md). A remove misses an acknowledged add that nodes in its reach have
 - [S18](S18-a-delete-undoes-the-next-join.md). A `delete` undoes the join that follows it
 - [S21](S21-a-remove-that-took-effect-is-refused.md). The remove of a record takes effect, and ends as `Refused`
+- [S22](S22-a-fence-erases-a-newer-versions-fields.md). A kept process's `set` in a partition erases a newer version's fields (partly fixed) (*open*)
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

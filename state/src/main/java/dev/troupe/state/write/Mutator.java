@@ -143,12 +143,27 @@ public final class Mutator {
                 WriteOutcome.Why.UNAVAILABLE,
                 "the homes of '%s' have had no room to say what there is to replace. Read or set fewer large values at once"
                     .formatted(replace.key()));
+          } else if (!seen.caughtUp() && mayFenceUnknownParts(replace, attempt)) {
+            attempt.decline(
+                WriteOutcome.Why.UNAVAILABLE,
+                ("no home of '%s' could say whether an earlier run of this process has stored fields"
+                        + " that only another version knows. Try again, or use overwrite")
+                    .formatted(replace.key()));
           } else if (own.isPresent() || seen.hasSeenAll()) {
             replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, attempt);
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));
           }
         });
+  }
+
+  /**
+   * A fence drops what an entity's earlier runs wrote, so a run's first set must have seen that.
+   */
+  private boolean mayFenceUnknownParts(Replace replace, Attempt attempt) {
+    var register = new Spot(replace.key(), replace.place());
+    return replace.codec() != null
+        && attempt.stamp().filter(run -> !ownValues.isLastSetBy(register, run)).isPresent();
   }
 
   private void replaceObserved(
@@ -175,7 +190,8 @@ public final class Mutator {
         shard,
         new Spot(replace.key(), replace.place()),
         own,
-        value.equals(replace.value()) ? null : row);
+        value.equals(replace.value()) ? null : row,
+        stamp.orElse(null));
     Delta completing = traces.completing(shard, rows, seen.traces());
     write(
         traces.removing(completing, replace.key(), leaf, replaced),

@@ -2,6 +2,7 @@ package dev.troupe.state.write;
 
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnValues {
   private static final int REMEMBERED = 100_000;
 
-  private record Standing(int shard, Dots dots, @Nullable Row carrying) {}
+  private record Standing(int shard, Dots dots, @Nullable Row carrying, @Nullable Stamp by) {}
 
   private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
   private final BitSet shardsWithForgotten = new BitSet();
@@ -35,8 +36,13 @@ final class OwnValues {
     return standing == null ? null : standing.carrying;
   }
 
-  void put(int shard, Spot register, Dots dots, @Nullable Row carrying) {
-    registers.putLast(register, new Standing(shard, dots, carrying));
+  /** Whether this node's latest write there was made by this run of an entity. */
+  boolean isLastSetBy(Spot register, Stamp run) {
+    return registers.get(register) instanceof Standing standing && run.equals(standing.by);
+  }
+
+  void put(int shard, Spot register, Dots dots, @Nullable Row carrying, @Nullable Stamp by) {
+    registers.putLast(register, new Standing(shard, dots, carrying, by));
     if (registers.size() > REMEMBERED) {
       shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
     }

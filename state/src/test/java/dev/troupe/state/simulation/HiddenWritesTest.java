@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class HiddenWritesTest {
   private static final String KEY = "rooms/ada";
 
-  private record User(long token) implements Author {
+  record User(long token) implements Author {
     @Override
     public String name() {
       return "user/ada";
