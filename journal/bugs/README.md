@@ -55,6 +55,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S18](S18-a-delete-undoes-the-next-join.md). A `delete` undoes the join that follows it
 - [S21](S21-a-remove-that-took-effect-is-refused.md). The remove of a record takes effect, and ends as `Refused`
 - [S22](S22-a-fence-erases-a-newer-versions-fields.md). A kept process's `set` in a partition erases a newer version's fields (partly fixed) (*open*)
+- [S23](S23-sets-of-two-versions-remove-each-other.md). Concurrent `set`s of one entry by two versions remove each other
+- [S24](S24-a-set-erases-fields-under-another-spelling.md). An old version's `set` erases the new fields of a value whose key has changed too
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

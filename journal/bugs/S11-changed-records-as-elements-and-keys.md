@@ -6,10 +6,10 @@
 
 **Fix.** Widening changes no bytes any more: every field that is a whole number has the one kind `WHOLE`. For all other changes, `Spellings` finds the other places of a value by reading its collection through, and decoding and encoding each element. That is done only for values that may hold a record.
 
-- A remove, a reset and a `set` also remove the other spellings, before they are acknowledged (`Leftovers`). A `set` does without if no home answers.
+- A remove and a reset also remove the other spellings, before they are acknowledged (`Leftovers`). A `set` does so [in its own delta](S23-sets-of-two-versions-remove-each-other.md), or does without if no home answers.
 - `contains`, the read of a map, and the reads of one of its entries merge all spellings. So does a subscription to a set or map (`Children`).
 - A page, and a subscription to one entry, fail with an explanation where they would be wrong. For such subscriptions a node follows the whole map (`Lookouts`), so they also end when another spelling comes later.
-- Each answer comes from a pass that began after the call. Calls that come during a pass over more than 256 rows share the next one. If a pass outlasts a write, its outcome is `Unknown`, and a retry waits for the same pass.
+- Each answer comes from a pass that began after the call. Calls that come during a pass over more than 256 rows share the next one. If a pass outlasts a remove, its outcome is `Unknown`, and a retry waits for the same pass.
 
 **Test.** `ChangedKeysTest`, `ChangedElementsTest` on a real node, and `ChangedTypesTest#aNumberHasTheSameBytesInAFieldOfAnyWidth`.
 `whatAnotherVersionHasJustAddedToALargeSetCanBeRemoved` and `aSubscriberOfOneEntryIsToldOfWhatAnotherVersionWritesThereLater` were expected to fail until the second fix, and `removesThatAreMadeAtOnceFindWhatWasAddedJustBefore` was seen to fail without it. A pass that outlasts a write has no test.

@@ -7,15 +7,15 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.write.Ending;
 import dev.troupe.state.write.Mutation;
+import dev.troupe.state.write.SpellingSearch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a write must remove besides: the same element or entry, where another version of the
+ * What a remove must take away besides: the same element or entry, where another version of the
  * application has stored it under other bytes. This node never writes there, so those removals need
  * no place in the order of its writes, and follow the write itself.
  */
@@ -23,28 +23,18 @@ public final class Leftovers {
   /** A little early, since the outcome has yet to reach its caller. */
   private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
 
-  private final Supplier<CompletableFuture<List<Bytes>>> places;
+  private final Supplier<SpellingSearch> beginSearch;
   private final OmittedFields omitted;
-  private final BooleanSupplier isOptional;
-
-  /** The last search for them. */
-  private volatile @Nullable CompletableFuture<List<Bytes>> search;
+  private volatile @Nullable SpellingSearch lastSearch;
 
   /**
-   * The leftovers of one write, and of its retries.
+   * The leftovers of one remove, and of its retries.
    *
-   * @param places finds them
    * @param omitted the fields that this version leaves out of the element or key
-   * @param isOptional whether the write stands although they have not been found, as a {@code set}
-   *     does that can observe nothing
    */
-  public Leftovers(
-      Supplier<CompletableFuture<List<Bytes>>> places,
-      OmittedFields omitted,
-      BooleanSupplier isOptional) {
-    this.places = places;
+  public Leftovers(Supplier<SpellingSearch> beginSearch, OmittedFields omitted) {
+    this.beginSearch = beginSearch;
     this.omitted = omitted;
-    this.isOptional = isOptional;
   }
 
   /** Makes a write, which is acknowledged only when the leftovers are gone too. */
@@ -61,12 +51,7 @@ public final class Leftovers {
             ending.complete(own);
             return;
           }
-          Runnable giveUp =
-              () -> {
-                boolean areKnown = found.isDone() && !found.isCompletedExceptionally();
-                ending.complete(
-                    !areKnown && isOptional.getAsBoolean() ? own : unfinished(mutation.key()));
-              };
+          Runnable giveUp = () -> ending.complete(unfinished(mutation.key()));
           var _ =
               found
                   .thenCompose(all -> remove(gateway, mutation.key(), all, author))
@@ -91,14 +76,14 @@ public final class Leftovers {
     return write;
   }
 
-  /** A search may take longer than a write has, so the retry of an unfinished one waits on. */
+  /** The retry of an unfinished remove goes on with its search. */
   private CompletableFuture<List<Bytes>> find(Mutation mutation) {
-    CompletableFuture<List<Bytes>> found = search;
-    if (found == null || found.isCompletedExceptionally() || !isMade(mutation)) {
-      found = places.get();
-      search = found;
+    SpellingSearch search = lastSearch;
+    if (search == null || !isMade(mutation)) {
+      search = beginSearch.get();
+      lastSearch = search;
     }
-    return found;
+    return search.places();
   }
 
   private CompletableFuture<Void> remove(

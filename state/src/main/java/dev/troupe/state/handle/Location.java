@@ -20,12 +20,12 @@ import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation;
+import dev.troupe.state.write.SpellingSearch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +135,14 @@ record Location(
     return write(mutation, place.length());
   }
 
+  /** Sets the register that is here. See {@link Mutation.Replace}. */
+  Write replace(Bytes value, @Nullable Codec carrier) {
+    boolean mustSearch = stem != null && place.length() <= State.MAX_ELEMENT_BYTES;
+    return write(
+        new Mutation.Replace(
+            key, written(), value, carrier, mustSearch ? searchSpellings() : null));
+  }
+
   Write remove(boolean isLeaf) {
     return write(new Mutation.Remove(key, place, omitted, isLeaf));
   }
@@ -143,13 +151,13 @@ record Location(
     if (placeBytes > State.MAX_ELEMENT_BYTES) {
       return gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES);
     }
-    boolean replaces = mutation instanceof Mutation.Replace;
-    if (stem == null || !(replaces || mutation instanceof Mutation.Remove)) {
-      return gateway.write(mutation);
-    }
-    var collection = new Subject(key, stem, null);
-    BooleanSupplier isOptional = () -> replaces && !spellings.isBeingRead(place, collection);
-    return gateway.write(mutation, new Leftovers(() -> otherSpellings(null), omitted, isOptional));
+    return stem != null && mutation instanceof Mutation.Remove
+        ? gateway.write(mutation, new Leftovers(this::searchSpellings, omitted))
+        : gateway.write(mutation);
+  }
+
+  private SpellingSearch searchSpellings() {
+    return new SpellingSearch(() -> otherSpellings(null));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */

@@ -7,7 +7,6 @@ import dev.troupe.process.message.Shape;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Row;
-import dev.troupe.state.write.Mutation;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,7 +34,7 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
 
   private Write replace(T value, @Nullable Codec codec) {
     Bytes encoded = location.encode(type.cast(value));
-    return location.write(new Mutation.Replace(location.key(), location.written(), encoded, codec));
+    return location.replace(encoded, codec);
   }
 
   @Override

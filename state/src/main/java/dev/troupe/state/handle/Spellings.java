@@ -98,13 +98,6 @@ final class Spellings {
         .thenApply(pass -> List.copyOf(pass.othersByOwn.getOrDefault(place, Set.of())));
   }
 
-  /** Whether a home has answered for the collection of a place, which is still being read. */
-  boolean isBeingRead(Bytes place, Subject stem) {
-    synchronized (readings) {
-      return readings.containsKey(Level.of(place, stem));
-    }
-  }
-
   Lookouts lookouts() {
     return lookouts;
   }

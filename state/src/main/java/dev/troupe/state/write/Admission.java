@@ -117,7 +117,7 @@ public final class Admission {
       case Add(var key, var places) ->
           order.enter(key, places.size() == 1 ? Omissions.leafOf(places.getFirst()) : null, true);
       case Increment(var key, var place, var _) -> order.enter(key, Omissions.leafOf(place), true);
-      case Replace(var key, var place, var _, var _) ->
+      case Replace(var key, var place, var _, var _, var _) ->
           order.enter(key, Omissions.leafOf(place), false);
       case Remove(var key, var scope, var _, var isLeaf, var _) ->
           order.enter(key, isLeaf ? scope : null, false);

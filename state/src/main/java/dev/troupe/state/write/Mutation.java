@@ -54,8 +54,11 @@ public sealed interface Mutation {
    * Adds a row, and removes those observed within its leaf.
    *
    * @param codec if given, what it does not know in the old values is kept in the new one
+   * @param others if given, the rows at the places that it finds are replaced too
    */
-  record Replace(String key, Bytes place, Bytes value, @Nullable Codec codec) implements Mutation {
+  record Replace(
+      String key, Bytes place, Bytes value, @Nullable Codec codec, @Nullable SpellingSearch others)
+      implements Mutation {
     @Override
     public int bytes() {
       return key.length() + place.length() + value.length();

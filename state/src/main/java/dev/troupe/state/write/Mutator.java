@@ -25,6 +25,7 @@ import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation.*;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -53,6 +54,7 @@ public final class Mutator {
   /** The same for long rows. The place of a counter is in the delta twice, with its baseline. */
   private static final int BYTES_PER_REMOVAL = 512 << 10;
 
+  private final Host<StateMessage> host;
   private final Peers peers;
   private final Reader reader;
   private final Writer writer;
@@ -73,6 +75,7 @@ public final class Mutator {
       Writer writer,
       Attendance attendance,
       int copies) {
+    this.host = host;
     this.peers = peers;
     this.reader = reader;
     this.writer = writer;
@@ -150,7 +153,18 @@ public final class Mutator {
                         + " that only another version knows. Try again, or use overwrite")
                     .formatted(replace.key()));
           } else if (own.isPresent() || seen.hasSeenAll()) {
-            replaceObserved(shard, replace, seen, own.orElseGet(Dots::new), carrying, attempt);
+            otherSpellings(replace, attempt)
+                .observe(
+                    seen.caughtUp() ? replace.others() : null,
+                    others ->
+                        replaceObserved(
+                            shard,
+                            replace,
+                            seen,
+                            others,
+                            own.orElseGet(Dots::new),
+                            carrying,
+                            attempt));
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));
           }
@@ -166,11 +180,26 @@ public final class Mutator {
         && attempt.stamp().filter(run -> !ownValues.isLastSetBy(register, run)).isPresent();
   }
 
+  private OtherSpellings otherSpellings(Replace replace, Attempt attempt) {
+    return new OtherSpellings(
+        replace.key(),
+        attempt,
+        host::execute,
+        (scan, then) -> observe(replace, scan, Bytes.EMPTY, Bytes.EMPTY, attempt, then));
+  }
+
   private void replaceObserved(
-      int shard, Replace replace, Answer seen, Dots own, @Nullable Row carrying, Attempt attempt) {
+      int shard,
+      Replace replace,
+      Answer seen,
+      Map<Bytes, Answer> others,
+      Dots own,
+      @Nullable Row carrying,
+      Attempt attempt) {
+    Answer all = others.values().stream().reduce(seen, Answer::join);
     Bytes value;
     try {
-      value = CarriedValue.of(replace, seen, carrying);
+      value = CarriedValue.of(replace, all, carrying);
     } catch (DecodeException wouldErase) {
       attempt.finish(CarriedValue.refusal(replace, wouldErase));
       return;
@@ -179,10 +208,13 @@ public final class Mutator {
     long serial = mint.next(shard);
     Row row = mint.row(replace.key(), replace.place(), serial, value);
     Bytes leaf = Omissions.leafOf(replace.place());
-    List<Row> rows =
-        stamp
-            .map(by -> List.of(row.stamped(by), fence(shard, row.key(), leaf, by, serial)))
-            .orElse(List.of(row));
+    var rows = new ArrayList<>(List.of(stamp.map(row::stamped).orElse(row)));
+    if (stamp.isPresent()) {
+      rows.add(fence(shard, row.key(), leaf, stamp.get(), serial));
+      others
+          .keySet()
+          .forEach(other -> rows.add(fence(shard, row.key(), other, stamp.get(), serial)));
+    }
     Dots replaced = Dots.of(seen.slice().rows());
     replaced.addAll(own);
     own.add(row.writer(), row.counter());
@@ -192,7 +224,11 @@ public final class Mutator {
         own,
         value.equals(replace.value()) ? null : row,
         stamp.orElse(null));
-    Delta completing = traces.completing(shard, rows, seen.traces());
+    Delta completing = traces.completing(shard, rows, all.traces());
+    for (var other : others.entrySet()) {
+      Dots dots = Dots.of(other.getValue().slice().rows());
+      completing = traces.removing(completing, replace.key(), other.getKey(), dots);
+    }
     write(
         traces.removing(completing, replace.key(), leaf, replaced),
         false,

@@ -55,7 +55,10 @@ class ChangedKeysTest {
 
     record Desk(int number) {}
 
-    public static final List<Object> AT_DEFAULTS = List.of(new Seat(0), new Desk(7));
+    record Room(String name) {}
+
+    public static final List<Object> AT_DEFAULTS =
+        List.of(new Seat(0), new Room("lobby"), new Desk(7));
 
     @Override
     public Object apply(int number) {
@@ -78,7 +81,14 @@ class ChangedKeysTest {
 
     record Desk(int number, String label) {}
 
-    public static final List<Object> AT_DEFAULTS = List.of(new Seat(""), new Desk(7, ""));
+    record Room(String name, String kind) {
+      Room {
+        kind = kind.isEmpty() ? "public" : kind;
+      }
+    }
+
+    public static final List<Object> AT_DEFAULTS =
+        List.of(new Seat(""), new Room("lobby", ""), new Desk(7, ""));
 
     @Override
     public Object apply(int number) {
@@ -296,6 +306,41 @@ class ChangedKeysTest {
     cut.heal();
     awaitRest();
     await(remove.retry());
+  }
+
+  /** S23. Each version takes the other's bytes for another spelling of its own key. */
+  @Test
+  void setsThatTwoVersionsMakeAtOnceDoNotRemoveEachOther() throws Exception {
+    Object before = Version1.AT_DEFAULTS.get(1);
+    Object after = upgradedAtDefaults().get(1);
+    start();
+    var old = otherState().map("titles", typeOf(before), Kind.register(String.class)).at(before);
+    var title = state().map("titles", typeOf(after), Kind.register(String.class)).at(after);
+
+    for (int round = 0; round < 5; round++) {
+      var ofOld = old.set("old " + round);
+      await(title.set("new " + round));
+      await(ofOld);
+      simulation.runFor(Duration.ofSeconds(1));
+
+      assertThat(await(title.read())).isNotEmpty().isSubsetOf("old " + round, "new " + round);
+    }
+  }
+
+  /** S24. The value is a {@code Member}, whose nick only the first version knows. */
+  @Test
+  void aSetKeepsTheUnknownFieldsOfAValueUnderAnotherSpelling() throws Exception {
+    Object before = OLD_MEMBERS.apply(7);
+    IntFunction<?> after = upgradedMembers();
+    start();
+    var old = otherState().map("mentors", typeOf(before), Kind.register(typeOf(before)));
+    var type = typeOf(after.apply(0));
+    await(old.at(before).set(OLD_MEMBERS.apply(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    await(state().map("mentors", type, Kind.register(type)).at(after.apply(7)).set(after.apply(2)));
+
+    assertThat(await(old.read()).values()).containsExactly(Set.of(OLD_MEMBERS.apply(2)));
   }
 
   @Test
