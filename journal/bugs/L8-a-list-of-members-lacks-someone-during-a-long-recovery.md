@@ -1,12 +1,26 @@
 # L8. A list of members lacks someone during a long recovery
 
-**Not fixed, and not traced.**
+**Found by** the benchmark's audit at full size, and traced by reading.
 
 **How it showed.** At `b6d330cc`, both runs of `zone-loss` failed with "A list of members lacks someone", 11 and 22 times. The examples came 15 s after the kill, in recoveries that took 18.6 and 19.8 s.
-The records of two runs at `fd9fed19` do not name it, so the fixes may have brought it.
 
-**Cause.** Unknown. The audit demands whole lists from 10 s after a fault. It may be [L3](L3-a-recovery-takes-longer-than-ten-seconds.md) again, if the missing users had not yet been started again, or a hole in the fix of [T15](T15-a-complete-list-lacks-a-slow-node.md).
+**Cause.** There were two things. The audit's ledger dropped a list's `complete`. In `zone-loss` three members are out of reach from the kill to the end, so by reading each of those lists said `complete: false`.
+They were no wrong answers. They showed [L3](L3-a-recovery-takes-longer-than-ten-seconds.md): users that did not run again after 10 s.
 
-**Fix.** None was tried.
+But had the nodes come back or been removed, the same lists would have been called complete. That went by the clock: 10 s after a loss, and 2 s after a crash or a move, every subscriber was taken to be back.
+A user that still waited for its name, its turn, a worker or its stored rooms was missing. So was one that had been given up.
 
-**Test.** None but `bin/tidewire bench workloads/zone-loss.json`, with 3 cores a node.
+**Fix.** Completeness now goes by what is going on. A node knows of its kept processes whose start has taken over half a second, and of orphans that stay in its shards (`Latecomers`).
+A user says that it is expected until it has its feeds (`TopicKind.expect`). A node with any of these tells the others as it does for a search ([T15](T15-a-complete-list-lacks-a-slow-node.md)), is asked for every list, and denies it completeness.
+The chat starts a user that was given up again after its rest, and is expected meanwhile (`Revival`).
+
+The audit is stricter: a list that is called complete must be whole also during a fault. In calm it still demands that of every list, so `zone-loss` fails as before, with a message that tells the two apart.
+
+**Test.** The three stories of `ListingInARecoveryTest` in `topics` and two of `SlowRestartTest` failed before. `MembershipCheckTest` has the audit's rule. The orphans have no story of their own.
+
+**What failed on the way.** Nothing. A stored list of each room's members would be exact, but was not built: it doubles each join's writes, and puts a million rows under one key.
+
+**Cost.** One late kept process of any kind makes all lists of the cluster incomplete, and for 3 s more. Each start adds two entries to a queue for half a second. Speed was not measured.
+
+**What is left.** Members are listed by their feeds, so a user that is not kept is missing from a complete list until it next runs.
+That is one that was imported with `Chat.enroll` and not started, or one whose node died while it was given up. `SlowRestartTest#norIsOneThatWasImportedAndHasNeverRun` is expected to fail.

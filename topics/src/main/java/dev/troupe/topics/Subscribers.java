@@ -10,7 +10,7 @@ import java.util.List;
  * @param names of some of those processes, such as {@code user/ada} for a kept process. One without
  *     a name is only counted.
  * @param complete false if some may be missing: a member of the cluster is out of reach or has been
- *     in the last 10 s, or the whole cluster has just started, so that subscribers may be waiting
- *     to be restarted
+ *     in the last 10 s, or a kept process anywhere is late to start, or one that is {@linkplain
+ *     TopicKind#expect expected} is late to subscribe
  */
 public record Subscribers(int total, List<String> names, boolean complete) {}

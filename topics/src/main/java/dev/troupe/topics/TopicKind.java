@@ -20,4 +20,11 @@ public interface TopicKind<E> {
    * @param toMessage wraps what the reader fetches, as the feeds' function does
    */
   <M> Reader<E> reader(Pid<M> process, Function<Update<E>, ? extends M> toMessage);
+
+  /**
+   * Says that a process of this node is about to subscribe, but has yet to find out to what. From
+   * about a second later no list of subscribers is called {@linkplain Subscribers#complete
+   * complete}, until the result is cancelled or the process ends.
+   */
+  Subscription expect(Pid<?> process);
 }

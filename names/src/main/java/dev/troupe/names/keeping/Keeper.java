@@ -40,6 +40,7 @@ public final class Keeper {
 
   public final OpenWrites writes;
   public final SharedTokens tokens;
+  public final Latecomers latecomers;
   final Site site;
   final Holder holder;
   final Directory directory;
@@ -69,6 +70,7 @@ public final class Keeper {
     this.directory = directory;
     writes = new OpenWrites(site);
     tokens = new SharedTokens(site);
+    latecomers = new Latecomers(site::now);
     calm = new Calm(site, holder);
     bookkeeper = new Bookkeeper(site, directory, ledger);
     reviewer = new Reviewer(site::now, calm::prevails);
@@ -225,6 +227,7 @@ public final class Keeper {
     mover.tick();
     restarts.tick();
     givingUp.tick();
+    latecomers.tick();
     if (site.now() >= nextOffer && !draining && offered.stream().anyMatch(this::isStale)) {
       offer();
     }
@@ -262,7 +265,11 @@ public final class Keeper {
     }
     Resident resident = directory.get(name);
     if (resident == null && kind != null && !draining) {
-      resident = new Ward(this, kind, name);
+      var ward = new Ward(this, kind, name);
+      if (summons.purpose() != Purpose.LOCATE) {
+        latecomers.expect(ward);
+      }
+      resident = ward;
       directory.admit(resident, summons.live());
     }
     if (!(resident instanceof Ward ward)) {

@@ -50,6 +50,15 @@ final class Ward extends KeptName {
         || (worker != null && !worker.isAlive());
   }
 
+  /** Whether a process is on its way to run, and has not got through its start yet. */
+  boolean isStarting() {
+    return phase == Simple.CLAIMING
+        || phase == Simple.VERIFYING
+        || phase instanceof Phase.Preparing
+        || phase instanceof Restart
+        || (worker != null && !worker.hasStarted());
+  }
+
   boolean isGivenUp() {
     return phase instanceof Failed;
   }
@@ -386,6 +395,7 @@ final class Ward extends KeptName {
     } else {
       var restart = new Restart(this, restarts().isRepeating());
       phase = restart;
+      keeper.latecomers.expect(this);
       kind.factory.onRestart(name(), reason);
       restart.startAfter(restarts().pause(keeper.site.random()));
     }
@@ -436,6 +446,7 @@ final class Ward extends KeptName {
         (awaited ? WorkClass.LIVE : WorkClass.RECOVERY)
             .call(() -> kind.factory.spawn(name(), hold(), resource));
     kind.running.incrementAndGet();
+    keeper.latecomers.expect(this);
     serve();
   }
 

@@ -52,6 +52,11 @@ public final class Warden {
   /** The shards whose first seat this node had when it started, until they have no orphan. */
   private final BitSet unrevived = new BitSet();
 
+  /** The shards that had orphans when they were last inspected, and those that had before too. */
+  private final BitSet orphaned = new BitSet();
+
+  private final BitSet stillOrphaned = new BitSet();
+
   private volatile long revivedAt = NEVER;
   private boolean hasRevived;
   private long nextReminder;
@@ -80,7 +85,7 @@ public final class Warden {
 
   /** See {@link dev.troupe.names.resource.Resources#isReviving}. Any thread may ask. */
   public boolean isReviving() {
-    return site.now() < revivedAt;
+    return site.now() < revivedAt || keeper.latecomers.areAny();
   }
 
   /** See {@link Replica.Listener#onLapse}. */
@@ -112,6 +117,9 @@ public final class Warden {
       }
     }
     auditor.tick();
+    if (!stillOrphaned.isEmpty()) {
+      keeper.latecomers.onLate();
+    }
     if (revivedAt == NEVER && due.length > 0 && unrevived.isEmpty()) {
       revivedAt = now + (hasRevived ? TO_RESUME : 0);
     }
@@ -121,9 +129,11 @@ public final class Warden {
     Grants grants = replica.grants(shard);
     if (!site.view().group(shard).seats().contains(site.self().name())) {
       grants.forgetOrphans();
+      noteOrphans(shard, false);
       return;
     }
     List<Grants.Orphans> found = grants.orphans();
+    noteOrphans(shard, !found.isEmpty());
     if (found.isEmpty()) {
       doubted[shard] = false;
       announced.remove(shard);
@@ -141,6 +151,12 @@ public final class Warden {
             orphans.sample(), false, sighting -> onSample(shard, orphans, sighting));
       }
     }
+  }
+
+  /** A name that is moving is an orphan for a moment, so one look proves nothing. */
+  private void noteOrphans(int shard, boolean areAny) {
+    stillOrphaned.set(shard, areAny && orphaned.get(shard));
+    orphaned.set(shard, areAny);
   }
 
   /**

@@ -36,6 +36,11 @@ public interface Worker extends Occupant {
    */
   void afterArrivals(Runnable then);
 
+  /** Whether its start hook has returned. */
+  default boolean hasStarted() {
+    return true;
+  }
+
   /** Whether it is running its stop hook, and so can be offered to no sender any more. */
   default boolean isInStopHook() {
     return false;

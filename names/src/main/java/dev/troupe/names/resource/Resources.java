@@ -39,10 +39,14 @@ public interface Resources {
   CompletableFuture<Optional<NodeId>> locateFirst(String kind, String id, @Nullable NodeId likely);
 
   /**
-   * Whether this node has just started, and kept processes that ran before may still be waiting to
-   * be started again, as after a restart of the whole cluster. It knows only of its own shards.
+   * Whether kept processes may be waiting to be started again, as after the loss of a node or a
+   * restart of the whole cluster. It knows only of its own shards, and of the starts on this node
+   * that have taken over half a second.
    */
   boolean isReviving();
+
+  /** Runs a brief task, on any thread, whenever {@link #isReviving} may have turned true. */
+  void onReviving(Runnable task);
 
   /** Runs a brief task, on any thread, when this node begins to drain. */
   void onDrain(Runnable task);

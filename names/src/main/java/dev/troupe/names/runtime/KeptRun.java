@@ -34,6 +34,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   private final Hold hold;
   private final long tokenMark;
   private @Nullable Pid<?> pid;
+  private volatile boolean started;
   private volatile boolean ended;
   private volatile boolean lostName;
   private volatile byte idleness;
@@ -61,8 +62,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
       public Worker spawn(String name, Hold hold, @Nullable Resource resource) {
         var run = new KeptRun(desk, name, hold);
         try {
-          run.pid =
-              desk.engine.spawn(new Birth<>(behaviors, Keys.id(name), resource), options, run);
+          run.pid = desk.engine.spawn(new Birth<>(run, behaviors, resource), options, run);
         } catch (IllegalStateException closed) {
           run.pid = desk.engine.nobody();
         }
@@ -141,6 +141,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   public Reason deathBy(Reason signal) {
     return signal.equals(Kept.MOVED) ? LINK_MOVED : signal;
+  }
+
+  @Override
+  public boolean hasStarted() {
+    return started;
   }
 
   @Override
@@ -225,13 +230,14 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
-  private record Birth<M>(Behaviors<M> behaviors, String id, @Nullable Resource resource)
+  private record Birth<M>(KeptRun run, Behaviors<M> behaviors, @Nullable Resource resource)
       implements Behavior<M> {
     @Override
     public void onStart(Context<M> self) throws Exception {
-      Behavior<M> behavior = behaviors.make(id, resource);
+      Behavior<M> behavior = behaviors.make(Keys.id(run.name), resource);
       self.become(behavior);
       behavior.onStart(self);
+      run.started = true;
     }
 
     @Override

@@ -280,6 +280,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   @Override
+  public void onReviving(Runnable task) {
+    desk.protocol.keeper.latecomers.onFirst(task);
+  }
+
+  @Override
   public void onDrain(Runnable task) {
     var _ = drainHasBegun.thenRun(task);
   }

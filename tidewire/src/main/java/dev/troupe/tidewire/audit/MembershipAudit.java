@@ -134,7 +134,7 @@ final class MembershipAudit {
         .anyMatch(fault -> explanations.mayHaveCutShort(fault, asked));
   }
 
-  /** A list comes from the nodes that are in reach, so only in calm must it be whole. */
+  /** A list that is called complete must be whole. In calm, so must any other. */
   private void check(Listing listing) {
     long from = listing.asked() - NOTICE_MICROS;
     long to = listing.answered();
@@ -151,10 +151,14 @@ final class MembershipAudit {
     }
     int[] inside = users.intStream().filter(user -> isSurelyInside(user, from, to)).toArray();
     boolean claimsAll = listing.total() == listed.size();
-    if (calm
+    if ((calm || listing.complete())
         && (listing.total() < inside.length
             || (claimsAll && !IntStream.of(inside).allMatch(listed::contains)))) {
-      findings.violation("A list of members lacks someone", listing);
+      findings.violation(
+          listing.complete()
+              ? "A list of members lacks someone, and is called complete"
+              : "A list of members lacks someone in calm, and says that it may",
+          listing);
     }
   }
 

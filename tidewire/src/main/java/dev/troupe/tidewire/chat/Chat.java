@@ -120,7 +120,11 @@ public final class Chat {
             options.withIdleTimeout(PASSIVATE_ROOMS_AFTER),
             Numbering.FROM_TIME_OF_DAY);
     // A user belongs with its sessions, so a new node gets users as it gets clients.
-    users = node.keepAlive(USER, name -> new User(this, name), options.withoutRebalancing());
+    users =
+        node.keepAlive(
+            USER,
+            name -> new User(this, name),
+            options.withoutRebalancing().withOwner(Revival.owner(node, this, limit.period())));
     colocator =
         new Colocator<>(
             node,
@@ -207,7 +211,10 @@ public final class Chat {
     return holds;
   }
 
-  /** Imports a membership, in one write and without asking the room or the hooks. */
+  /**
+   * Imports a membership, in one write and without asking the room or the hooks. Start the
+   * {@linkplain #user user} afterwards, since it is listed as a member only once it has run.
+   */
   public Write enroll(String user, String room) {
     return roomsOf(user).at(room).add(Joins.LONG_AGO);
   }

@@ -91,6 +91,10 @@ final class Memberships {
     return heard != null;
   }
 
+  boolean hasBeliefs() {
+    return believed != null;
+  }
+
   /** Each room with its position at the join. It is the same object for as long as it holds. */
   Map<String, Position> believed() {
     return Objects.requireNonNullElse(believed, Map.of());

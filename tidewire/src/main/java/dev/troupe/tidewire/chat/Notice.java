@@ -37,7 +37,8 @@ public sealed interface Notice {
   /**
    * The first {@link Chat#MAX_LISTED} members of {@code total}.
    *
-   * @param complete false if some may be missing from both, since a node is or has just been away
+   * @param complete false if some may be missing from both, since a node is or has just been away,
+   *     or users are still being started
    */
   record Members(long tag, List<String> users, int total, boolean complete) implements Answer {}
 

@@ -14,6 +14,7 @@ import dev.troupe.tidewire.chat.UserMessage.Save;
 import dev.troupe.tidewire.chat.UserMessage.Stored;
 import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,9 @@ final class User implements Behavior<UserMessage> {
   private final Proposals proposals = new Proposals();
   private final Audience sessions = new Audience();
 
+  /** Until it knows its rooms, any list of members may lack it. */
+  private @Nullable Subscription expectation;
+
   User(Chat chat, String name) {
     this.chat = chat;
     memberships = new Memberships(chat, name);
@@ -51,6 +55,7 @@ final class User implements Behavior<UserMessage> {
 
   @Override
   public void onStart(Context<UserMessage> self) {
+    expectation = chat.rooms().expect(self.pid());
     doubtIfConverging(self);
     memberships.subscribe(self);
   }
@@ -117,6 +122,10 @@ final class User implements Behavior<UserMessage> {
     if (!rooms.equals(feeds.limits())) {
       feeds.follow(self.pid(), rooms);
       sessions.sendAll(self, new Rooms(rooms));
+    }
+    if (expectation != null && memberships.hasBeliefs()) {
+      expectation.cancel();
+      expectation = null;
     }
     self.become(this); // Takes up what has waited for the first word, or for the end of a doubt.
   }

@@ -42,8 +42,15 @@ final class Encoding {
           write(out, 'L', room, user, pack(seat), epoch, offset, at);
       case SlowSignIn(int user, var seat, long from, long to) ->
           write(out, 'I', user, pack(seat), from, to);
-      case Listing(int room, int user, long asked, long answered, int total, var users) -> {
-        write(out, 'M', room, user, asked, answered, total, users.size());
+      case Listing(
+              int room,
+              int user,
+              long asked,
+              long answered,
+              int total,
+              boolean complete,
+              var users) -> {
+        write(out, 'M', room, user, asked, answered, total, complete ? 1 : 0, users.size());
         users.forEach(listed -> write(out, listed));
       }
       case Stray(int room, int user, long at) -> write(out, 'Y', room, user, at);
@@ -84,11 +91,12 @@ final class Encoding {
     long asked = number(in);
     long answered = number(in);
     int total = (int) number(in);
+    boolean complete = number(in) == 1;
     List<Integer> users = new ArrayList<>();
     for (long left = number(in); left > 0; left--) {
       users.add((int) number(in));
     }
-    return new Listing(room, user, asked, answered, total, users);
+    return new Listing(room, user, asked, answered, total, complete, users);
   }
 
   private static Change change(int room, int user, InputStream in) throws IOException {

@@ -119,8 +119,19 @@ public sealed interface Entry {
     }
   }
 
-  /** A user asked who is in a room, and was told {@code users}, the first of {@code total}. */
-  record Listing(int room, int user, long asked, long answered, int total, List<Integer> users)
+  /**
+   * A user asked who is in a room, and was told {@code users}, the first of {@code total}.
+   *
+   * @param complete whether it was told that nobody is missing
+   */
+  record Listing(
+      int room,
+      int user,
+      long asked,
+      long answered,
+      int total,
+      boolean complete,
+      List<Integer> users)
       implements InRoom {}
 
   /** A session got a post of a room that it did not know. */

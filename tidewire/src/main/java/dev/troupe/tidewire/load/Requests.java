@@ -71,13 +71,16 @@ final class Requests {
     ask(member, tag -> new Request.ListMembers(tag, Ids.room(room)))
         .thenAccept(
             notice -> {
-              if (notice.orElse(null) instanceof Notice.Members(long _, var names, int total, _)) {
+              if (notice.orElse(null)
+                  instanceof Notice.Members(long _, var names, int total, boolean complete)) {
                 hasHadAListing = true;
                 List<Integer> users = names.stream().map(Ids::number).toList();
                 long now = stage.clock().micros();
                 stage
                     .ledger()
-                    .accept(new Entry.Listing(room, member.userNumber(), asked, now, total, users));
+                    .accept(
+                        new Entry.Listing(
+                            room, member.userNumber(), asked, now, total, complete, users));
               }
             });
   }

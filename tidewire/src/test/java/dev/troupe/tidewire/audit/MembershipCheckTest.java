@@ -123,11 +123,23 @@ class MembershipCheckTest {
   void aListOfMembersIsChecked(String listed, int total, String complaint) throws IOException {
     List<Integer> users =
         Stream.of(listed.split(" ")).filter(user -> !user.isEmpty()).map(Integer::valueOf).toList();
-    story.ledger.add(new Listing(0, 0, 7_000_000, 7_001_000, total, users));
+    story.ledger.add(new Listing(0, 0, 7_000_000, 7_001_000, total, false, users));
 
     assertThat(complaints())
         .hasSize(complaint.isEmpty() ? 0 : 1)
         .allSatisfy(each -> assertThat(each).contains(complaint));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void duringAFaultOnlyAListThatIsCalledCompleteMustBeWhole(boolean complete, int complaints)
+      throws IOException {
+    var paused = new Story("{'at_s': 6, 'kind': 'pause', 'nodes': [1], 'for_s': 4}");
+    paused.ledger.add(new Listing(0, 0, 7_000_000, 7_001_000, 0, complete, List.of()));
+
+    assertThat(paused.verdict(folder).complaints())
+        .filteredOn(each -> each.contains("lacks someone"))
+        .hasSize(complaints);
   }
 
   @Test

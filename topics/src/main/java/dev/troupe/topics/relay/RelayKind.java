@@ -70,6 +70,10 @@ public final class RelayKind {
     return new ProcessReader(this, local(process), toMessage);
   }
 
+  public Subscription expect(Pid<?> process) {
+    return links.searches().expect(local(process));
+  }
+
   /** Asks the owner for its head. */
   public CompletableFuture<HeadRequest.Reply> head(String id) {
     var request = new HeadRequest(engine, new TopicName(name, id));

@@ -44,6 +44,11 @@ record DeclaredTopics<M, E>(
     return (Reader<E>) relays.reader(process, untyped(toMessage));
   }
 
+  @Override
+  public Subscription expect(Pid<?> process) {
+    return relays.expect(process);
+  }
+
   /** The same object, since subscribers that share it share their messages. */
   private static <T> Function<T, ?> untyped(Function<?, ?> toMessage) {
     return (Function<T, ?>) Objects.requireNonNull(toMessage, "toMessage");

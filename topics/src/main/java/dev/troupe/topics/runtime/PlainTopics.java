@@ -38,6 +38,11 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
     return topics.reader(process, toMessage);
   }
 
+  @Override
+  public Subscription expect(Pid<?> process) {
+    return topics.expect(process);
+  }
+
   private record Handle<E>(EntityTopic<PlainEntity.Publish, E> topic, Class<E> type, Codec codec)
       implements Topic<E> {
     @Override

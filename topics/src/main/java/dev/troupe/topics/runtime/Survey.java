@@ -21,10 +21,11 @@ import java.util.stream.Stream;
  *
  * <p>The owner says which nodes to ask, and each of them must answer. If it has only just become
  * the owner, or has lost touch with some node, not all may be attached, and so all in reach are
- * asked. So is any node that has said that some of its relays are not attached. The owner goes on
- * naming a subscribing node for 10 s after losing it without a drain, so there is no list while
- * that node's subscribers are being restarted. After that there is one, since the node may be gone
- * for good, but it is not called complete.
+ * asked. So is any node that has said that some of its relays are not attached, or that it knows of
+ * a process that is late to start or to subscribe; in that case it also denies the list its
+ * completeness. The owner goes on naming a subscribing node for 10 s after losing it without a
+ * drain, so there is no list while that node's subscribers are being restarted. After that there is
+ * one, since the node may be gone for good, but it is not called complete.
  *
  * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
  * as absent, and it is counted unless a second round finds that it has arrived somewhere.

@@ -84,6 +84,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
             engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
     relays = new RelayTable(engine);
     links.serve(streams, new Dispatcher(kinds, relays, submissions, links));
+    names.onReviving(links.searches()::onReviving);
     names.onDrain(links::announceDrain);
   }
 

@@ -28,7 +28,6 @@ public final class Links {
   private final Codec codec;
   private final Map<NodeId, Link> byNode = new ConcurrentHashMap<>();
   private final Supplier<Optional<View>> view;
-  private final BooleanSupplier isReviving;
   private final AtomicLong bytesPromised = new AtomicLong();
   private final Searches searches;
 
@@ -46,10 +45,9 @@ public final class Links {
   public Links(
       Engine engine, Codec codec, Supplier<Optional<View>> view, BooleanSupplier isReviving) {
     this.view = view;
-    this.isReviving = isReviving;
     recoversAt = engine.nanoTime();
     this.engine = engine;
-    searches = new Searches(engine, byNode.values());
+    searches = new Searches(engine, byNode.values(), isReviving);
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
   }
 
@@ -85,13 +83,13 @@ public final class Links {
   }
 
   /**
-   * Whether all members are within reach, none has been away for {@link Link#TO_RECOVER}, and the
-   * processes that ran before this node's start run again.
+   * Whether all members are within reach, none has been away for {@link Link#TO_RECOVER}, and this
+   * node knows of no process that is late to start or to subscribe.
    */
   public boolean areSettled() {
     return view.get().filter(this::reachesAll).isPresent()
         && engine.nanoTime() - recoversAt >= 0
-        && !isReviving.getAsBoolean();
+        && !searches.isAnybodyLate();
   }
 
   private boolean reachesAll(View current) {

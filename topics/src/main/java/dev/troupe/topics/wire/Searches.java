@@ -1,21 +1,44 @@
 package dev.troupe.topics.wire;
 
+import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.schedule.BriefLock;
+import dev.troupe.topics.Subscription;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
- * Counts this node's relays that are not attached. No owner knows of their subscribers, so while
- * that lasts the other nodes are told to ask this one for every list of subscribers. Thread-safe.
+ * Knows whether this node has subscribers of which no owner knows: those of relays that are not
+ * attached, and processes that are late to subscribe. While that lasts the other nodes are told to
+ * ask this one for every list of subscribers. Thread-safe.
  */
 public final class Searches {
   /** Most relays attach far sooner, and cause no message. */
   private static final long BETWEEN_LOOKS = Duration.ofMillis(500).toNanos();
 
+  /** A process that has yet to say what it subscribes to. */
+  private final class Expectation implements Subscription {
+    private final Pid<?> process;
+    private final long since = engine.nanoTime();
+
+    Expectation(Pid<?> process) {
+      this.process = process;
+    }
+
+    @Override
+    public void cancel() {
+      expected.remove(this);
+    }
+  }
+
   private final Engine engine;
+  private final BooleanSupplier isReviving;
+  private final Set<Expectation> expected = ConcurrentHashMap.newKeySet();
   private final Collection<Link> links;
   private final AtomicInteger open = new AtomicInteger();
   private final AtomicBoolean lookIsDue = new AtomicBoolean();
@@ -25,8 +48,12 @@ public final class Searches {
 
   private volatile boolean isAnnounced;
 
-  Searches(Engine engine, Collection<Link> links) {
+  /** Whether the last look found a process that had been expected since the one before. */
+  private volatile boolean isAnyOverdue;
+
+  Searches(Engine engine, Collection<Link> links, BooleanSupplier isReviving) {
     this.engine = engine;
+    this.isReviving = isReviving;
     this.links = links;
   }
 
@@ -41,8 +68,26 @@ public final class Searches {
     open.decrementAndGet();
   }
 
+  /** See {@link dev.troupe.topics.TopicKind#expect}. */
+  public Subscription expect(Pid<?> process) {
+    var expectation = new Expectation(process);
+    expected.add(expectation);
+    lookLater();
+    return expectation;
+  }
+
+  /** Kept processes are late to start. */
+  public void onReviving() {
+    engine.execute(() -> lock.run(this::review));
+  }
+
+  /** Whether a process is late that may yet subscribe to any topic. */
+  boolean isAnybodyLate() {
+    return isAnyOverdue || isReviving.getAsBoolean();
+  }
+
   boolean isAnyOpen() {
-    return open.get() > 0;
+    return open.get() > 0 || isAnybodyLate();
   }
 
   /** For a link that is among the others by now. */
@@ -60,11 +105,18 @@ public final class Searches {
 
   private void look() {
     lookIsDue.set(false);
+    long now = engine.nanoTime();
+    expected.removeIf(each -> !engine.isAlive(each.process));
+    isAnyOverdue = expected.stream().anyMatch(each -> now - each.since >= BETWEEN_LOOKS);
+    review();
+  }
+
+  private void review() {
     if (isAnnounced != isAnyOpen()) {
       isAnnounced = !isAnnounced;
       links.forEach(this::tell);
     }
-    if (isAnnounced) {
+    if (isAnnounced || !expected.isEmpty()) {
       lookLater();
     }
   }

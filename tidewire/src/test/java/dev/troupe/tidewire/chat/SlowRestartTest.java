@@ -1,0 +1,106 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.SharedMap;
+import dev.troupe.state.State;
+import dev.troupe.state.Subscription;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** L8. A list that is called complete has every member, however long a user takes to come back. */
+class SlowRestartTest {
+  private volatile CompletableFuture<Boolean> stateMayAnswer =
+      CompletableFuture.completedFuture(true);
+
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void aUserThatHasYetToHearOfItsRoomsIsNotLeftOut() {
+    var chat = new Chat(withSlowState(node), RestartLimit.DEFAULT);
+    var host = new Person(chat, "host", "hall");
+    var _ = new Person(chat, "ada", "hall");
+    await().atMost(PATIENCE).until(() -> members(host).complete());
+
+    stateMayAnswer = new CompletableFuture<>();
+    node.kill(chat.user("ada").reach().join());
+    Executor later = CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS);
+    stateMayAnswer.completeAsync(() -> true, later);
+
+    assertThatNoCompleteListLacksAda(host);
+  }
+
+  @Test
+  void norIsOneThatWasGivenUpAndHasNoSession() {
+    var chat = new Chat(node, new RestartLimit(0, Duration.ofSeconds(3)));
+    var host = new Person(chat, "host", "hall");
+    var ada = new Person(chat, "ada", "hall");
+    ada.send(new Request.Close());
+    node.whenDown(ada.session()).join();
+    await().atMost(PATIENCE).until(() -> members(host).complete());
+
+    node.kill(chat.user("ada").reach().join());
+
+    assertThatNoCompleteListLacksAda(host);
+  }
+
+  @Test
+  @KnownBug("L8")
+  void norIsOneThatWasImportedAndHasNeverRun() {
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+    var host = new Person(chat, "host", "hall");
+    await().atMost(PATIENCE).until(() -> members(host).complete());
+
+    chat.enroll("ada", "hall").join();
+
+    assertThatNoCompleteListLacksAda(host);
+  }
+
+  /** It watches for longer than a user that has crashed is remembered, and until she is back. */
+  private static void assertThatNoCompleteListLacksAda(Person host) {
+    long end = System.nanoTime() + Duration.ofMillis(2500).toNanos();
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              Notice.Members list = members(host);
+              assertThat(list).matches(it -> it.users().contains("ada") || !it.complete());
+              return list.complete() && System.nanoTime() - end > 0;
+            });
+  }
+
+  private static Notice.Members members(Person asker) {
+    asker.send(new Request.ListMembers(1, "hall"));
+    return asker.next(Notice.Members.class);
+  }
+
+  private Node withSlowState(Node node) {
+    Detour.Change later =
+        subscribe -> {
+          var started = stateMayAnswer.thenApply(_ -> subscribe.call());
+          return Detour.of(Subscription.class, started, "close", _ -> started.cancel(false));
+        };
+    Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "subscribe", later);
+    State state = Detour.of(State.class, node.state(), "map", map);
+    return Detour.of(Node.class, node, "state", _ -> state);
+  }
+}

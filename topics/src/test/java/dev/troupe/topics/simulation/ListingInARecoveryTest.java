@@ -1,0 +1,104 @@
+package dev.troupe.topics.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Placement;
+import dev.troupe.names.resource.Resources;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.supervision.Backoff;
+import dev.troupe.topics.From;
+import dev.troupe.topics.Subscribers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * L8. A list is not called complete while a kept subscriber is on its way back, however long that
+ * takes. Node 0 asks, node 1 is the owner, and the subscriber begins on node 2.
+ */
+class ListingInARecoveryTest {
+  private static final Duration LONG = ofSeconds(25);
+
+  private final BareTopics cluster = new BareTopics(1, 5, _ -> TopicCluster.AMPLE, this::declare);
+  private final List<Context<Object>> runs = new ArrayList<>();
+  private Duration toStart = Duration.ZERO;
+
+  /** After so long the owner no longer has all nodes asked. */
+  @BeforeEach
+  void subscribe() {
+    cluster.place("lobby", 1);
+    cluster.subscribeAndAwait(1, "lobby", From.now());
+    cluster.nodes.await(cluster.node(2).kept("listener", "ada").start(Placement.NEAR_CALLER));
+    cluster.runFor(ofSeconds(75));
+    assertThat(list()).isEqualTo(new Subscribers(2, List.of("listener/ada"), true));
+  }
+
+  @Test
+  void whileItsStartTakesLongAfterItsNodeHasDiedAndComeBack() {
+    toStart = LONG;
+    cluster.nodes.machine(2).kill();
+    cluster.nodes.machine(2).start();
+
+    assertThatNoCompleteListLacksIt();
+  }
+
+  @Test
+  void whileItsStartTakesLongAfterAMove() {
+    toStart = LONG;
+    var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
+
+    assertThatNoCompleteListLacksIt();
+  }
+
+  @Test
+  void whileItWaitsForItsRestart() {
+    cluster.processes(2).kill(runs.getLast().pid());
+
+    assertThatNoCompleteListLacksIt();
+  }
+
+  private void assertThatNoCompleteListLacksIt() {
+    for (int look = 0; look < 250; look++) {
+      cluster.runFor(ofMillis(200));
+      assertThat(list()).matches(it -> it.total() == 2 || !it.complete(), "whole, or not complete");
+    }
+    assertThat(runs).hasSize(2);
+    assertThat(list().complete()).isTrue();
+  }
+
+  private Subscribers list() {
+    var none = new Subscribers(0, List.of(), false);
+    return cluster.nodes.await(cluster.topic(0, "lobby").subscribers(10).exceptionally(_ -> none));
+  }
+
+  private Resources declare(WholeNode node) {
+    var options = KeepAliveOptions.DEFAULT.withBackoff(new Backoff(LONG, LONG, 0));
+    node.names().keepAlive("listener", _ -> new Listener(node), options.withoutRebalancing());
+    return node.resources();
+  }
+
+  private final class Listener implements Behavior<Object> {
+    private final int machine;
+
+    Listener(WholeNode node) {
+      machine = node.simulated().machine().index();
+    }
+
+    @Override
+    public void onStart(Context<Object> self) {
+      runs.add(self);
+      var _ = self.receive(toStart);
+      cluster.topic(machine, "lobby").subscribe(self.pid(), From.now(), event -> event);
+    }
+
+    @Override
+    public void onMessage(Context<Object> self, Object event) {}
+  }
+}
