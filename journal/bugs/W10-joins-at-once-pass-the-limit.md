@@ -4,13 +4,14 @@
 
 **Cause.** The limit was compared with the rooms that the replica showed, which lack the joins being written.
 
-**Fix.** Joins that are under way, or acknowledged and not yet shown, count too (`Memberships.isFullWithout`).
+**Fix.** Joins that are under way, or acknowledged and not yet shown, count too (`Memberships.isFullWithout`). So do those that ended `unconfirmed`, until a later join or leave of that room is acknowledged (`UnconfirmedJoins`).
 
-**Test.** `MembershipRulesTest#joinsThatDoNotWaitForEachOtherStopAtTheLimitToo`.
+**Test.** `MembershipRulesTest#joinsThatDoNotWaitForEachOtherStopAtTheLimitToo`. In `LateJoinTest` an unconfirmed join takes effect after the next, which failed before.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix did not count unconfirmed joins.
 
-**Cost.** Not measured. A join that ended `unconfirmed` and takes effect later can still pass the limit, and so can an import.
+**Cost.** An unconfirmed join that never takes effect holds a place until the client leaves that room, or the user restarts. Speed was not measured.
 
-**Review.** **Partly fixed.** `LateJoinTest` has an unconfirmed join take effect after the next, and the user is then in 1,001 rooms. It is expected to fail.
-To count such joins was dropped on paper: they may land at any time or never, so a user would be refused rooms that it may have, and a restarted user would not know of them.
+**What is left.** A user that has been restarted or moved does not know of its predecessor's unconfirmed joins. `LateJoinTest#norDoesOneThatAnEarlierRunOfTheUserHasMade` shows that, and is expected to fail.
+The successor reads the same whether or not any number of joins wait beyond a cut. To be safe it would have to refuse all joins while any node is away, or each join would have to write a reservation first. Neither was built.
+An import can pass the limit too.

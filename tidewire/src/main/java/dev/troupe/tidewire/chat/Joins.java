@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What is stored of a user in a room: the room's position at each join since the last leave. The
@@ -38,11 +39,7 @@ final class Joins {
    * A repeated join stores its own position, since a leave that is in doubt may yet remove the
    * first. Those in between are of no more use.
    */
-  static void prune(SharedSet<Position> joins, Set<Position> all, Position latest) {
-    all.stream()
-        .filter(join -> join.offset() < latest.offset())
-        .sorted(IN_TIME)
-        .skip(1)
-        .forEach(joins::remove);
+  static Stream<Position> superfluous(Set<Position> all, Position latest) {
+    return all.stream().filter(join -> join.offset() < latest.offset()).sorted(IN_TIME).skip(1);
   }
 }

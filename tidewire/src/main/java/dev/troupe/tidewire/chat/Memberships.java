@@ -70,6 +70,8 @@ final class Memberships {
   /** The joins that have no outcome yet, and such leaves as no join has followed. */
   private final List<Save> open = new ArrayList<>();
 
+  private final UnconfirmedJoins unconfirmed = new UnconfirmedJoins();
+
   /** Each has one {@link Confirm} or read under way, which alone removes it. */
   private final Map<String, Doubt> doubts = HashMap.newHashMap(0);
 
@@ -158,22 +160,19 @@ final class Memberships {
       return;
     }
     expected.remove(room); // What the replica shows next may be a write that this cancels.
-    if (head != null) {
-      beginJoin(save, isMember);
-    }
+    Write write = head == null ? beginLeave(save) : beginJoin(save, head, isMember);
     open.add(save);
-    Write write = head == null ? joins.remove(room) : joins.at(room).add(head);
     self.onComplete(
         write.outcome(),
         outcome -> {
+          unconfirmed.onEnded(save, outcome);
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             expected.remove(room);
           } else if (head == null) {
             awaitHomes(self, save, then);
             return;
           } else if (isMember) {
-            self.onComplete(
-                joins.at(room).read(), all -> Joins.prune(joins.at(room), all, head), _ -> {});
+            self.onComplete(joins.at(room).read(), all -> prune(room, all, head), _ -> {});
           }
           end(save, answer(save.tag(), outcome), then);
         });
@@ -199,7 +198,19 @@ final class Memberships {
     save.reply().send(answer);
   }
 
-  private void beginJoin(Save join, boolean isMember) {
+  /** The replica that was read may still have a join that the user knows to be gone. */
+  private void prune(String room, Set<Position> all, Position latest) {
+    Joins.superfluous(all, latest)
+        .filter(join -> !join.equals(heard().get(room)) && !join.equals(believed().get(room)))
+        .forEach(joins.at(room)::remove);
+  }
+
+  private Write beginLeave(Save leave) {
+    unconfirmed.onLeave(leave);
+    return joins.remove(leave.room());
+  }
+
+  private Write beginJoin(Save join, Position head, boolean isMember) {
     open.removeIf(join::undoes);
     if (!isMember) {
       expected.put(join.room(), true);
@@ -210,6 +221,7 @@ final class Memberships {
     if (joinedDuringRead != null) {
       joinedDuringRead.add(join.room());
     }
+    return joins.at(join.room()).add(unconfirmed.onJoin(join, head));
   }
 
   /** The replica may yet show a join that came just before, and then the leave. */
@@ -221,9 +233,9 @@ final class Memberships {
     }
   }
 
-  /** The joins that the replica has yet to show count too. */
+  /** The joins that the replica has yet to show count too, also those that it may never show. */
   private boolean isFullWithout(String room) {
-    Set<String> coming = roomsBeingJoined();
+    var coming = new HashSet<>(unconfirmed.rooms());
     expected.forEach(
         (other, isJoin) -> {
           if (isJoin) {
@@ -317,6 +329,9 @@ final class Memberships {
       var rooms = new HashMap<>(believed());
       rooms.compute(room, (_, _) -> heard().get(room));
       believed = rooms.equals(heard) ? heard : Map.copyOf(rooms); // One copy serves as both.
+      if (!rooms.containsKey(room)) {
+        unconfirmed.onLeft(room);
+      }
     }
   }
 

@@ -2,65 +2,174 @@ package dev.troupe.tidewire.chat;
 
 import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
+import dev.troupe.process.Pid;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedMap;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
-import java.lang.reflect.Proxy;
+import dev.troupe.topics.Position;
 import java.time.Duration;
-import java.util.concurrent.Callable;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** W10. A write whose outcome is unknown may take effect at any time. */
+/** W10 and L9. A write whose outcome is unknown may take effect at any time, or never. */
 class LateJoinTest {
-  private final CompletableFuture<Callable<?>> firstJoin = new CompletableFuture<>();
+  private static final WriteOutcome UNKNOWN = new WriteOutcome.Unknown("It is on its way");
+
+  private final CompletableFuture<Detour.RealCall> firstJoin = new CompletableFuture<>();
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
+  private final SharedMap<String, SharedSet<Position>, Set<Position>> rooms =
+      node.state().map("rooms/ada", String.class, Joins.KIND);
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @Test
+  void anUnconfirmedJoinThatTakesEffectLateDoesNotPassTheLimit() {
+    Person ada = withHerLastJoinUnconfirmed(delayingTheFirstJoin());
+
+    assertThatAnotherJoinDoesNotPassTheLimit(ada);
+  }
 
   @Test
   @KnownBug("W10")
-  void anUnconfirmedJoinThatTakesEffectLateDoesNotPassTheLimit() throws Exception {
-    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
-    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
-      var rooms = node.awaitReady(PATIENCE).state().map("rooms/ada", String.class, Joins.KIND);
-      IntStream.range(1, Chat.MAX_ROOMS_OF_USER)
-          .mapToObj(room -> rooms.at("room " + room).add(Joins.LONG_AGO).retrying(PATIENCE))
-          .toList()
-          .forEach(Write::join);
-      var ada = new Person(new Chat(delayingTheFirstJoin(node), RestartLimit.DEFAULT), "ada");
+  void norDoesOneThatAnEarlierRunOfTheUserHasMade() {
+    Chat chat = delayingTheFirstJoin();
+    Person ada = withHerLastJoinUnconfirmed(chat);
 
-      ada.send(new Request.Join(1, "attic"));
-      ada.next(Notice.Answer.class);
-      ada.send(new Request.Join(2, "cellar"));
-      ada.next(Notice.Answer.class);
-      if (firstJoin.isDone()) {
-        ((Write) firstJoin.join().call()).join();
-      }
+    Pid<?> user = chat.user("ada").reach().join();
+    node.kill(user);
+    node.whenDown(user).join();
 
-      assertThat(rooms.readAgreed().join().value().size())
-          .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
-    }
+    assertThatAnotherJoinDoesNotPassTheLimit(ada);
   }
 
-  private Node delayingTheFirstJoin(Node node) {
-    Function<Callable<?>, Object> add =
-        real -> firstJoin.complete(real) ? new Unknown() : call(real);
-    Function<Callable<?>, Object> at = real -> changing(SharedSet.class, call(real), "add", add);
-    Function<Callable<?>, Object> map = real -> changing(SharedMap.class, call(real), "at", at);
-    return changing(
-        Node.class, node, "state", real -> changing(State.class, call(real), "map", map));
+  @Test
+  void leavingThatRoomFreesItsPlace() {
+    Person ada = withHerLastJoinUnconfirmed(delayingTheFirstJoin());
+
+    assertThat(ask(ada, new Request.Leave(2, "attic"))).isEqualTo(new Notice.Done(2));
+    assertThat(ask(ada, new Request.Join(3, "cellar"))).isEqualTo(new Notice.Done(3));
+  }
+
+  /** The user's replica shows the join, and dies with the only copy. */
+  @Test
+  void aClientKeepsItsPositionIfAnUnconfirmedJoinIsLostAndMadeAgain() {
+    var outcome = new CompletableFuture<WriteOutcome>();
+    Chat chat =
+        changingJoins("add", real -> firstJoin.complete(real) ? new Unknown(outcome) : real.call());
+    var ada = new Person(chat, "ada");
+    ada.send(new Request.Join(1, "attic"));
+    assertThat(firstJoin).succeedsWithin(PATIENCE);
+    Position joinedAt = chat.rooms().get("attic").head().join();
+    chat.users().get("ada").send(new UserMessage.Stored(Map.of("attic", joinedAt), Set.of()));
+    await().atMost(PATIENCE).until(() -> ada.positions.containsKey("attic"));
+    outcome.complete(UNKNOWN);
+    assertThat(ada.next(Notice.Answer.class)).isInstanceOf(Notice.Unconfirmed.class);
+
+    assertThatASecondJoinCostsHerNoPost(chat, ada);
+  }
+
+  /**
+   * She was a member long ago, and the replica that her user reads has yet to hear of her leave.
+   */
+  @Test
+  void orIfARepeatedJoinIsTidiedUpByAReplicaThatIsBehind() {
+    Detour.Change behind =
+        real ->
+            ((CompletableFuture<?>) real.call())
+                .thenApply(
+                    joins -> {
+                      var all = new HashSet<Object>((Set<?>) joins);
+                      all.add(Joins.LONG_AGO);
+                      return all;
+                    });
+    Chat chat = changingJoins("read", behind);
+
+    assertThatASecondJoinCostsHerNoPost(chat, new Person(chat, "ada", "attic"));
+  }
+
+  private void assertThatASecondJoinCostsHerNoPost(Chat chat, Person ada) {
+    ada.send(new Request.Close());
+    node.whenDown(ada.session()).join();
+    var host = new Person(chat, "host", "attic");
+    host.say("attic", "meanwhile");
+    var _ = new Person(chat, "ada", "attic");
+    // Whatever that join leads to has happened once a later one has taken effect.
+    var _ = new Person(chat, "ada", "cellar", "garden");
+
+    ada.signIn(chat);
+    host.say("attic", "last");
+
+    assertThat(ada.hearUpTo("last")).containsExactly("meanwhile", "last");
+  }
+
+  private void assertThatAnotherJoinDoesNotPassTheLimit(Person ada) {
+    ask(ada, new Request.Join(2, "cellar"));
+    if (firstJoin.isDone()) {
+      ((Write) firstJoin.join().call()).join();
+    }
+
+    assertThat(rooms.readAgreed().join().value().size())
+        .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
+  }
+
+  private Person withHerLastJoinUnconfirmed(Chat chat) {
+    IntStream.range(1, Chat.MAX_ROOMS_OF_USER)
+        .mapToObj(room -> rooms.at("room " + room).add(Joins.LONG_AGO).retrying(PATIENCE))
+        .toList()
+        .forEach(Write::join);
+    var ada = new Person(chat, "ada");
+    ask(ada, new Request.Join(1, "attic"));
+    return ada;
+  }
+
+  private static Notice.Answer ask(Person person, Request request) {
+    person.send(request);
+    return person.next(Notice.Answer.class);
+  }
+
+  private Chat delayingTheFirstJoin() {
+    var outcome = CompletableFuture.completedFuture(UNKNOWN);
+    return changingJoins(
+        "add", real -> firstJoin.complete(real) ? new Unknown(outcome) : real.call());
+  }
+
+  private Chat changingJoins(String method, Detour.Change change) {
+    Detour.Change at = real -> Detour.of(SharedSet.class, real.call(), method, change);
+    Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "at", at);
+    State state = Detour.of(State.class, node.state(), "map", map);
+    return new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
   }
 
   private static final class Unknown extends Write {
+    private final CompletableFuture<WriteOutcome> outcome;
+
+    Unknown(CompletableFuture<WriteOutcome> outcome) {
+      this.outcome = outcome;
+    }
+
     @Override
     public CompletableFuture<WriteOutcome> outcome() {
-      return CompletableFuture.completedFuture(new WriteOutcome.Unknown("It is on its way"));
+      return outcome;
     }
 
     @Override
@@ -71,27 +180,6 @@ class LateJoinTest {
     @Override
     public Write retrying(Duration patience) {
       return this;
-    }
-  }
-
-  /** The real thing, but for one method, whose real call is given to {@code change}. */
-  private static <T> T changing(
-      Class<T> type, Object real, String method, Function<Callable<?>, Object> change) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, called, arguments) -> {
-              Callable<?> call = () -> called.invoke(real, arguments);
-              return called.getName().equals(method) ? change.apply(call) : call.call();
-            }));
-  }
-
-  private static Object call(Callable<?> real) {
-    try {
-      return real.call();
-    } catch (Exception failure) {
-      throw new IllegalStateException(failure);
     }
   }
 }

@@ -47,6 +47,9 @@ public final class Cursor {
   private boolean toldSuspended;
   private Event.@Nullable Cause untoldGap;
 
+  /** Where the reader believes that it is, until it is told that its limit has moved it on. */
+  private @Nullable Position denied;
+
   public Cursor(String topic, From from) {
     this(topic, from, 0, null);
   }
@@ -66,6 +69,7 @@ public final class Cursor {
     if (from.position() instanceof Position start) {
       moveTo(start);
       untoldGap = offset != start.offset() ? Event.Cause.INVALID_POSITION : null;
+      denied = untoldGap == null ? null : start;
     }
   }
 
@@ -92,7 +96,9 @@ public final class Cursor {
 
   /** Nothing if it is to begin when it turns live, and has not yet. */
   public Optional<Position> reached() {
-    return offset == UNPLACED ? Optional.empty() : Optional.of(position());
+    return offset == UNPLACED
+        ? Optional.empty()
+        : Optional.of(denied != null ? denied : position());
   }
 
   /** Whether this is certainly the topic that a position belongs to. Epochs are unique. */
@@ -229,6 +235,7 @@ public final class Cursor {
   public <E> @Nullable Event<E> nextEvent() {
     if (untoldGap instanceof Event.Cause cause) {
       untoldGap = null;
+      denied = null;
       toldLive = false;
       return new Event.Gap<>(topic, position(), cause);
     }

@@ -22,6 +22,17 @@ class CursorTest {
     assertThat(cursor.<String>nextEvent()).isEqualTo(new Event.Live<String>("news", HEAD));
   }
 
+  /** Its limit may fall before it has been told, and its next cursor then begins there. */
+  @Test
+  void aReaderHasNotReachedItsLimitBeforeItIsToldOfTheGap() {
+    var brought = new Position(7, 1);
+    var cursor = new Cursor("news", From.after(brought).notBefore(HEAD));
+
+    assertThat(cursor.reached()).contains(brought);
+    assertThat(cursor.<String>nextEvent()).isInstanceOf(Event.Gap.class);
+    assertThat(cursor.reached()).contains(HEAD);
+  }
+
   @Test
   void aForwarderThatIsReplacedInTimeShowsNothing() {
     Cursor cursor = liveWithoutAFeed();
