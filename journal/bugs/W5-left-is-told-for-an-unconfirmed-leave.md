@@ -17,4 +17,10 @@ so one that still runs is the one that serves the room's clients everywhere. Wai
 Now, among six nodes or more, the user believes its own leave only when each home shows it, but for homes that have been out of reach while no node was lost for 5 s (`Chat.outlastsACut`). Otherwise it is doubted like somebody else's.
 `UnconfirmedLeaveTest` has that story, which failed before, and a control. To doubt every leave cured it too, but would have made all leaves `unconfirmed` for as long as a home is away.
 Among six nodes or more a leave now costs a read of each home (not measured). For about 8 s after a home fails, or 5 s after any other loss while one is away, it can be `unconfirmed`, and take effect 5 s later.
-A home that has long been away can still bring the room back, if it returns on the other side of a new cut before it has been handed the leave. `UnconfirmedLeaveTest#noPostComesTwiceIfAHomeThatWasLongAwayReturnsBeyondANewCut` makes that double fault, gets a post again after `left`, and is marked as expected to fail.
+
+**A home that returns beyond a new cut.** A home that had long been away could still bring the room back, if it returned on the other side of a new cut before it had been handed the leave. No care at the leave can prevent that, so the reading side takes care.
+If all of a user's homes in reach have been away, and another was lost less than 8 s after their return, a session withholds the rooms that its client has no position in (`Losses.mayAllBeBehind`). It takes them up once that is over, and the user has compared them with the homes.
+`UnconfirmedLeaveTest#noPostComesTwiceIfAHomeThatWasLongAwayReturnsBeyondANewCut` was expected to fail, and now passes. Another story shows that a true member's room comes after the heal.
+
+In that state a room that the user has joined on another device is withheld too, until the heal or the repair. A client that brings no positions at all is given the room from now, and so gets no post twice.
+By reading, a node that has itself been started since the home's return does not know that it was away, and would still serve the room. That takes three faults in a row, and has no test.

@@ -109,6 +109,10 @@ final class Change {
     return stage == Stage.SAVING && Objects.equals(head, joinAt);
   }
 
+  boolean isJoinAt(Position position) {
+    return position.equals(head);
+  }
+
   /** Answers, if it is on disk and has taken effect in this session. */
   void review() throws Exception {
     if (stage == Stage.SAVED && (head != null ? reader.isLive(room) : !reader.contains(room))) {

@@ -211,6 +211,11 @@ public final class Chat {
     return holds;
   }
 
+  /** Whether the homes in reach may all have missed a leave of which clients were told. */
+  boolean mayLackALeave(String user) {
+    return !reachesAllNodes() && losses.mayAllBeBehind(state().homes(ROOMS_OF + user));
+  }
+
   /**
    * Imports a membership, in one write and without asking the room or the hooks. Start the
    * {@linkplain #user user} afterwards, since it is listed as a member only once it has run.

@@ -4,15 +4,25 @@ import dev.troupe.cluster.NodeEvent;
 import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Remembers when this node last lost another from its reach. Thread-safe. */
+/** Remembers when this node has lost others from its reach, and got them back. Thread-safe. */
 final class Losses {
   /** By then all that a loss causes has been told (P2), and the leases that it ends are over. */
   private static final long RECENT = Duration.ofSeconds(5).toNanos();
 
+  /** Replicas agree within 3 s of a heal, and a cut takes 3 s to be noticed. The rest is slack. */
+  private static final long TO_CATCH_UP = Duration.ofSeconds(8).toNanos();
+
   private final Node node;
+  private final Map<String, Long> lostAt = new ConcurrentHashMap<>();
+
+  /** This node is among them, if it has itself come back from the smaller side of a cut. */
+  private final Map<String, Long> returnedAt = new ConcurrentHashMap<>();
+
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
   private volatile long lastAt;
 
@@ -22,25 +32,61 @@ final class Losses {
   }
 
   void watch() {
-    Pid<NodeEvent> watcher =
-        node.spawn(
-            (_, event) -> {
-              if (event instanceof NodeEvent.Down) {
-                lastAt = node.nanoTime();
-                inReach.remove(event.node().name());
-              } else {
-                inReach.add(event.node().name());
-              }
-            });
+    Pid<NodeEvent> watcher = node.spawn((_, event) -> onEvent(event));
     node.cluster().subscribe(watcher, event -> event);
   }
 
   /** Whether the node of this name is out of reach, and no loss is recent. */
   boolean isLongAway(String name) {
-    return !name.equals(node.id().name()) && !inReach.contains(name) && !isAnyRecent();
+    return !reaches(name) && !isAnyRecent();
   }
 
   boolean isAnyRecent() {
     return node.nanoTime() - lastAt < RECENT;
+  }
+
+  /**
+   * Whether those of these replicas that are in reach have all been away, and another was lost
+   * before they could catch up with it. They may then lack what was acknowledged meanwhile.
+   */
+  boolean mayAllBeBehind(List<String> replicas) {
+    List<String> present = replicas.stream().filter(this::reaches).toList();
+    if (present.isEmpty() || !returnedAt.keySet().containsAll(present)) {
+      return false;
+    }
+    return replicas.stream()
+        .filter(replica -> !present.contains(replica))
+        .anyMatch(away -> present.stream().noneMatch(each -> hasCaughtUp(each, away)));
+  }
+
+  private boolean hasCaughtUp(String replica, String with) {
+    return lostAt.get(with) instanceof Long lost
+        && returnedAt.get(replica) instanceof Long returned
+        && lost - returned >= TO_CATCH_UP;
+  }
+
+  private boolean reaches(String name) {
+    return name.equals(node.id().name()) || inReach.contains(name);
+  }
+
+  private void onEvent(NodeEvent event) {
+    String name = event.node().name();
+    long now = node.nanoTime();
+    var members = node.cluster().view().map(view -> view.members().keySet()).orElse(Set.of());
+    if (event instanceof NodeEvent.Down) {
+      lastAt = now;
+      lostAt.keySet().retainAll(members);
+      returnedAt.keySet().retainAll(members);
+      lostAt.put(name, now);
+      inReach.remove(name);
+      return;
+    }
+    if (lostAt.containsKey(name)) {
+      returnedAt.put(name, now);
+      if (2 * (1 + inReach.size()) <= members.size()) {
+        returnedAt.put(node.id().name(), now);
+      }
+    }
+    inReach.add(name);
   }
 }

@@ -54,6 +54,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
   private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
+  private static final Duration BETWEEN_LOOKS_AT_HOMES = Duration.ofMillis(500);
 
   /** Messages that never leave the node. */
   sealed interface Local extends SessionMessage {
@@ -62,6 +63,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     record GraceOver(Reason reason, boolean isExtended) implements Local {}
 
     record Receipted(long tag, Receipt receipt) implements Local {}
+
+    record LookAtHomes() implements Local {}
 
     record Dismiss() implements Local {}
 
@@ -87,6 +90,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private @Nullable Watches watches;
   private @Nullable SignIn signIn;
   private @Nullable Omitted omitted;
+
+  /** Whether rooms that are new to the client are left out, until a {@link Local.LookAtHomes}. */
+  private boolean isWithholding;
 
   /** When the client last held this process up. What has waited for that is no sign of load. */
   private long heldUpUntil;
@@ -118,7 +124,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
-      case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
+      case FromUser.Rooms(var joinedAt) -> onRooms(self, credible(self, joinedAt));
+      case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen(var room, var head, var reply) ->
           reply.send(changes.get(room) instanceof Change change && change.awaitsSave(head));
       case FromUser.Mark(var reply) -> reply.send(true);
@@ -265,6 +272,44 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void setUser(@Nullable Pid<UserMessage> present) {
     user = present;
     changes.values().forEach(change -> change.onUser(present));
+  }
+
+  /**
+   * A room that the client has no position in may be one that it was told it had left, and all its
+   * posts would come again. So it is not taken on the word of homes that may have missed that.
+   */
+  private Map<String, Position> credible(
+      Context<SessionMessage> self, Map<String, Position> joinedAt) {
+    if (!isWithholding && !chat.mayLackALeave(client.user())) {
+      return joinedAt;
+    }
+    Optional<Map<String, Position>> brought = client.positions();
+    if (stage == Stage.NEW && brought.isEmpty()) {
+      return joinedAt; // It reads from now.
+    }
+    var rooms = new HashMap<>(joinedAt);
+    joinedAt.forEach(
+        (room, start) -> {
+          boolean isOwnJoin = changes.get(room) instanceof Change it && it.isJoinAt(start);
+          if (!isOwnJoin && !reader.contains(room) && !brought.orElse(Map.of()).containsKey(room)) {
+            rooms.remove(room);
+          }
+        });
+    if (!isWithholding && rooms.size() < joinedAt.size()) {
+      isWithholding = true;
+      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
+    }
+    return rooms;
+  }
+
+  /** The user compares its rooms with the homes before it answers. */
+  private void lookAtHomes(Context<SessionMessage> self) {
+    isWithholding = chat.mayLackALeave(client.user());
+    if (isWithholding) {
+      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
+    } else if (user != null) {
+      open(self, user);
+    }
   }
 
   private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
