@@ -136,7 +136,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`
-- [L2](L2-a-user-that-catches-up-overflows-its-sessions.md). A user that catches up overflows the sessions of clients that are not slow (*open*)
+- [L2](L2-a-user-that-catches-up-overflows-its-sessions.md). A user that catches up overflows the sessions of clients that are not slow
 - [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). A recovery takes longer than the 10 s that the audit allows (*open*)
 - [L4](L4-a-slow-machine-misses-the-heal.md). On a machine that is a third slower, replicas take 5 s to agree after a heal (not shown to be fixed) (*open*)
 - [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving (*open*)

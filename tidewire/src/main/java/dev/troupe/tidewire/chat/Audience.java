@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.topics.Event;
 import java.time.Duration;
@@ -12,14 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's sessions, and the pace at which they are sent its messages. It runs inside the user.
  *
  * <p>A user's mailbox takes far more than a session's, so a user that catches up would overflow
  * sessions that are not slow. After each <i>step</i> of messages it sends a mark, which the session
- * answers. While too many are unanswered, that session's messages are held back, in order. Only a
- * session that leaves them waiting for long is sent them regardless, and may then overflow.
+ * answers. While too many are unanswered, that session's messages are held back, in order. If they
+ * have waited for long, and the session's client is to blame, they are sent regardless and it may
+ * overflow. One that is only behind a busy node stays paced, up to {@link #MOST_HELD} messages.
  */
 final class Audience {
   /** In units of one message, or of {@link #CHARACTERS_OF_A_UNIT} if it is a long post. */
@@ -33,6 +36,8 @@ final class Audience {
   /** As long as the gateway waits for a client to read. A cold node falls seconds behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+  private static final long BETWEEN_INQUIRIES = Duration.ofSeconds(1).toNanos();
+
   /** As many as the user's own mailbox takes. */
   private static final int MOST_HELD = 100_000;
 
@@ -41,9 +46,11 @@ final class Audience {
   /** The way to a session that has marks to answer. */
   private static final class Line {
     int marks;
+    @Nullable Long inquiredAt;
     final Queue<Held> held = new ArrayDeque<>(0);
   }
 
+  private final Blockages blockages;
   private List<Pid<SessionMessage>> all = List.of();
 
   /** Those for which nothing is held back. */
@@ -53,6 +60,10 @@ final class Audience {
   private Map<Pid<SessionMessage>, Line> lines = Map.of();
 
   private int sinceMark;
+
+  Audience(Blockages blockages) {
+    this.blockages = blockages;
+  }
 
   List<Pid<SessionMessage>> all() {
     return all;
@@ -72,6 +83,15 @@ final class Audience {
     all = List.copyOf(all.stream().filter(other -> !other.equals(session)).toList());
     dropLine(session);
     findPrompt();
+  }
+
+  /** Sends a session all that has been held back for it. */
+  void stopPacing(Pid<SessionMessage> session) {
+    if (lines.get(session) instanceof Line line) {
+      line.held.forEach(next -> session.send(next.message()));
+      dropLine(session);
+      findPrompt();
+    }
   }
 
   void sendAll(Context<UserMessage> self, FromUser message) {
@@ -113,19 +133,34 @@ final class Audience {
         PATIENCE,
         outcome -> {
           if (lines.get(session) == line) {
-            onMarkEnded(self, session, line, outcome instanceof Outcome.Replied);
+            line.marks--;
+            switch (outcome) {
+              case Outcome.Replied<Boolean> _ -> sendAStep(self, session, line);
+              case Outcome.Failed<Boolean>(var why) when why == Reason.TIMEOUT -> {
+                mark(self, session, line); // Its step is still in the session's mailbox.
+                inquire(self, session, line);
+              }
+              case Outcome.Failed<Boolean> _ -> stopPacing(session); // Its monitor fires too.
+            }
           }
         });
   }
 
-  /** Sends one more step, and all that has waited too long. */
-  private void onMarkEnded(
-      Context<UserMessage> self, Pid<SessionMessage> session, Line line, boolean wasAnswered) {
-    line.marks--;
-    long overdue = self.processes().nanoTime() - PATIENCE.toNanos();
+  private void inquire(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
+    long now = self.processes().nanoTime();
+    if (!(line.inquiredAt instanceof Long last) || now - last >= BETWEEN_INQUIRIES) {
+      line.inquiredAt = now;
+      blockages.inquire(session, self.pid());
+    }
+  }
+
+  private void sendAStep(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
+    if (line.held.peek() instanceof Held oldest
+        && self.processes().nanoTime() - oldest.since() > PATIENCE.toNanos()) {
+      inquire(self, session, line);
+    }
     int sent = 0;
-    while (line.held.peek() instanceof Held next
-        && (sent < STEP || !wasAnswered || next.since() - overdue < 0)) {
+    while (sent < STEP && line.held.peek() instanceof Held next) {
       session.send(line.held.remove().message());
       sent += units(next.message());
     }

@@ -84,6 +84,7 @@ public final class Chat {
   private final Hooks hooks;
   private final LoadShedder shedder = new LoadShedder();
   private final Losses losses;
+  private final Blockages blockages;
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final Colocator<UserMessage> colocator;
@@ -106,6 +107,8 @@ public final class Chat {
     this.hooks = hooks;
     losses = new Losses(node);
     losses.watch();
+    blockages = new Blockages(node);
+    blockages.serve();
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -289,6 +292,10 @@ public final class Chat {
 
   long nanoTime() {
     return node.nanoTime();
+  }
+
+  Blockages blockages() {
+    return blockages;
   }
 
   LoadShedder shedder() {

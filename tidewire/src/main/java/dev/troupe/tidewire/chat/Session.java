@@ -19,6 +19,7 @@ import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Ticket;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,6 +31,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
@@ -50,6 +53,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   /** A wait for the client that is this long has held up its requests. */
   private static final long HELD_UP_NANOS = 1_000_000;
+
+  /**
+   * The mailbox has room for so many beside requests, which may fill half, and its user's steps.
+   */
+  private static final int MOST_RECEIPTS_BY_MAIL = 64;
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
@@ -81,11 +89,12 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private final Chat chat;
-  private final Client client;
+  private final WatchedClient client;
   private Reader<Post> reader;
   private Stage stage = Stage.NEW;
   private @Nullable Pid<UserMessage> user;
   private int failuresToFindUser;
+  private int receiptsByMail;
   private @Nullable Timer grace;
   private @Nullable Watches watches;
   private @Nullable SignIn signIn;
@@ -102,13 +111,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   Session(Chat chat, Client client) {
     this.chat = chat;
-    this.client = client;
+    this.client = new WatchedClient(client, new AtomicBoolean());
   }
 
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
     heldUpUntil = self.processes().nanoTime() - Long.MAX_VALUE / 2;
+    chat.blockages().add(self.pid(), client.isInCall());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
     findUser(self);
@@ -121,7 +131,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Forwarded(Update.Page<Post> _) when stage != Stage.SIGNED_IN -> self.postpone();
       case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
-      case Local.Receipted(long tag, var receipt) -> client.onNotice(answer(tag, receipt));
+      case Local.Receipted(long tag, var receipt) -> {
+        receiptsByMail--;
+        client.onNotice(answer(tag, receipt));
+      }
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
       case FromUser.Rooms(var joinedAt) -> onRooms(self, credible(self, joinedAt));
@@ -199,6 +212,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** The news of a crash may wait for seconds behind a post whose room is being looked for. */
   @Override
   public void onStop(Context<SessionMessage> self, Reason reason) throws Exception {
+    chat.blockages().remove(self.pid());
     if (!reason.isOrderly()) {
       interrupt(reason);
     }
@@ -374,14 +388,22 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
     } else {
-      var post = new Post(client.user(), say.text(), tag);
-      chat.rooms()
-          .get(say.room())
-          .submit(
-              say.key() == null ? null : new Key(client.user(), say.key()),
-              ticket -> new Room.Publish(post, ticket),
-              self.pid(),
-              receipt -> new Local.Receipted(tag, receipt));
+      submit(self, say);
+    }
+  }
+
+  /** A room that catches up sends thousands of receipts at once. Callbacks overflow no mailbox. */
+  private void submit(Context<SessionMessage> self, Request.Say say) {
+    long tag = say.tag();
+    var post = new Post(client.user(), say.text(), tag);
+    var room = chat.rooms().get(say.room());
+    Key key = say.key() == null ? null : new Key(client.user(), say.key());
+    Function<Ticket, Room.Publish> request = ticket -> new Room.Publish(post, ticket);
+    if (receiptsByMail < MOST_RECEIPTS_BY_MAIL) {
+      receiptsByMail++;
+      room.submit(key, request, self.pid(), receipt -> new Local.Receipted(tag, receipt));
+    } else {
+      self.onComplete(room.submit(key, request), receipt -> client.onNotice(answer(tag, receipt)));
     }
   }
 

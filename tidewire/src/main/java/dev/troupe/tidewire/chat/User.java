@@ -42,7 +42,7 @@ final class User implements Behavior<UserMessage> {
   private final Memberships memberships;
   private final Feeds<Post, UserMessage> feeds;
   private final Proposals proposals = new Proposals();
-  private final Audience sessions = new Audience();
+  private final Audience sessions;
 
   /** Until it knows its rooms, any list of members may lack it. */
   private @Nullable Subscription expectation;
@@ -50,6 +50,7 @@ final class User implements Behavior<UserMessage> {
   User(Chat chat, String name) {
     this.chat = chat;
     memberships = new Memberships(chat, name);
+    sessions = new Audience(chat.blockages());
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 
@@ -70,6 +71,7 @@ final class User implements Behavior<UserMessage> {
       case Local.Admit(var session) -> admit(self, session);
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save, () -> follow(self));
+      case UserMessage.Blocked(var session) -> sessions.stopPacing(session);
       case Stored news -> onStored(self, news);
       case Confirm confirm -> memberships.confirm(self, confirm, () -> follow(self));
       case BelongsHere(var reply) ->

@@ -14,6 +14,7 @@ sealed interface UserMessage
         UserMessage.Propose,
         UserMessage.Save,
         UserMessage.BelongsHere,
+        UserMessage.Blocked,
         UserMessage.Stored,
         User.Local {
   /**
@@ -36,6 +37,9 @@ sealed interface UserMessage
 
   /** Asks whether the user has sessions, and all of them on the asker's node. */
   record BelongsHere(Pid<Boolean> reply) implements UserMessage {}
+
+  /** The session is behind because of its client; see {@link Blockages}. */
+  record Blocked(Pid<SessionMessage> session) implements UserMessage {}
 
   /** News from shared state. */
   record Stored(Map<String, Position> joinedAt, Set<String> left) implements UserMessage {}

@@ -13,13 +13,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** L2. What a user holds back for a session keeps its order, and is not held for ever. */
+/**
+ * L2. What a user holds back for a session keeps its order, and is not held for a client that
+ * blocks.
+ */
 class AudienceTest {
-  private final Node node = Node.builder().unsafeSingleCopy().start().awaitReady(PATIENCE);
+  private final Node node =
+      Node.builder()
+          .unsafeSingleCopy()
+          .messages(Chat.MESSAGES.toArray(Class<?>[]::new))
+          .start()
+          .awaitReady(PATIENCE);
   private final List<FromUser> messages =
       IntStream.range(0, 20_000).mapToObj(AudienceTest::message).toList();
 
@@ -32,11 +41,22 @@ class AudienceTest {
   void eachSessionGetsAllInOrderWhetherOrNotItAnswersItsMarks() {
     var ofQuick = new ConcurrentLinkedQueue<SessionMessage>();
     var ofMute = new ConcurrentLinkedQueue<SessionMessage>();
-    var audience = new Audience();
+    var blockages = new Blockages(node);
+    blockages.serve();
+    Pid<SessionMessage> mute = session(ofMute, false);
+    blockages.add(mute, new AtomicBoolean(true));
+    var audience = new Audience(blockages);
     audience.add(session(ofQuick, true));
-    audience.add(session(ofMute, false));
+    audience.add(mute);
     Pid<UserMessage> user =
-        node.spawn((self, _) -> messages.forEach(message -> audience.sendAll(self, message)));
+        node.spawn(
+            (self, request) -> {
+              if (request instanceof UserMessage.Blocked(var session)) {
+                audience.stopPacing(session);
+              } else {
+                messages.forEach(message -> audience.sendAll(self, message));
+              }
+            });
 
     user.send(new Memberships.Confirm(null));
 
