@@ -11,11 +11,14 @@ With a member that has just been lost the grace stays 1.5 s, since a cut may hav
 
 **What failed on the way.** Nothing.
 
-**Cost.** A user that stays away is told 0.45 s later. A stall during a move still shows within 5 s of the loss of a member, or if the move itself takes over 0.45 s.
+**Cost.** A user that stays away is told 0.45 s later. A stall during a move still shows within 5 s of a member falling silent, or if the move itself takes over 0.45 s.
 
 **Review.** With a member away, a user's restart showed after 1.5 s, however long that member had been gone. Now the grace stays that short only for 5 s after a node is lost (`Losses`), when P2's time may be running.
 `GraceTest#soItDoesWhileAMemberHasBeenAwayForLong` failed before.
-`GraceTest#soItDoesJustAfterTheLossOfAMember` shows what is left, and is marked as expected to fail: the session waits for 1.5 s, where a stall and a move need 1.8 s.
+
+A node that has stopped or been killed is noticed at once, and uses up none of P2's time. So now only the loss of a node that fell silent shortens the grace (`NodeEvent.Down.hasEnded`). That spares the moves of a rolling restart.
+`GraceTest#soItDoesJustAfterTheLossOfAMember` was expected to fail, and now passes. `#orJustAfterOneHasFallenSilent` shows what is left, and is expected to fail: the session waits for 1.5 s, where a stall and a move need 1.8 s.
+Under load a silence has been told after 3.2 s and more, so a longer grace there would trade a needless signal for a late one.
 
 **At full size.** **Partly fixed.** At `b6d330cc`, with 4 cores a node, the workload passed once and failed once, with 3 signals of `MOVED` that no event explains. Before, it failed three times of three, with 28, 82 and 18. We did not trace the three.
 See [the runs](../../docs/performance.md).

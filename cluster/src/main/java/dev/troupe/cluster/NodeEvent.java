@@ -14,6 +14,8 @@ public sealed interface NodeEvent {
    * Comes after the signals of all links and monitors to the node, which may well be alive.
    *
    * @param why for a log, not for a program to act on
+   * @param hasEnded whether it has said that it stops, or nothing listens at its address any more.
+   *     That is noticed at once, whereas a node that has fallen silent may have been gone for 3 s.
    */
-  record Down(Member node, String why) implements NodeEvent {}
+  record Down(Member node, String why, boolean hasEnded) implements NodeEvent {}
 }

@@ -89,7 +89,7 @@ final class NodeEvents {
   private void publishInOrder(NodeEvent event) {
     switch (event) {
       case NodeEvent.Up(Member node) -> byName.put(node.name(), node);
-      case NodeEvent.Down(Member node, _) -> byName.remove(node.name());
+      case NodeEvent.Down(Member node, _, _) -> byName.remove(node.name());
     }
     reachable = List.copyOf(byName.values());
     subscriptions.forEach(subscription -> subscription.tell(event));

@@ -152,7 +152,10 @@ final class Session implements Receiver, HeldFrames.Owner {
     if (!peer.detach()) {
       return; // It has taken no link or monitor, and nobody has been told of it.
     }
-    Runnable down = () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail()));
+    boolean hasEnded =
+        ending.cause() == Ending.Cause.REFUSED || ending.cause() == Ending.Cause.PEER_STOPPING;
+    Runnable down =
+        () -> peers.events.publish(new NodeEvent.Down(stream.peer(), ending.detail(), hasEnded));
     var all =
         List.of(
             links.breakAll(),

@@ -83,7 +83,7 @@ final class Carrier implements Connection.Listener, RecordReader.Sink {
     switch (control) {
       case Control.Status status when stream != null -> stream.onStatus(status);
       case Control.Warning _ when stream != null -> stream.onWarning();
-      case Control.End(String reason) when stream != null -> stream.onEndedByPeer(reason);
+      case Control.End end when stream != null -> stream.onEndedByPeer(end);
       case Control.Refuse refusal -> {
         reception.onRefused(this, refusal);
         if (stream != null) {

@@ -47,8 +47,12 @@ sealed interface Control {
   /** The sender may be about to lose some other peer. See {@link Warnings}. */
   record Warning() implements Control {}
 
-  /** The stream on this connection has ended. */
-  record End(String reason) implements Control {}
+  /** The stream on this connection has ended, perhaps because the sender's node is stopping. */
+  record End(String reason, boolean isStopping) implements Control {
+    End(String reason) {
+      this(reason, false);
+    }
+  }
 
   /**
    * The sender will not talk to the receiver.

@@ -18,6 +18,8 @@ public record Ending(Cause cause, String detail) {
     REPLACED,
     /** The peer ended it. */
     BY_PEER,
+    /** The peer ended it, since its node is stopping. */
+    PEER_STOPPING,
     /** This node ended it with {@link Stream#end}. */
     REQUESTED,
     /** This node is stopping. */

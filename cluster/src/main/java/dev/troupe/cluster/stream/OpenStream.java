@@ -200,7 +200,7 @@ final class OpenStream implements Stream {
     pacer.stop();
     refuseSends(why);
     Ending first = Objects.requireNonNull(ending.get());
-    carrier.closeWith(new Control.End(first.detail()));
+    carrier.closeWith(new Control.End(first.detail(), first.cause() == Cause.STOPPING));
     for (Lane lane : LANES) {
       outboxes[lane.ordinal()].discard();
       inboxes[lane.ordinal()].discard();
@@ -210,8 +210,13 @@ final class OpenStream implements Stream {
   }
 
   void onEndedByPeer(String reason) {
+    onEndedByPeer(new Control.End(reason));
+  }
+
+  void onEndedByPeer(Control.End end) {
     carrier.close();
-    finish(new Ending(Cause.BY_PEER, "the other end says: " + reason));
+    Cause cause = end.isStopping() ? Cause.PEER_STOPPING : Cause.BY_PEER;
+    finish(new Ending(cause, "the other end says: " + end.reason()));
   }
 
   /** Moves to a connection, and sends again whatever is not acknowledged. */

@@ -80,7 +80,8 @@ final class OpenStreams implements OpenStream.Owner {
     String line = "The stream from {} to {} has ended: {}";
     switch (ending.cause()) {
       case STOPPING -> LOG.debug(line, settings.self().id(), stream.peer().id(), ending);
-      case BY_PEER, REPLACED -> LOG.info(line, settings.self().id(), stream.peer().id(), ending);
+      case BY_PEER, PEER_STOPPING, REPLACED ->
+          LOG.info(line, settings.self().id(), stream.peer().id(), ending);
       default -> LOG.warn(line, settings.self().id(), stream.peer().id(), ending);
     }
     tell(stream, ending, 0);

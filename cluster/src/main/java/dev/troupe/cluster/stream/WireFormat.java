@@ -60,7 +60,9 @@ final class WireFormat {
       case Control.Ready _ -> record(READY, 0, 0).array();
       case Control.Attach(long stream, long serial) ->
           record(ATTACH, 2 * Long.BYTES, 0).putLong(stream).putLong(serial).array();
-      case Control.End(String reason) -> withReason(END, reason, 0).array();
+      case Control.End(String reason, boolean isStopping) ->
+          (isStopping ? withReason(END, reason, 1).put((byte) 1) : withReason(END, reason, 0))
+              .array();
       case Control.Refuse(String reason, long view, long namesake) ->
           withReason(REFUSE, reason, 2 * Long.BYTES).putLong(view).putLong(namesake).array();
     };
@@ -79,7 +81,7 @@ final class WireFormat {
         case HELLO -> decodeHello(in);
         case READY -> new Control.Ready();
         case ATTACH -> new Control.Attach(in.getLong(), in.getLong());
-        case END -> new Control.End(getText(in));
+        case END -> new Control.End(getText(in), in.hasRemaining() && in.get() == 1);
         case REFUSE -> new Control.Refuse(getText(in), in.getLong(), in.getLong());
         default -> throw new MalformedException("it sent a record of the unknown type " + type);
       };

@@ -130,7 +130,7 @@ class RemoteSignalsTest extends TwoNodes {
             new NodeEvent.Up(b.self()),
             bob.exit(NO_CONNECTION),
             bob.down(NO_CONNECTION),
-            new NodeEvent.Down(b.self(), "cut"),
+            new NodeEvent.Down(b.self(), "cut", false),
             new NodeEvent.Up(b.self()),
             "later");
     assertThat(a.cluster.reachable()).containsExactly(b.self());

@@ -273,9 +273,9 @@ public final class Chat {
     return nodesInReach() >= nodes();
   }
 
-  /** Whether a node is out of reach, and the news of that may still be on its way to clients. */
+  /** Whether a node has fallen silent, and the news of that may still be on its way to clients. */
   boolean hasJustLostANode() {
-    return losses.isAnyRecent() && !reachesAllNodes();
+    return losses.isAnySilenceRecent() && !reachesAllNodes();
   }
 
   private int nodesInReach() {

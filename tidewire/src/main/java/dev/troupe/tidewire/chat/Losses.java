@@ -25,10 +25,12 @@ final class Losses {
 
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
   private volatile long lastAt;
+  private volatile long lastSilenceAt;
 
   Losses(Node node) {
     this.node = node;
     lastAt = node.nanoTime() - RECENT;
+    lastSilenceAt = lastAt;
   }
 
   void watch() {
@@ -41,7 +43,12 @@ final class Losses {
     return !reaches(name) && !isAnyRecent();
   }
 
-  boolean isAnyRecent() {
+  /** Whether a loss is recent that may have taken 3 s to be noticed. */
+  boolean isAnySilenceRecent() {
+    return node.nanoTime() - lastSilenceAt < RECENT;
+  }
+
+  private boolean isAnyRecent() {
     return node.nanoTime() - lastAt < RECENT;
   }
 
@@ -73,8 +80,9 @@ final class Losses {
     String name = event.node().name();
     long now = node.nanoTime();
     var members = node.cluster().view().map(view -> view.members().keySet()).orElse(Set.of());
-    if (event instanceof NodeEvent.Down) {
+    if (event instanceof NodeEvent.Down down) {
       lastAt = now;
+      lastSilenceAt = down.hasEnded() ? lastSilenceAt : now;
       lostAt.keySet().retainAll(members);
       returnedAt.keySet().retainAll(members);
       lostAt.put(name, now);

@@ -46,8 +46,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   /**
    * A node may stall for as long as the grace, which leaves a move no time for its own work. So the
-   * grace goes on for this long, unless a node has just been lost: then a cut may have used up P2's
-   * time. Even a cut that this node cannot see is told within 5 s.
+   * grace goes on for this long, unless a node has just fallen silent: then a cut may have used up
+   * P2's time. Even a cut that this node cannot see is told within 5 s.
    */
   private static final Duration AFTER_A_STALL = Duration.ofMillis(450);
 

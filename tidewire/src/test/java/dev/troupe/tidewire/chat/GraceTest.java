@@ -4,6 +4,8 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.troupe.cluster.Cluster;
+import dev.troupe.cluster.NodeEvent;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder;
@@ -12,11 +14,14 @@ import dev.troupe.node.Node;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.supervision.RestartLimit;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,17 +45,38 @@ class GraceTest {
 
   @Test
   void soItDoesWhileAMemberHasBeenAwayForLong(@TempDir Path folder) throws Exception {
-    timeTheNewsAfterALoss(folder, Duration.ofMillis(5500));
+    timeTheNewsAfterALoss(folder, Duration.ofMillis(5500), GraceTest::takingLossesForSilent);
+  }
+
+  @Test
+  void soItDoesJustAfterTheLossOfAMember(@TempDir Path folder) throws Exception {
+    timeTheNewsAfterALoss(folder, Duration.ZERO, node -> node);
   }
 
   /** The loss has nothing to do with this user, but shortens the wait all the same. */
   @Test
   @KnownBug(value = "L5", race = true)
-  void soItDoesJustAfterTheLossOfAMember(@TempDir Path folder) throws Exception {
-    timeTheNewsAfterALoss(folder, Duration.ZERO);
+  void orJustAfterOneHasFallenSilent(@TempDir Path folder) throws Exception {
+    timeTheNewsAfterALoss(folder, Duration.ZERO, GraceTest::takingLossesForSilent);
   }
 
-  private static void timeTheNewsAfterALoss(Path folder, Duration sinceTheLoss) throws Exception {
+  private static Node takingLossesForSilent(Node node) {
+    UnaryOperator<NodeEvent> silent =
+        event ->
+            event instanceof NodeEvent.Down ? new NodeEvent.Down(event.node(), "", false) : event;
+    InvocationHandler handler =
+        (_, called, arguments) ->
+            called.getName().equals("subscribe")
+                ? called.invoke(node.cluster(), arguments[0], silent)
+                : called.invoke(node.cluster(), arguments);
+    Object cluster =
+        Proxy.newProxyInstance(
+            Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
+    return Detour.of(Node.class, node, "cluster", _ -> cluster);
+  }
+
+  private static void timeTheNewsAfterALoss(
+      Path folder, Duration sinceTheLoss, UnaryOperator<Node> asSeenByChat) throws Exception {
     int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
     List<Plan> plans =
         IntStream.range(0, 4)
@@ -63,7 +89,7 @@ class GraceTest {
     try {
       for (Plan plan : plans) {
         nodes.add(Node.fromFile(cluster.configuration(plan.name())).messages(MESSAGES).start());
-        chats.add(new Chat(nodes.getLast(), NO_RESTARTS));
+        chats.add(new Chat(asSeenByChat.apply(nodes.getLast()), NO_RESTARTS));
       }
       nodes.forEach(node -> node.awaitReady(PATIENCE));
       await().atMost(PATIENCE).until(chats.getFirst()::reachesAllNodes);
