@@ -133,6 +133,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W9](W9-a-client-that-was-away-is-never-told-left.md). A client that was away when its user left a room is never told `left`
 - [W10](W10-joins-at-once-pass-the-limit.md). Joins that do not wait for each other pass the limit of 1,000 rooms (*open*)
 - [W11](W11-the-audit-passes-an-unanswered-join.md). The benchmark's audit passes a join that is never answered
+- [W12](W12-names-of-fields-stall-the-gateway.md). A stranger's names of fields stall all clients of a node
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

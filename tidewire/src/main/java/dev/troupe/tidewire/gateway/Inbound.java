@@ -1,8 +1,12 @@
 package dev.troupe.tidewire.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.topics.Position;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,8 +29,17 @@ final class Inbound {
   /** With slack for rooms that the user has left while the client was away. */
   private static final int MAX_POSITIONS = 2 * Chat.MAX_ROOMS_OF_USER;
 
+  /**
+   * Anybody may send any names of fields. The parser would keep them in one table for all clients,
+   * and copy that for each message with a new one.
+   */
   private static final JsonMapper JSON =
-      JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
 
   /** The client's mistake, in words for it. */
   static final class Invalid extends Exception {
@@ -42,11 +56,11 @@ final class Inbound {
 
   static Inbound parse(byte[] bytes) throws Invalid {
     try {
-      JsonNode json = JSON.readTree(bytes);
+      JsonNode json = JSON.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
       if (json.isObject()) {
         return new Inbound(json);
       }
-    } catch (JacksonException _) {
+    } catch (JacksonException | CharacterCodingException _) {
       // The parser's own words would tell of our classes and settings.
     }
     throw new Invalid("A message is one JSON object");
