@@ -98,7 +98,8 @@ final class Assembly {
                 remote.codec(),
                 names,
                 settings.retention(),
-                new SecureRandom()::nextLong));
+                new SecureRandom()::nextLong,
+                System::currentTimeMillis));
     var removal =
         new Removal(
             state.handover(), () -> replacement.onReplaced(engine.id(), remote.codec()), lifetime);

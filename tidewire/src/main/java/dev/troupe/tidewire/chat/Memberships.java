@@ -221,7 +221,8 @@ final class Memberships {
     if (joinedDuringRead != null) {
       joinedDuringRead.add(join.room());
     }
-    return joins.at(join.room()).add(unconfirmed.onJoin(join, head));
+    Position start = isMember ? Joins.repeating(heard().get(join.room()), head) : head;
+    return joins.at(join.room()).add(unconfirmed.onJoin(join, start));
   }
 
   /** The replica may yet show a join that came just before, and then the leave. */

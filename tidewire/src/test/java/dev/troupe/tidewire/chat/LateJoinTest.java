@@ -13,6 +13,7 @@ import dev.troupe.state.SharedSet;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.time.Duration;
 import java.util.HashSet;
@@ -105,6 +106,18 @@ class LateJoinTest {
     Chat chat = changingJoins("read", behind);
 
     assertThatASecondJoinCostsHerNoPost(chat, new Person(chat, "ada", "attic"));
+  }
+
+  /** W13. She joined in an epoch that began on a node whose clock was ahead. */
+  @Test
+  void orIfTheRoomsNumbersHaveFallenSinceSheJoined() {
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+    long ahead = chat.rooms().get("attic").head().join().offset() + 300_000_000;
+    rooms.at("attic").add(new Position(1, ahead)).join();
+    var ada = new Person(chat, "ada");
+    await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
+
+    assertThatASecondJoinCostsHerNoPost(chat, ada);
   }
 
   private void assertThatASecondJoinCostsHerNoPost(Chat chat, Person ada) {

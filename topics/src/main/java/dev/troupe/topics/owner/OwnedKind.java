@@ -30,6 +30,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
    * What all kinds of a node share.
    *
    * @param random makes epochs and seeds
+   * @param timeOfDay gives the milliseconds since 1970
    */
   public record Parts(
       Engine engine,
@@ -37,7 +38,8 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       Links links,
       LogStore store,
       Submissions submissions,
-      LongSupplier random) {}
+      LongSupplier random,
+      LongSupplier timeOfDay) {}
 
   private static final int TOPICS_A_STEP = 256;
 
@@ -166,7 +168,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     long start =
         switch (numbering) {
           case FROM_ONE -> 0;
-          case FROM_TIME_OF_DAY -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+          case FROM_TIME_OF_DAY -> TimeUnit.MILLISECONDS.toMicros(parts.timeOfDay().getAsLong());
         };
     return new TopicLog(
         parts.store(), new Position(parts.random().getAsLong(), start), parts.random().getAsLong());

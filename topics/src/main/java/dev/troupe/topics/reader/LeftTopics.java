@@ -1,6 +1,5 @@
 package dev.troupe.topics.reader;
 
-import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +28,14 @@ public final class LeftTopics {
 
   /**
    * The position that was reached in a topic if that is known to be later, or else {@code limit}.
-   * The offsets of two epochs can be compared only if they begin at the time of day.
+   * The offsets of two epochs cannot be compared. Even if they begin at the time of day, a clock
+   * may be wrong.
    */
-  public Position laterOf(String wanted, Position limit, Numbering numbering) {
+  public Position laterOf(String wanted, Position limit) {
     Position latest = limit;
     for (LeftTopics each = this; each != null; each = each.earlier) {
       if (each.topic.equals(wanted)
-          && each.comparesWith(limit, numbering)
+          && each.reached.epoch() == limit.epoch()
           && each.reached.offset() > latest.offset()) {
         latest = each.reached;
       }
@@ -44,16 +44,12 @@ public final class LeftTopics {
   }
 
   /** The position at which a topic was left last, if it cannot be compared with {@code limit}. */
-  public @Nullable Position perhapsLaterThan(String wanted, Position limit, Numbering numbering) {
+  public @Nullable Position perhapsLaterThan(String wanted, Position limit) {
     for (LeftTopics each = this; each != null; each = each.earlier) {
       if (each.topic.equals(wanted)) {
-        return each.comparesWith(limit, numbering) ? null : each.reached;
+        return each.reached.epoch() == limit.epoch() ? null : each.reached;
       }
     }
     return null;
-  }
-
-  private boolean comparesWith(Position limit, Numbering numbering) {
-    return reached.epoch() == limit.epoch() || numbering == Numbering.FROM_TIME_OF_DAY;
   }
 }

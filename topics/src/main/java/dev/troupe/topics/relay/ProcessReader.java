@@ -93,11 +93,11 @@ final class ProcessReader extends Cursors implements Reader<Object> {
     limits.forEach(
         (topic, limit) -> {
           if (!contains(topic)) {
-            Position unread = left == null ? limit : left.laterOf(topic, limit, kind.numbering);
+            Position unread = left == null ? limit : left.laterOf(topic, limit);
             From from = start.apply(topic, unread).notBefore(limit);
             Position readOnTo =
                 left != null && unread.equals(from.position())
-                    ? left.perhapsLaterThan(topic, limit, kind.numbering)
+                    ? left.perhapsLaterThan(topic, limit)
                     : null;
             addCursor(new Cursor(topic, from, generation, readOnTo));
           }

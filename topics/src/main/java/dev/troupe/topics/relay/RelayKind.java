@@ -8,7 +8,6 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Feed;
 import dev.troupe.topics.From;
-import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Subscription;
@@ -29,7 +28,6 @@ import java.util.function.Function;
 /** The relays of one kind of topic on this node. Thread-safe. */
 public final class RelayKind {
   final String name;
-  final Numbering numbering;
   final Engine engine;
   final Links links;
   final Resources names;
@@ -41,7 +39,6 @@ public final class RelayKind {
   public RelayKind(
       String name,
       Class<?> type,
-      Numbering numbering,
       Codec codec,
       Engine engine,
       Links links,
@@ -49,7 +46,6 @@ public final class RelayKind {
       RelayTable table) {
     this.name = name;
     this.type = type;
-    this.numbering = numbering;
     this.codec = codec;
     this.engine = engine;
     this.links = links;

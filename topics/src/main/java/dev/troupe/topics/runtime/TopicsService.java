@@ -66,6 +66,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
    * Takes the topics' channel, before the node goes on the network.
    *
    * @param random gives numbers that nobody can guess, from any thread
+   * @param timeOfDay gives the milliseconds since 1970
    */
   public TopicsService(
       Engine engine,
@@ -74,14 +75,21 @@ public final class TopicsService implements PubSub, AutoCloseable {
       Codec codec,
       Resources names,
       Retention retention,
-      LongSupplier random) {
+      LongSupplier random,
+      LongSupplier timeOfDay) {
     this.names = names;
     var links =
         new Links(engine, codec.register(PlainEntity.Publish.class), view, names::isReviving);
     var submissions = new Submissions(engine, links);
     parts =
         new OwnedKind.Parts(
-            engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
+            engine,
+            codec,
+            links,
+            new LogStore(retention, engine.clock()),
+            submissions,
+            random,
+            timeOfDay);
     relays = new RelayTable(engine);
     links.serve(streams, new Dispatcher(kinds, relays, submissions, links));
     names.onReviving(links.searches()::onReviving);
@@ -108,15 +116,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
     var local =
         new LocalKind(
             owned,
-            new RelayKind(
-                kind,
-                type,
-                numbering,
-                parts.codec(),
-                parts.engine(),
-                parts.links(),
-                names,
-                relays));
+            new RelayKind(kind, type, parts.codec(), parts.engine(), parts.links(), names, relays));
     if (kinds.putIfAbsent(kind, local) != null) {
       throw new IllegalStateException("This node has declared the kind '" + kind + "' already");
     }

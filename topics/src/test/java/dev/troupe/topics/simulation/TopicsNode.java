@@ -44,7 +44,8 @@ final class TopicsNode {
             processes.remote().codec(),
             whole.resources(),
             cluster.retention,
-            cluster.simulation().random()::nextLong);
+            cluster.simulation().random()::nextLong,
+            () -> 0);
     whole
         .cluster()
         .register(Room.Request.class, Forwarder.Request.class, ForwardedReader.Message.class);
