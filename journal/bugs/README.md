@@ -83,6 +83,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N22](N22-a-backlog-never-drains-and-its-sender-is-refused.md). In a large cluster a backlog never drains, and its sender is refused
 - [N23](N23-a-fault-during-a-move-breaks-the-15-s.md). A fault during a move keeps a message waiting beyond its 15 s
 - [N30](N30-a-paced-backlog-turns-a-normal-end-into-no-connection.md). A backlog that is paced turns a normal end into `NO_CONNECTION`
+- [N31](N31-a-dead-process-stops-and-starts-others.md). A dead process can still stop and start kept processes, launch others, and publish to a group
+- [N32](N32-offers-overflow-a-mailbox.md). Offers overflow a mailbox, behind a send by name or by their weight
+- [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

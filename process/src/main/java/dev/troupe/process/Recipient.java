@@ -21,7 +21,8 @@ public interface Recipient<M> {
 
   /**
    * Sends, unless the receiver is past its mailbox's high mark or the way to its node is congested.
-   * Returns whether it was sent. It may wait a round trip to learn that from another node.
+   * Nor does it send to a local mailbox what would not fit. Returns whether it was sent. It may
+   * wait a round trip to learn that from another node.
    */
   default boolean offer(M message) {
     return offer(message, Duration.ZERO);

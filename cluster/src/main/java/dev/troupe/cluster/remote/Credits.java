@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.schedule.GatedLock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * fills it can be under way. So the sender asks ahead, in line with its messages, and the receiving
  * node keeps no state.
  *
+ * <p>The same holds for all receivers together, and the room in their node's budget, which comes
+ * with every answer. Only what a node has granted while it had none is not counted against that.
+ *
  * <p>Any number of processes may poll this, and the network's thread brings the answers. So offers
  * take the lock in turn, and one to a receiver that is known to be full takes none.
  */
@@ -27,17 +31,27 @@ final class Credits {
   /** An answer may be used up by what was sent since the question, or by other senders. */
   private static final int MAX_WAITS = 3;
 
-  private static final class Account {
+  /** About what a message weighs in a mailbox, beyond its own weight. */
+  private static final int BYTES_PER_LETTER = 32;
+
+  private final class Account {
+    final long receiver;
+
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
     long bytes = 1;
-    volatile Control.Room granted = new Control.Room(0, 2, 2);
+    volatile Control.Room granted = new Control.Room(0, 2, 2, 0);
     long messagesSinceAsking;
     long bytesSinceAsking;
+    long spentOnNodeAtAsking;
     volatile boolean asking;
     boolean overdue;
     boolean used;
     @Nullable Crowd waiting;
+
+    Account(long receiver) {
+      this.receiver = receiver;
+    }
 
     boolean isFull() {
       Control.Room room = granted;
@@ -45,14 +59,24 @@ final class Credits {
     }
 
     boolean isLow() {
-      return messages <= granted.messages() / 2 || bytes <= granted.bytes() / 2;
+      return messages <= granted.messages() / 2
+          || bytes <= granted.bytes() / 2
+          || !nodeHasOver(lastNodeBytes / 2);
+    }
+
+    boolean nodeHasOver(long least) {
+      return granted.nodeBytes() == 0 || mostOnNode - spentOnNode > least;
     }
 
     boolean spend(int weight) {
       used = true;
-      if (messages <= 0 || bytes <= 0) {
+      if (messages <= 0 || bytes <= 0 || !nodeHasOver(0)) {
         return false;
       }
+      if (weight > bytes && weight >= AnyPid.HEAVY_BYTES) {
+        out.accept(new Control.AskOverdraft(receiver, 1, weight, 0));
+      }
+      spentOnNode += (long) weight + BYTES_PER_LETTER;
       messages--;
       messagesSinceAsking++;
       bytes -= weight;
@@ -81,6 +105,12 @@ final class Credits {
   private final Executor workers;
   private final GatedLock lock = new GatedLock();
   private volatile boolean closed;
+
+  /** The weight of all offers so far, and how far the other node has let that rise. */
+  private long spentOnNode;
+
+  private long mostOnNode;
+  private long lastNodeBytes;
 
   Credits(Consumer<Control> out, Later later, Executor workers) {
     this.workers = workers;
@@ -129,6 +159,8 @@ final class Credits {
             account.granted = room;
             account.messages = room.messages() - account.messagesSinceAsking;
             account.bytes = room.bytes() - account.bytesSinceAsking;
+            mostOnNode = account.spentOnNodeAtAsking + room.nodeBytes();
+            lastNodeBytes = room.nodeBytes();
             account.asking = false;
             account.overdue = false;
             account.wake(workers);
@@ -172,7 +204,7 @@ final class Credits {
       if (accounts.isEmpty()) {
         reviewLater();
       }
-      account = new Account();
+      account = new Account(receiver);
       accounts.put(receiver, account);
     }
     askIfLow(receiver, account);
@@ -184,6 +216,7 @@ final class Credits {
       account.asking = true;
       account.messagesSinceAsking = 0;
       account.bytesSinceAsking = 0;
+      account.spentOnNodeAtAsking = spentOnNode;
       out.accept(new Control.AskRoom(receiver));
     }
   }

@@ -124,7 +124,11 @@ public final class RemoteProcesses implements Cluster {
   public <A, M> CompletableFuture<Pid<M>> launch(
       String node, Factory<A, M> factory, A argument, Duration timeout) {
     RemoteStart<M> start = starting(node, factory, argument, timeout);
-    return CompletableFuture.supplyAsync(() -> start.run(null, SpawnOptions.DEFAULT), peers.engine);
+    // The start itself is made by a worker, which would not know that its caller is dead.
+    return Engine.act(
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> start.run(null, SpawnOptions.DEFAULT), peers.engine));
   }
 
   private <A, M> RemoteStart<M> starting(

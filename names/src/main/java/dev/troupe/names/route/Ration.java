@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 
 /**
@@ -48,6 +49,9 @@ final class Ration {
         return false;
       }
       binding.holder.overdraw(1, bytes, null);
+    } else if (isTrusted && bytes >= AnyPid.HEAVY_BYTES) {
+      binding.holder.overdraw(
+          1, bytes, null); // An offer may be heavier than the room that is left.
     }
     hasAdmitted = true;
     admittedAt = router.engine.nanoTime();

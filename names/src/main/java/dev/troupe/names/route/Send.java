@@ -20,11 +20,11 @@ sealed interface Send permits Send.ToPid, SendByName {
     return this instanceof SendByName byName && byName.inLobby;
   }
 
-  /** When it was made, by the engine's clock. */
-  long madeAt();
+  /** From when on it overdraws its receiver's mailbox, by the engine's clock. */
+  long lateAt();
 
   /** A message or an exit signal to a known process. */
   record ToPid(
-      long number, AnyPid<?> receiver, int bytes, int weight, long madeAt, Runnable delivery)
+      long number, AnyPid<?> receiver, int bytes, int weight, long lateAt, Runnable delivery)
       implements Send {}
 }

@@ -21,11 +21,11 @@ final class SendByName implements Send, Parcel {
   private final long number;
   private final Object message;
   private final int bytes;
-  private final long madeAt;
+  private final long lateAt;
   private final long deadline;
   private final long newestMonitor;
 
-  SendByName(Sender sender, long number, Mail mail, Object message, int bytes) {
+  SendByName(Sender sender, long number, Mail mail, Object message, int bytes, long lateAt) {
     this.sender = sender;
     this.number = number;
     this.mail = mail;
@@ -33,7 +33,7 @@ final class SendByName implements Send, Parcel {
     this.bytes = bytes;
     route = mail.route();
     name = route.name();
-    madeAt = route.engine().nanoTime();
+    this.lateAt = lateAt;
     deadline = route.deadline();
     newestMonitor = route.routes.monitors.newest();
   }
@@ -49,8 +49,8 @@ final class SendByName implements Send, Parcel {
   }
 
   @Override
-  public long madeAt() {
-    return madeAt;
+  public long lateAt() {
+    return lateAt;
   }
 
   @Override

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One sender's waiting sends to one name or to one pid, oldest first. Its lock guards this. */
 final class SendQueue {
-  /** A shorter wait makes no more of a burst than any thread does that has waited for a core. */
-  private static final long NOTICEABLE_WAIT = Duration.ofMillis(10).toNanos();
-
   private static final int SENDS_PER_OVERDRAFT = 64;
 
   /** An overdraft that is not used lapses after 5 s, of which the messages may need most. */
@@ -69,7 +66,7 @@ final class SendQueue {
         first().number() <= overdrawnUpTo
             && receiver.equals(overdrawn)
             && now - overdrawnAt < TO_USE_AN_OVERDRAFT;
-    if (isCovered || now - first().madeAt() < NOTICEABLE_WAIT) {
+    if (isCovered || now - first().lateAt() < 0) {
       return;
     }
     List<Send> next =

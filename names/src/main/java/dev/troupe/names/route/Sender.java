@@ -27,6 +27,9 @@ final class Sender implements Sequencer {
   /** Longer than a message waits in a lobby without a reprieve, and so than any waits behind it. */
   private static final long HOLD_BACK = Duration.ofSeconds(15).toNanos();
 
+  /** A shorter wait makes no more of a burst than any thread does that has waited for a core. */
+  private static final long NOTICEABLE_WAIT = Duration.ofMillis(10).toNanos();
+
   final Author author;
 
   private final Router router;
@@ -69,7 +72,7 @@ final class Sender implements Sequencer {
   static void begin(Router router, Mail mail, Object message, int bytes) {
     var sender = new Sender(router, Author.current(router.engine));
     sender.abandoned = !sender.author.attach(router.engine, sender);
-    sender.step(() -> sender.sendByName(mail, message, bytes));
+    sender.step(() -> sender.sendByName(mail, message, bytes, false));
   }
 
   @Override
@@ -78,12 +81,13 @@ final class Sender implements Sequencer {
   }
 
   @Override
-  public synchronized <M> boolean takes(Destination<M> target, M message, int bytes) {
+  public synchronized <M> boolean takes(
+      Destination<M> target, M message, int bytes, boolean offered) {
     if (retired || target.engine() != router.engine) {
       return false;
     }
     if (Mail.behind(target) instanceof Mail mail) {
-      step(() -> sendByName(mail, message, bytes));
+      step(() -> sendByName(mail, message, bytes, offered));
       return true;
     }
     if (!(target.bind() instanceof AnyPid<M> receiver)
@@ -97,12 +101,12 @@ final class Sender implements Sequencer {
       lastQueued = message;
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
-    long now = router.engine.nanoTime();
+    long lateAt = lateAt(offered);
     step(
         () ->
             add(
                 new Send.ToPid(
-                    sends, receiver.process(), repeated ? 0 : bytes, bytes, now, delivery)));
+                    sends, receiver.process(), repeated ? 0 : bytes, bytes, lateAt, delivery)));
     boolean isReply = !receiver.equals(receiver.process());
     if (isReply) {
       order.hurryNamesOf(receiver.process());
@@ -118,7 +122,7 @@ final class Sender implements Sequencer {
         || order.letsGo(++sends, null, target, null)) {
       return false;
     }
-    step(() -> add(new Send.ToPid(sends, target, 0, 0, router.engine.nanoTime(), signal)));
+    step(() -> add(new Send.ToPid(sends, target, 0, 0, lateAt(false), signal)));
     return true;
   }
 
@@ -292,8 +296,13 @@ final class Sender implements Sequencer {
         });
   }
 
-  private void sendByName(Mail mail, Object message, int bytes) {
-    var send = new SendByName(this, ++sends, mail, message, bytes);
+  /** An offer must never overflow a mailbox, so for that no wait is too short. */
+  private long lateAt(boolean offered) {
+    return router.engine.nanoTime() + (offered ? 0 : NOTICEABLE_WAIT);
+  }
+
+  private void sendByName(Mail mail, Object message, int bytes, boolean offered) {
+    var send = new SendByName(this, ++sends, mail, message, bytes, lateAt(offered));
     Binding binding = send.route.binding();
     if (binding == null || !binding.enter()) {
       add(send);

@@ -9,9 +9,11 @@ import dev.troupe.names.route.Route;
 import dev.troupe.names.route.Routes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Engine;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** What registered names and kept processes have in common. */
 abstract class Handle<M> extends Route<M> implements Named<M> {
@@ -41,27 +43,24 @@ abstract class Handle<M> extends Route<M> implements Named<M> {
 
   @Override
   public final CompletableFuture<Optional<Pid<M>>> whereIs() {
-    return finder
-        .desk()
-        .request(request -> protocol().seeker.find(name(), false, found -> report(found, request)));
+    return request(
+        request -> protocol().seeker.find(name(), false, found -> report(found, request)));
   }
 
   @Override
   public final CompletableFuture<Long> fencingToken(Pid<?> holder) {
     requireLocal(holder);
     String problem = holder + " cannot show that it holds " + this;
-    return finder
-        .desk()
-        .request(
-            request ->
-                protocol()
-                    .directory
-                    .fence(
-                        name(),
-                        holder.number(),
-                        token ->
-                            token.ifPresentOrElse(
-                                request::succeed, () -> request.fail(problem, Reason.NAME_LOST))));
+    return request(
+        request ->
+            protocol()
+                .directory
+                .fence(
+                    name(),
+                    holder.number(),
+                    token ->
+                        token.ifPresentOrElse(
+                            request::succeed, () -> request.fail(problem, Reason.NAME_LOST))));
   }
 
   @Override
@@ -71,6 +70,15 @@ abstract class Handle<M> extends Route<M> implements Named<M> {
     }
     View view = protocol().site.view();
     return view.group(view.shardOf(name())).seats();
+  }
+
+  /** Like {@link Desk#request}, for the application. A process that is dead is refused. */
+  final <T> CompletableFuture<T> request(Consumer<Desk.Request<T>> task) {
+    return request(true, task);
+  }
+
+  final <T> CompletableFuture<T> request(boolean live, Consumer<Desk.Request<T>> task) {
+    return Engine.act(() -> finder.desk().request(live, task));
   }
 
   final NamesProtocol protocol() {

@@ -30,22 +30,20 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   @Override
   public CompletableFuture<Pid<M>> start(Placement placement) {
     Objects.requireNonNull(placement, "placement");
-    return finder
-        .desk()
-        .request(
-            request ->
-                protocol()
-                    .seeker
-                    .start(
-                        name(),
-                        placement,
-                        sighting -> {
-                          if (sighting instanceof Sighting.Found found) {
-                            request.succeed(finder.pid(found));
-                          } else {
-                            fail(request, "start", Finder.reasonOf(sighting));
-                          }
-                        }));
+    return request(
+        request ->
+            protocol()
+                .seeker
+                .start(
+                    name(),
+                    placement,
+                    sighting -> {
+                      if (sighting instanceof Sighting.Found found) {
+                        request.succeed(finder.pid(found));
+                      } else {
+                        fail(request, "start", Finder.reasonOf(sighting));
+                      }
+                    }));
   }
 
   @Override
@@ -56,14 +54,10 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     }
     Urgency urgency = Urgency.ofCaller();
     Placement placement = finder.placementOfKind().apply(Keys.kind(name()));
-    return finder
-        .desk()
-        .request(
-            urgency != Urgency.RECOVERY,
-            request ->
-                finder
-                    .reaches()
-                    .add(name(), placement, urgency, found -> onReached(found, request)));
+    return request(
+        urgency != Urgency.RECOVERY,
+        request ->
+            finder.reaches().add(name(), placement, urgency, found -> onReached(found, request)));
   }
 
   @Override
@@ -81,15 +75,12 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
   private CompletableFuture<Boolean> yesOrNo(
       String action, Consumer<Consumer<Optional<Boolean>>> quest) {
     CompletableFuture<Boolean> result =
-        finder
-            .desk()
-            .request(
-                request ->
-                    quest.accept(
-                        answer ->
-                            answer.ifPresentOrElse(
-                                request::succeed,
-                                () -> fail(request, action, Reason.NO_CONNECTION))));
+        request(
+            request ->
+                quest.accept(
+                    answer ->
+                        answer.ifPresentOrElse(
+                            request::succeed, () -> fail(request, action, Reason.NO_CONNECTION))));
     return Engine.currentProcess() instanceof AnyPid<?> caller && isHeldBy(caller)
         ? AfterOwnEnd.of(caller, result)
         : result;

@@ -23,22 +23,18 @@ final class NameHandle<M> extends Handle<M> implements Name<M> {
   public CompletableFuture<Registration<M>> register(Pid<? super M> local) {
     requireLocal(local);
     var registrant = new Registrant(finder.desk(), name(), local);
-    return finder
-        .desk()
-        .request(
-            request -> {
-              engine().attach(local, registrant);
-              registrant.apply(rival -> report(local, rival, request));
-            });
+    return request(
+        request -> {
+          engine().attach(local, registrant);
+          registrant.apply(rival -> report(local, rival, request));
+        });
   }
 
   @Override
   public CompletableFuture<Boolean> unregister(Pid<?> local) {
     requireLocal(local);
-    return finder
-        .desk()
-        .request(
-            request -> protocol().registrar.unregister(name(), local.number(), request::succeed));
+    return request(
+        request -> protocol().registrar.unregister(name(), local.number(), request::succeed));
   }
 
   private void report(

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * network then calls the same methods on the local pid at the far end. None may block.
  */
 public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
+  /** From this weight on, a message that is offered beyond the known room asks for an overdraft. */
+  public static final int HEAVY_BYTES = 16 << 10;
+
   /** The runtime's view of a pid. */
   public static <M> AnyPid<M> of(Pid<M> pid) {
     if (pid instanceof AnyPid<M> any) {

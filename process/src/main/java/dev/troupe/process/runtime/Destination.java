@@ -104,7 +104,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
 
   @Override
   public final void send(M message) {
-    Turn.ofCaller().send(this, message);
+    Turn.ofCaller().send(this, message, false);
   }
 
   @Override
@@ -118,7 +118,7 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
           turn.sequencer(this) instanceof Sequencer own && own.hasQueuedFor(this) ? own : null;
       long unresolved = ahead == null ? unresolvedFor() : engine().nanoTime() - ahead.queuedSince();
       if (ahead == null && admit(bytes)) {
-        send(message);
+        turn.send(this, message, true);
         return true;
       }
       long limit =

@@ -113,6 +113,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     }
   }
 
+  /** Like {@link #actWith}, for an effect that needs no attachment. */
+  public static <T> T act(Supplier<T> effect) {
+    return actWith(Void.class, _ -> effect.get());
+  }
+
   /**
    * False if a process, on any node, was certainly not spawned with an attachment of this {@link
    * Labelled#label}. For other labels than its own, it is false 31 times in 32.
@@ -201,6 +206,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   /** Like {@link AnyPid#overdraw}, for a local process. A dead one takes anything. */
   public boolean overdraw(Pid<?> local, int messages, long bytes) {
     return !(process(local) instanceof Process<?> it) || overdrafts.grant(it, messages, bytes);
+  }
+
+  /** How much more all mailboxes together take before offers are refused. */
+  public long roomInBudget() {
+    return Math.max(0, settings.mailboxBudgetBytes() / 2 - budget.usedBytes());
   }
 
   /** What a local process has room for. A dead one takes anything. */

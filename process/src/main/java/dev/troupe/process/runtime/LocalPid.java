@@ -79,6 +79,26 @@ abstract class LocalPid<M> extends AnyPid<M> {
   }
 
   @Override
+  public final boolean admit(int bytes) {
+    boolean fits =
+        !(this instanceof Mailbox<?> mailbox)
+            || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
+    return fits && admitShare(bytes);
+  }
+
+  /** Several senders may find the same room at once, and heavy messages would then not fit. */
+  @Override
+  public final boolean admitShare(int bytes) {
+    if (isCongested()) {
+      return false;
+    }
+    if (this instanceof Mailbox<?> mailbox && bytes > mailbox.limit.bytes() / 16) {
+      overdraw(1, bytes, null);
+    }
+    return true;
+  }
+
+  @Override
   public final void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {
     if (engine.overdraw(this, messages, bytes) && ifGranted != null) {
       ifGranted.run();

@@ -10,8 +10,12 @@ import java.util.List;
  * its methods run on the sender's thread, and the rest on any. Only {@link #pace} may block.
  */
 public interface Sequencer extends Attachment {
-  /** Returns true if it takes the message over. Otherwise the caller must deliver it now. */
-  <M> boolean takes(Destination<M> target, M message, int bytes);
+  /**
+   * Returns true if it takes the message over. Otherwise the caller must deliver it now.
+   *
+   * @param offered whether room was found for it, which its receiver may give away again meanwhile
+   */
+  <M> boolean takes(Destination<M> target, M message, int bytes, boolean offered);
 
   /** The same for an exit signal. */
   boolean takesSignal(AnyPid<?> target, Runnable signal);

@@ -152,10 +152,10 @@ final class Turn {
         : Messages.weigh(message);
   }
 
-  <M> void send(Destination<M> target, M message) {
+  <M> void send(Destination<M> target, M message, boolean offered) {
     target.awaitRoom();
     Sequencer sequencer = sequencer(target);
-    deliver(target, message, sequencer);
+    deliver(target, message, sequencer, offered);
     if (sequencer != null) {
       sequencer.pace();
     }
@@ -167,15 +167,16 @@ final class Turn {
     if (target.holdsCallerBack() || (sequencer != null && sequencer.holdsCallerBack())) {
       return false;
     }
-    deliver(target, message, sequencer);
+    deliver(target, message, sequencer, false);
     return true;
   }
 
-  private <M> void deliver(Destination<M> target, M message, @Nullable Sequencer sequencer) {
+  private <M> void deliver(
+      Destination<M> target, M message, @Nullable Sequencer sequencer, boolean offered) {
     int bytes = weigh(message);
     enter();
     try {
-      if (sequencer == null || !sequencer.takes(target, message, bytes)) {
+      if (sequencer == null || !sequencer.takes(target, message, bytes, offered)) {
         target.deliver(message, bytes);
       }
     } finally {
@@ -207,7 +208,7 @@ final class Turn {
     try {
       // Remote first: if the message cannot be encoded, nobody gets it.
       if (remote != null && sequencer != null) {
-        remote.removeIf(receiver -> sequencer.takes(receiver, message, bytes));
+        remote.removeIf(receiver -> sequencer.takes(receiver, message, bytes, false));
       }
       if (remote != null && !remote.isEmpty()) {
         remote.getFirst().deliverAll(remote, message, bytes);
@@ -232,7 +233,9 @@ final class Turn {
   private static <M> Object[] localsNotTaken(
       Sequencer sequencer, Object[] receivers, M message, int bytes) {
     return Arrays.stream(receivers)
-        .filter(it -> it instanceof LocalPid && !sequencer.takes((LocalPid<M>) it, message, bytes))
+        .filter(
+            it ->
+                it instanceof LocalPid && !sequencer.takes((LocalPid<M>) it, message, bytes, false))
         .toArray();
   }
 

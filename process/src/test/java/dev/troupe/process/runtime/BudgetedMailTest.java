@@ -202,7 +202,7 @@ class BudgetedMailTest {
     public void release(Pid<?> pid, Reason reason) {}
 
     @Override
-    public <M> boolean takes(Destination<M> target, M message, int bytes) {
+    public <M> boolean takes(Destination<M> target, M message, int bytes, boolean offered) {
       return false;
     }
 

@@ -34,6 +34,8 @@ final class GroupHandle<M> extends ElementsHandle<Pid<M>> implements ProcessGrou
   @Override
   @SuppressWarnings("unchecked") // A location includes its type.
   public CompletableFuture<Integer> publish(M message) {
+    // A message that must wait is sent by a worker, so a dead publisher has to be refused here.
+    var _ = location.gateway().processes().asCaller(_ -> message);
     while (true) {
       var audience = (Audience<M>) audiences.computeIfAbsent(location, _ -> new Audience<>(this));
       CompletableFuture<Integer> published = audience.publish(message);

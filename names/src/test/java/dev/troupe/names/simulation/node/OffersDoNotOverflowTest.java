@@ -1,0 +1,115 @@
+package dev.troupe.names.simulation.node;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.Name;
+import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
+import dev.troupe.process.SpawnOptions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The receivers are on n0, and get nothing but offers. Nothing fails. */
+class OffersDoNotOverflowTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
+  private final List<Reason> deaths = new ArrayList<>();
+  private int accepted;
+  private int handled;
+
+  /** N32. Each offer waits in its sender, where the receiver's node does not see it. */
+  @Test
+  void ifEachOfACrowdHasJustSentToANameThatIsNotCached() {
+    Pid<Object> receiver = start("slow", new MailboxLimit(20, 1 << 20), ofMillis(1), 1);
+    cluster.node(1).simulated().holdUp(NamesProtocol.NAME, ofMillis(400));
+    for (int sender = 0; sender < 300; sender++) {
+      var _ =
+          cluster.spawn(
+              1,
+              _ -> {
+                for (int round = 0; round < 5; round++) {
+                  name(1, "nobody").send("hello");
+                  offer(receiver, 1, ofMillis(500));
+                }
+              });
+    }
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(deaths).isEmpty();
+    assertThat(handled).isEqualTo(accepted).isGreaterThan(300);
+  }
+
+  /** N32. Each would fit alone, and the first leaves the mailbox below its high mark. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void ifAHeavyOneFollowsAnother(int node, boolean byName) {
+    Pid<Object> receiver = start("slow", new MailboxLimit(100, 1 << 20), ofSeconds(1), node);
+    cluster.run(
+        node,
+        self -> {
+          offer(receiver, 1, ofSeconds(5));
+          self.processes().sleep(ofMillis(100));
+          offer(receiver, 450_000, ofSeconds(5));
+          offer(byName ? name(node, "slow") : receiver, 700_000, ofSeconds(5));
+        });
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(deaths).isEmpty();
+    assertThat(handled).isEqualTo(3);
+  }
+
+  /** N33. Each has room in its own mailbox, but together they would hold twice the budget. */
+  @Test
+  void ifTheyAreForManySlowProcessesOfAnotherNode() {
+    List<Pid<Object>> receivers =
+        IntStream.range(0, 64)
+            .mapToObj(number -> start("slow" + number, MailboxLimit.DEFAULT, ofSeconds(60), 1))
+            .toList();
+    cluster.run(
+        1,
+        _ -> {
+          for (int round = 0; round < 400; round++) {
+            receivers.forEach(receiver -> offer(receiver, 20_000, ofMillis(2)));
+          }
+        });
+    cluster.simulation().runFor(ofSeconds(1));
+
+    assertThat(deaths).isEmpty();
+    assertThat(accepted * 20_000L).as("bytes accepted").isBetween(100L << 20, 160L << 20);
+  }
+
+  private void offer(Recipient<Object> receiver, int bytes, Duration patience) {
+    if (receiver.offer(Bytes.copyOf(new byte[bytes]), patience)) {
+      accepted++;
+    }
+  }
+
+  /** Returns its pid as that node sees it. */
+  private Pid<Object> start(String name, MailboxLimit limit, Duration perMessage, int seenFrom) {
+    Behavior<Object> slow =
+        (self, _) -> {
+          self.processes().sleep(perMessage);
+          handled++;
+        };
+    var processes = cluster.node(0).processes();
+    Pid<Object> pid = processes.spawn(slow, SpawnOptions.DEFAULT.withMailbox(limit));
+    var _ = processes.whenDown(pid).thenAccept(deaths::add);
+    cluster.await(name(0, name).register(pid));
+    return cluster.await(name(seenFrom, name).whereIs()).orElseThrow();
+  }
+
+  private Name<Object> name(int node, String id) {
+    return cluster.node(node).names().name(id, Object.class);
+  }
+}
