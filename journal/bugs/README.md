@@ -57,6 +57,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S22](S22-a-fence-erases-a-newer-versions-fields.md). A kept process's `set` in a partition erases a newer version's fields (partly fixed) (*open*)
 - [S23](S23-sets-of-two-versions-remove-each-other.md). Concurrent `set`s of one entry by two versions remove each other
 - [S24](S24-a-set-erases-fields-under-another-spelling.md). An old version's `set` erases the new fields of a value whose key has changed too
+- [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove (partly fixed) (*open*)
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An encoded value, taken apart without the help of its classes. No constructor runs for it. */
 sealed interface Tree {
@@ -19,7 +21,13 @@ sealed interface Tree {
   record Constant(int type, int name) implements Tree {}
 
   /** A record, with the fields that were written, by tag. */
-  record Fields(int type, SortedMap<Integer, Tree> fields) implements Tree {}
+  record Fields(int type, SortedMap<Integer, Tree> fields) implements Tree {
+    private Tree with(int tag, @Nullable Tree value) {
+      var changed = new TreeMap<>(fields);
+      changed.compute(tag, (_, _) -> value);
+      return new Fields(type, changed);
+    }
+  }
 
   /** An optional, a list, a set or a map, as {@code kind} says. A map's items are entries. */
   record Items(int kind, List<Tree> items) implements Tree {}
@@ -70,6 +78,23 @@ sealed interface Tree {
         return new Leaf(Bytes.copyOf(in.array(), start, in.advance(0) - start));
       }
     }
+  }
+
+  /** This value without one field, for each field of a record and of the records in its fields. */
+  default Stream<Tree> withoutEachField() {
+    return switch (this) {
+      case Fields record ->
+          record.fields.entrySet().stream()
+              .flatMap(
+                  field ->
+                      Stream.concat(
+                          Stream.of(record.with(field.getKey(), null)),
+                          field
+                              .getValue()
+                              .withoutEachField()
+                              .map(less -> record.with(field.getKey(), less))));
+      case Leaf _, Default _, Constant _, Items _, Entry _ -> Stream.empty();
+    };
   }
 
   /** The bytes that the codec would write for this value. */

@@ -157,7 +157,8 @@ record Location(
   }
 
   private SpellingSearch searchSpellings() {
-    return new SpellingSearch(() -> otherSpellings(null));
+    var collection = new Subject(key, requireNonNull(stem), null);
+    return new SpellingSearch(() -> spellings.storedOrEarlier(place, collection));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */

@@ -14,12 +14,14 @@ import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.store.Slice;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class Spellings {
   /** A collection of up to so many rows is read by each who asks. */
   private static final int FEW_ROWS = 256;
+
+  /** As many as four fields give, each of which may be there or not. */
+  private static final int MOST_EARLIER = 15;
 
   private static final int ROWS_PER_READ = 8192;
   private static final int BYTES_PER_READ = 1 << 20;
@@ -96,6 +101,35 @@ final class Spellings {
   CompletableFuture<List<Bytes>> othersOf(Bytes place, Subject stem) {
     return find(Level.of(place, stem))
         .thenApply(pass -> List.copyOf(pass.othersByOwn.getOrDefault(place, Set.of())));
+  }
+
+  /**
+   * Those that are stored, and those that an earlier version would write, whose record lacks fields
+   * that this one's constructor fills in. A kept process must fence these before any row is there.
+   */
+  CompletableFuture<List<Bytes>> storedOrEarlier(Bytes place, Subject stem) {
+    return othersOf(place, stem)
+        .thenApply(
+            stored ->
+                Stream.concat(stored.stream(), earlier(place, stem.scope()).stream())
+                    .distinct()
+                    .toList());
+  }
+
+  private List<Bytes> earlier(Bytes place, Bytes stem) {
+    List<Bytes> places = List.of(stem);
+    for (int end = stem.length(); end < place.length(); ) {
+      var segments = new ArrayList<>(List.of(Bytes.copyOf(Places.segment(place, end))));
+      segments.addAll(codec.shorterFormsOf(segments.getFirst(), MOST_EARLIER));
+      places =
+          places.stream()
+              .flatMap(
+                  parent -> segments.stream().map(each -> Places.child(parent, each.toArray())))
+              .limit(1 + MOST_EARLIER)
+              .toList();
+      end = Places.childToward(place, end).length();
+    }
+    return places.subList(1, places.size());
   }
 
   Lookouts lookouts() {

@@ -9,7 +9,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.cluster.view.Group;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -37,8 +37,8 @@ class ChangedKeysTest {
   private static final IntFunction<Object> OLD_MEMBERS = new Version1();
 
   private final Simulation simulation = new Simulation(1);
-  private final StateCluster cluster =
-      new StateCluster(simulation, Group.HOMES) {
+  private final TimedCluster cluster =
+      new TimedCluster(simulation, StateCluster.SHARDS) {
         @Override
         Codec codecForValues() {
           return new Codec();
@@ -341,6 +341,36 @@ class ChangedKeysTest {
     await(state().map("mentors", type, Kind.register(type)).at(after.apply(7)).set(after.apply(2)));
 
     assertThat(await(old.read()).values()).containsExactly(Set.of(OLD_MEMBERS.apply(2)));
+  }
+
+  /** S25. */
+  @Test
+  void anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField() throws Exception {
+    addLateAndRemove(Version1.AT_DEFAULTS.get(1), upgradedAtDefaults().get(1));
+  }
+
+  /** S25. The remover cannot guess the nick. */
+  @Test
+  @KnownBug("S25")
+  void andOfOneThatHadAFieldMore() throws Exception {
+    addLateAndRemove(OLD_MEMBERS.apply(7), upgradedMembers().apply(7));
+  }
+
+  private void addLateAndRemove(Object added, Object removed) {
+    simulation.start(cluster, 5);
+    awaitRest();
+    var rooms = state().set("rooms", typeOf(removed));
+    var cut = simulation.network().isolate(simulation.machine(1));
+    cluster.author = new HiddenWritesTest.User(1);
+    Write late = otherState().set("rooms", typeOf(added)).add(added);
+    assertThat(await(late.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    cluster.author = new HiddenWritesTest.User(2);
+
+    await(rooms.remove(removed));
+    cut.heal();
+    awaitRest();
+
+    assertThat(await(rooms.read())).isEmpty();
   }
 
   @Test
