@@ -194,6 +194,13 @@ final class Relay extends Upstream {
     return size >= SLICE;
   }
 
+  /** A forwarder's readers may still be live from an earlier forwarder. */
+  @Override
+  boolean mayHaveLiveReaders() {
+    return fetches != null
+        || !subscriberList().stream().allMatch(CheckedSubscriber.class::isInstance);
+  }
+
   @Override
   long lastEpoch() {
     return epoch;

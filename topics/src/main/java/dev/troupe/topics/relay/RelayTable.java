@@ -32,9 +32,13 @@ public final class RelayTable {
 
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
+  final LookUpLine liveLookUps;
+  final LookUpLine lookUpsOfRecovery;
 
   public RelayTable(Engine engine) {
     this.engine = engine;
+    liveLookUps = new LookUpLine(engine.nanoTime());
+    lookUpsOfRecovery = new LookUpLine(engine.nanoTime());
   }
 
   public void onFrame(long attachment, Entry entry) {

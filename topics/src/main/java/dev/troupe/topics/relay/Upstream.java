@@ -32,6 +32,9 @@ abstract class Upstream extends Serial {
   /** Nobody is live before the first attachment, and that may have to wait behind a recovery. */
   private static final long SUSPEND_NEW_AFTER = Duration.ofMillis(4500).toNanos();
 
+  /** A link ends after 3 s of silence, and P2 allows 5 s. */
+  private static final long BETWEEN_LOOKS_AT_THE_LINE = Duration.ofMillis(1500).toNanos();
+
   private static final long FIRST_RETRY = Duration.ofMillis(2).toNanos();
   private static final int MOST_DOUBLINGS = 8;
 
@@ -56,6 +59,9 @@ abstract class Upstream extends Serial {
 
   /** The open request for the owner. */
   private @Nullable CompletableFuture<Optional<NodeId>> search;
+
+  /** When that request was made, or else when it was answered. */
+  private long searchedAt;
 
   /** What a search has found while another attempt was open. It is tried if that one fails. */
   private @Nullable NodeId found;
@@ -82,6 +88,9 @@ abstract class Upstream extends Serial {
 
   /** Whether so many wait here that this topic must not stand in line behind the small ones. */
   abstract boolean hasCrowd();
+
+  /** Whether some reader that depends on this relay may have been told that it is live. */
+  abstract boolean mayHaveLiveReaders();
 
   /** The owner has not been found for a long time, and the search goes on. */
   abstract void onStillSearching();
@@ -125,7 +134,7 @@ abstract class Upstream extends Serial {
     if (phase == Phase.NEW) {
       enter(Phase.ATTACHING);
       isRecovering = WorkClass.current() != WorkClass.LIVE;
-      suspendAfter(SUSPEND_NEW_AFTER);
+      suspendLater = after(SUSPEND_NEW_AFTER, this::suspendUnlessInLine);
       locate(null);
     }
   }
@@ -265,6 +274,27 @@ abstract class Upstream extends Serial {
     suspendLater = after(patience, () -> suspend(Reason.NO_CONNECTION));
   }
 
+  /**
+   * While all members are in reach, so is the owner, however long it takes to learn which it is.
+   */
+  private void suspendUnlessInLine() {
+    if (phase != Phase.ATTACHING || lastEpoch() != TopicMessage.Attach.NO_EPOCH) {
+      return;
+    }
+    long now = kind.engine.nanoTime();
+    boolean isUnderWay =
+        search != null ? line().isStillBefore(searchedAt, now) : now - searchedAt < SUSPEND_AFTER;
+    if (isUnderWay && failures == 0 && !mayHaveLiveReaders() && kind.links.reachAllMembers()) {
+      suspendLater = after(BETWEEN_LOOKS_AT_THE_LINE, this::suspendUnlessInLine);
+    } else {
+      suspend(Reason.NO_CONNECTION);
+    }
+  }
+
+  private LookUpLine line() {
+    return isRecovering && !hasCrowd() ? kind.table.lookUpsOfRecovery : kind.table.liveLookUps;
+  }
+
   private void suspend(Reason reason) {
     if (phase == Phase.ATTACHING && suspension == null) {
       suspension = reason;
@@ -294,6 +324,7 @@ abstract class Upstream extends Serial {
             ? kind.names.locateFirst(kind.name, id, likely)
             : workClass().call(() -> kind.names.locate(kind.name, id, likely));
     search = begun;
+    searchedAt = kind.engine.nanoTime();
     var _ =
         begun.thenAccept(
             owner -> {
@@ -306,6 +337,12 @@ abstract class Upstream extends Serial {
   private void onLocated(CompletableFuture<?> ended, @Nullable NodeId owner) {
     if (search == ended) {
       search = null;
+      long now = kind.engine.nanoTime();
+      // A name that this node holds is found without standing in line.
+      if (owner != null && !owner.equals(kind.engine.id())) {
+        line().onAnswered(searchedAt, now);
+      }
+      searchedAt = now;
       if (link instanceof Link tried && !tried.node().equals(owner)) {
         found = owner;
       }

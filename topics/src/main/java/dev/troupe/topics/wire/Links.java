@@ -92,6 +92,11 @@ public final class Links {
         && !searches.isAnybodyLate();
   }
 
+  /** Whether all members are within reach now. */
+  public boolean reachAllMembers() {
+    return view.get().filter(this::reachesAll).isPresent();
+  }
+
   private boolean reachesAll(View current) {
     return current.members().values().stream()
         .allMatch(member -> to(member.id()) instanceof Link link && link.isOpen());

@@ -20,7 +20,6 @@ class WaitingInLineTest {
   private final TopicCluster cluster = TopicCluster.start(1, 3, TopicCluster.AMPLE);
 
   @Test
-  @KnownBug("L3")
   void aTopicWhoseLookUpStandsInLineIsNotCalledOutOfReach() {
     assertThat(suspensionsOf(30_000)).isZero();
   }
@@ -31,9 +30,47 @@ class WaitingInLineTest {
     assertThat(suspensionsOf(100)).isZero();
   }
 
+  /** The dead node owns none of them, but only their look-ups can tell. */
+  @Test
+  @KnownBug("L3")
+  void norAfterTheDeathOfANode() {
+    cluster.machine(0).kill();
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(suspensionsOf(30_000)).isZero();
+  }
+
+  @Test
+  void control_afterADeathWithNoLine() {
+    cluster.machine(0).kill();
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(suspensionsOf(100)).isZero();
+  }
+
+  @Test
+  void thoseInLineAreToldWithinFiveSecondsOfACut() {
+    var suspended = new AtomicInteger();
+    var live = new AtomicInteger();
+    subscribeTo(30_000, live, suspended);
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(live).hasValueLessThan(30_000);
+
+    cluster.simulation().network().isolate(cluster.machine(2));
+
+    cluster.simulation().runUntil(ofSeconds(5), () -> suspended.get() == 30_000);
+  }
+
   private int suspensionsOf(int topics) {
     var live = new AtomicInteger();
     var suspended = new AtomicInteger();
+    subscribeTo(topics, live, suspended);
+    cluster.simulation().runUntil(ofSeconds(60), () -> live.get() == topics || suspended.get() > 0);
+
+    return suspended.get();
+  }
+
+  private void subscribeTo(int topics, AtomicInteger live, AtomicInteger suspended) {
     var node = cluster.machine(2).node();
     Pid<Event<Post>> subscriber =
         TopicsNode.of(node)
@@ -47,8 +84,5 @@ class WaitingInLineTest {
       node.execute(
           () -> WorkClass.RECOVERY.run(() -> topic.subscribe(subscriber, From.now(), it -> it)));
     }
-    cluster.simulation().runUntil(ofSeconds(60), () -> live.get() == topics || suspended.get() > 0);
-
-    return suspended.get();
   }
 }
