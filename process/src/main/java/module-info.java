@@ -26,6 +26,7 @@ module dev.troupe.process {
   exports dev.troupe.process.schedule to
       dev.troupe.topics,
       dev.troupe.cluster,
+      dev.troupe.state,
       dev.troupe.names,
       dev.troupe.node;
   exports dev.troupe.process.time to

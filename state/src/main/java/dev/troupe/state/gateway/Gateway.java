@@ -6,6 +6,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.process.WorkClass;
 import dev.troupe.process.index.Index;
+import dev.troupe.process.schedule.GatedLock;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
@@ -75,7 +76,7 @@ public final class Gateway {
   private final AtomicInteger reads = new AtomicInteger();
   private final AtomicLong undecodedBytes = new AtomicLong();
 
-  /** Guarded by its own lock. */
+  private final GatedLock followersLock = new GatedLock();
   private final Index<Follower, Follower> followers = new Index<>(each -> each);
 
   private final LongAdder acknowledged = new LongAdder();
@@ -305,13 +306,14 @@ public final class Gateway {
 
   /** Has a follower told about its subject, until {@link #unfollow}. */
   public void follow(Follower follower) {
-    synchronized (followers) {
-      if (followers.size() >= MAX_FOLLOWERS) {
-        throw new IllegalStateException(
-            "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
-      }
-      followers.put(follower);
-    }
+    followersLock.runInTurn(
+        () -> {
+          if (followers.size() >= MAX_FOLLOWERS) {
+            throw new IllegalStateException(
+                "This node has %d subscriptions already. Close some".formatted(MAX_FOLLOWERS));
+          }
+          followers.put(follower);
+        });
     if (closed) {
       follower.onStopped();
     } else {
@@ -321,11 +323,7 @@ public final class Gateway {
 
   /** Undoes {@link #follow}, if that is still to be done. */
   public void unfollow(Follower follower) {
-    boolean followed;
-    synchronized (followers) {
-      followed = followers.remove(follower) != null;
-    }
-    if (followed) {
+    if (followersLock.getInTurn(() -> followers.remove(follower) != null)) {
       intake.add(() -> protocol.mirrors().unfollow(follower));
     }
   }
@@ -394,11 +392,7 @@ public final class Gateway {
     closed = true;
     onClose.forEach(this::abort);
     overloaded.drain();
-    List<Follower> all;
-    synchronized (followers) {
-      all = followers.values().toList();
-    }
-    all.forEach(Follower::onStopped);
+    followersLock.get(() -> followers.values().toList()).forEach(Follower::onStopped);
   }
 
   private void enter(Runnable abort, Runnable step) {

@@ -1,7 +1,9 @@
 package dev.troupe.state.handle;
 
+import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.Pid;
 import dev.troupe.process.message.Messages;
+import dev.troupe.process.schedule.GatedLock;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Places;
@@ -15,17 +17,24 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The members of a group that this node publishes to, followed until it has not for a while. */
+/**
+ * The members of a group that this node publishes to, followed until it has not for a while.
+ *
+ * <p>Any number of processes may publish, and the protocol's thread brings the changes. So
+ * publishers take the lock in turn, and nothing that may wait is done under it.
+ */
 final class Audience<M> implements Follower {
   private static final Duration FETCH_TIME = Duration.ofSeconds(5);
   private static final Duration IDLE_TIME = Duration.ofMinutes(1);
   private static final int MAX_WAITING = 10_000;
+  private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
 
-  private record Waiting<M>(M message, CompletableFuture<Integer> published) {}
+  private record Waiting<M>(M message, int bytes, CompletableFuture<Integer> published) {}
 
   private enum Phase {
     NEW,
@@ -38,10 +47,12 @@ final class Audience<M> implements Follower {
 
   private final GroupHandle<M> group;
   private final Gateway gateway;
+  private final GatedLock lock = new GatedLock();
   private final Set<Pid<M>> members = new LinkedHashSet<>();
   private final Deque<Waiting<M>> waiting = new ArrayDeque<>();
   private @Nullable List<Pid<M>> receivers;
   private Phase phase = Phase.NEW;
+  private long waitingBytes;
   private boolean used;
 
   Audience(GroupHandle<M> group) {
@@ -51,32 +62,43 @@ final class Audience<M> implements Follower {
 
   /** Null if this audience has been closed, so that the caller needs a new one. */
   @Nullable CompletableFuture<Integer> publish(M message) {
-    List<Pid<M>> now;
-    synchronized (this) {
-      used = true;
-      if (phase != Phase.CURRENT) {
-        return phase == Phase.CLOSED ? null : hold(message);
+    while (true) {
+      if (lock.getInTurn(this::receiversIfCurrent).orElse(null) instanceof List<Pid<M>> now) {
+        gateway.processes().sendAll(now, message);
+        return CompletableFuture.completedFuture(now.size());
       }
-      now = receivers();
+      // A mutable message must fail in the sender, and not later.
+      var held = new Waiting<>(message, Messages.weigh(message), new CompletableFuture<>());
+      Phase found = lock.getInTurn(() -> hold(held));
+      if (found == Phase.NEW) {
+        gateway.follow(this);
+        gateway.after(FETCH_TIME, this::review);
+      }
+      if (found != Phase.CURRENT) {
+        return found == Phase.CLOSED ? null : held.published;
+      }
     }
-    gateway.processes().sendAll(now, message);
-    return CompletableFuture.completedFuture(now.size());
   }
 
-  private CompletableFuture<Integer> hold(M message) {
-    // A mutable message must fail in the sender, and not later.
-    Messages.weigh(message);
-    if (waiting.size() >= MAX_WAITING) {
-      return CompletableFuture.failedFuture(unavailable());
+  private Optional<List<Pid<M>>> receiversIfCurrent() {
+    used = true;
+    return phase == Phase.CURRENT ? Optional.of(receivers()) : Optional.empty();
+  }
+
+  /** Returns the phase that it found. Nobody has the future yet, so failing it runs no callback. */
+  private Phase hold(Waiting<M> held) {
+    Phase found = phase;
+    if (found == Phase.CURRENT || found == Phase.CLOSED) {
+      return found;
     }
-    var published = new CompletableFuture<Integer>();
-    waiting.add(new Waiting<>(message, published));
-    if (phase == Phase.NEW) {
-      phase = Phase.FETCHING;
-      gateway.follow(this);
-      gateway.after(FETCH_TIME, this::review);
+    if (waiting.size() >= MAX_WAITING || waitingBytes > MAX_WAITING_BYTES) {
+      held.published.completeExceptionally(unavailable());
+      return found;
     }
-    return published;
+    waiting.add(held);
+    waitingBytes += held.bytes;
+    phase = found == Phase.NEW ? Phase.FETCHING : found;
+    return found;
   }
 
   @Override
@@ -90,24 +112,33 @@ final class Audience<M> implements Follower {
   }
 
   @Override
-  public synchronized void onSnapshot(List<Row> rows) {
-    if (phase == Phase.FETCHING) {
-      rows.forEach(row -> members.add(group.element(row)));
-      phase = Phase.SENDING;
+  public void onSnapshot(List<Row> rows) {
+    if (lock.get(() -> takeSnapshot(rows))) {
       gateway.processes().execute(this::sendWaiting);
     }
   }
 
+  private boolean takeSnapshot(List<Row> rows) {
+    if (phase != Phase.FETCHING) {
+      return false;
+    }
+    rows.forEach(row -> members.add(group.element(row)));
+    phase = Phase.SENDING;
+    return true;
+  }
+
   @Override
-  public synchronized void onChange(Transition transition) {
+  public void onChange(Transition transition) {
     group
         .change(group.differences(transition))
         .ifPresent(
-            change -> {
-              change.removed().forEach(members::remove);
-              members.addAll(change.added());
-              receivers = null;
-            });
+            change ->
+                lock.run(
+                    () -> {
+                      change.removed().forEach(members::remove);
+                      members.addAll(change.added());
+                      receivers = null;
+                    }));
   }
 
   @Override
@@ -116,17 +147,8 @@ final class Audience<M> implements Follower {
   }
 
   private void sendWaiting() {
-    while (true) {
-      Waiting<M> next;
-      List<Pid<M>> now;
-      synchronized (this) {
-        next = waiting.poll();
-        if (next == null) {
-          phase = phase == Phase.SENDING ? Phase.CURRENT : phase;
-          return;
-        }
-        now = receivers();
-      }
+    while (lock.get(this::nextWaiting).orElse(null) instanceof Waiting<M> next) {
+      List<Pid<M>> now = lock.get(this::receivers);
       try {
         gateway.processes().sendAll(now, next.message);
         gateway.processes().execute(() -> next.published.complete(now.size()));
@@ -136,6 +158,16 @@ final class Audience<M> implements Follower {
     }
   }
 
+  private Optional<Waiting<M>> nextWaiting() {
+    Waiting<M> next = waiting.poll();
+    if (next == null) {
+      phase = phase == Phase.SENDING ? Phase.CURRENT : phase;
+    } else {
+      waitingBytes -= next.bytes;
+    }
+    return Optional.ofNullable(next);
+  }
+
   private List<Pid<M>> receivers() {
     if (receivers == null) {
       receivers = List.copyOf(members);
@@ -143,23 +175,37 @@ final class Audience<M> implements Follower {
     return receivers;
   }
 
-  private synchronized void review() {
-    if (phase == Phase.FETCHING || !used || gateway.isClosed()) {
-      close(unavailable());
-    } else if (phase != Phase.CLOSED) {
-      used = false;
+  private void review() {
+    if (lock.get(this::staysOpen)) {
       gateway.after(IDLE_TIME, this::review);
+    } else {
+      close(unavailable());
     }
   }
 
-  private synchronized void close(RuntimeException failure) {
-    phase = Phase.CLOSED;
+  /** If not, nothing more is taken from now on. */
+  private boolean staysOpen() {
+    if (phase == Phase.FETCHING || !used || gateway.isClosed()) {
+      phase = Phase.CLOSED;
+    }
+    used = false;
+    return phase != Phase.CLOSED;
+  }
+
+  private void close(RuntimeException failure) {
+    List<Waiting<M>> unsent =
+        lock.get(
+            () -> {
+              phase = Phase.CLOSED;
+              List<Waiting<M>> all = List.copyOf(waiting);
+              waiting.clear();
+              return all;
+            });
     gateway.unfollow(this);
     group.forget(this);
-    for (Waiting<M> unsent : waiting) {
-      gateway.processes().execute(() -> unsent.published.completeExceptionally(failure));
+    for (Waiting<M> each : unsent) {
+      gateway.processes().execute(() -> each.published.completeExceptionally(failure));
     }
-    waiting.clear();
   }
 
   private StateUnavailableException unavailable() {

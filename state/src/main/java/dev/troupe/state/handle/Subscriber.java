@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, Consumer<Pid<?>> {
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
+  private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
+
+  /** Decodes and sends one change, whose rows have so many bytes. */
+  private record Sending(long bytes, Runnable task) {}
 
   private final Handle<?, C> handle;
   private final Pid<M> process;
@@ -48,8 +52,10 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   /** Only if they are records. It belongs to the worker that is sending. */
   private @Nullable Children children;
 
-  /** Each decodes and sends one change. It is null unless a worker is running them. */
-  private @Nullable Queue<Runnable> waiting;
+  /** It is null unless a worker is running them. */
+  private @Nullable Queue<Sending> waiting;
+
+  private long waitingBytes;
 
   private Subscriber(
       Handle<?, C> handle,
@@ -125,7 +131,7 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
 
   @Override
   public void onSnapshot(List<Row> rows) {
-    guard(() -> onWorker(() -> madeIn.run(() -> sendSnapshot(rows))));
+    guard(() -> onWorker(0, () -> madeIn.run(() -> sendSnapshot(rows))));
   }
 
   private void sendSnapshot(List<Row> rows) {
@@ -146,7 +152,11 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
     guard(
         () -> {
           List<Difference> differences = handle.differences(transition);
-          onWorker(() -> handle.classOfChanges().run(() -> sendChange(differences)));
+          long bytes = 0;
+          for (Difference difference : differences) {
+            bytes += (long) Row.bytes(difference.before()) + Row.bytes(difference.after());
+          }
+          onWorker(bytes, () -> handle.classOfChanges().run(() -> sendChange(differences)));
         });
   }
 
@@ -177,35 +187,38 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
     end(null);
   }
 
-  private void onWorker(Runnable sending) {
-    if (enqueue(sending)) {
+  private void onWorker(long bytes, Runnable sending) {
+    if (enqueue(new Sending(bytes, sending))) {
       processes().execute(this::sendWaiting);
     }
   }
 
   /** Returns whether it is the first, so that nobody is sending yet. */
-  private synchronized boolean enqueue(Runnable sending) {
+  private synchronized boolean enqueue(Sending sending) {
     if (closed) {
       return false;
     }
     boolean first = waiting == null;
     if (waiting == null) {
       waiting = new ArrayDeque<>(2);
-    } else if (waiting.size() >= MAX_WAITING) {
+    } else if (waiting.size() >= MAX_WAITING || waitingBytes > MAX_WAITING_BYTES) {
       throw new IllegalStateException(
-          "It is %d changes behind. Look for a slow toMessage function or constructor"
-              .formatted(MAX_WAITING));
+          "It is %d changes of %d bytes behind. Look for a slow toMessage function or constructor"
+              .formatted(waiting.size(), waitingBytes));
     }
     waiting.add(sending);
+    waitingBytes += sending.bytes;
     return first;
   }
 
   private synchronized @Nullable Runnable dequeue() {
-    Runnable next = waiting == null ? null : waiting.poll();
+    Sending next = waiting == null ? null : waiting.poll();
     if (next == null) {
       waiting = null;
+      return null;
     }
-    return next;
+    waitingBytes -= next.bytes;
+    return next.task;
   }
 
   private void sendWaiting() {

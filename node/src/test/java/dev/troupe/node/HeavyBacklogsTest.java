@@ -1,0 +1,59 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.process.Pid;
+import dev.troupe.state.ProcessGroup;
+import dev.troupe.state.SharedRegister;
+import dev.troupe.state.Subscription;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** S20. What waits for a group's members, or for a slow subscription, is bounded in bytes. */
+@Timeout(60)
+class HeavyBacklogsTest {
+  private static final String LARGE = "x".repeat(1_000_000);
+
+  @Test
+  void aGroupWhoseMembersAreNotKnownTakesNoMoreThanAMailboxWould(@TempDir Path folder) {
+    var cluster = ClusterFolder.init(folder, Plans.threeOnLoopback());
+    try (Node alone = Node.fromFile(cluster.configuration("n0")).start()) {
+      ProcessGroup<String> group = alone.state().group("news", String.class);
+
+      List<CompletableFuture<Integer>> published =
+          Stream.generate(() -> group.publish(LARGE)).limit(1_000).toList();
+
+      assertThat(published.stream().filter(it -> !it.isDone()).count()).isBetween(1L, 135L);
+      assertThat(published.getLast()).isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void aSubscriptionEndsWhenItIsAMailboxOfBytesBehind() {
+    var stuck = new CompletableFuture<String>();
+    try (Node node = Node.builder().unsafeSingleCopy().start()) {
+      node.awaitReady(Duration.ofSeconds(30));
+      SharedRegister<String> register = node.state().register("large", String.class);
+      Pid<String> process = node.spawn((_, _) -> {});
+      Subscription subscription = register.subscribe(process, _ -> stuck.join());
+      try {
+        for (int write = 0; write < 200 && !subscription.ended().isDone(); write++) {
+          register.set(write + LARGE).join();
+        }
+
+        assertThat(subscription.ended())
+            .failsWithin(Duration.ofSeconds(5))
+            .withThrowableThat()
+            .withMessageContaining("behind");
+      } finally {
+        stuck.complete("");
+      }
+    }
+  }
+}
