@@ -15,6 +15,7 @@ open module dev.troupe.node {
   requires io.netty.transport;
   requires java.management;
   requires jdk.jfr;
+  requires jdk.management;
   requires micrometer.registry.prometheus;
   requires org.slf4j;
   requires tools.jackson.databind;

@@ -125,9 +125,13 @@ public final class RocksStorage implements Storage, Table {
     return new StorageException("cannot open %s: %s".formatted(directory, why), true, null);
   }
 
-  /** A node with a larger heap has more processes, and so more state. */
   @Override
   public long memoryBytes() {
+    return memoryBytesInThisJvm();
+  }
+
+  /** A node with a larger heap has more processes, and so more state. */
+  public static long memoryBytesInThisJvm() {
     return Math.max(32 * MIB, Runtime.getRuntime().maxMemory() / 8);
   }
 

@@ -74,6 +74,11 @@ public final class StateService implements AutoCloseable {
     return new StateService(hosts, new RocksStorage(folder), copies, codec, processes);
   }
 
+  /** How much direct memory a store that is {@linkplain #open opened} in this JVM may take. */
+  public static long directMemoryBytes() {
+    return RocksStorage.memoryBytesInThisJvm();
+  }
+
   /** What the application uses. */
   public State state() {
     return state;
