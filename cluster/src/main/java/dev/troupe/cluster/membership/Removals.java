@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  * a cut, and three of them can acknowledge a write. Even if it has ended, its disk may come back.
  *
  * <p>A node comes off the list when it has handed over, when an operator declares it gone, or when
- * a node joins with its disk and so takes on that duty. The last needs {@link Evidence} that it has
- * ended, since a snapshot looks like the disk itself but lacks the later writes.
+ * a node joins with its disk and so takes on that duty. The last needs {@link Evidence} that it is
+ * the very disk. That the old start has ended is not enough, since a snapshot looks like the disk
+ * itself but lacks the later writes.
  */
 final class Removals {
   /**
@@ -112,13 +113,10 @@ final class Removals {
   private static boolean clears(Report report, NodeId removed, Agreement current, View next) {
     NodeId reporter = report.member().id();
     boolean isItself = reporter.equals(removed) || reporter.equals(AliasHandover.aliasOf(removed));
-    boolean isHeir =
-        report.predecessor().equals(Optional.of(removed))
-            && report.evidence().rulesOut(removed, current);
-    boolean hasItsDisk =
-        reporter.name().equals(removed.name()) && report.evidence().hasDiskOf(removed, current);
+    boolean hasItsDisk = report.evidence().hasDiskOf(removed, current);
+    boolean isHeir = hasItsDisk && report.predecessor().equals(Optional.of(removed));
     return (report.stage() == Stage.HANDED_OVER && (isItself || isHeir))
-        || (next.holds(reporter) && (isHeir || hasItsDisk))
+        || (next.holds(reporter) && hasItsDisk && reporter.name().equals(removed.name()))
         || report.declared().stream().anyMatch(word -> isMeant(word, removed, next));
   }
 }

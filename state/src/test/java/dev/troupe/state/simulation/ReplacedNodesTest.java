@@ -49,6 +49,34 @@ class ReplacedNodesTest {
     assertThat(listed()).isEmpty();
   }
 
+  /** C12. That the old machines are off does not put their later writes into the snapshots. */
+  @Test
+  void confirmingReplacementsFromSnapshotsLeavesTheOldStartsListed() {
+    var scenario = new ReplacedZoneScenario(simulation, ofSeconds(600));
+    simulation.start(scenario, ReplacedZoneScenario.MACHINES);
+    simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+    List<Machine> zone =
+        List.of(simulation.machine(0), simulation.machine(3), simulation.machine(6));
+    var _ = simulation.network().isolate(zone.toArray(Machine[]::new));
+    List<Machine> successors = zone.stream().map(this::replaceFromASnapshot).toList();
+    await(orders(zone.getFirst()).add("paid"));
+    zone.forEach(Machine::crash);
+
+    successors.forEach(successor -> successor.node().part(Membership.class).confirm());
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(await(orders(simulation.machine(1)).readAgreed()).byAllHomes()).isFalse();
+    assertThat(listed()).hasSameSizeAs(zone);
+  }
+
+  private Machine replaceFromASnapshot(Machine original) {
+    Machine successor = simulation.replace(original);
+    successor.restoreSnapshotOf(original);
+    successor.start();
+    simulation.runUntil(ofSeconds(30), () -> successor.node().view().isPresent());
+    return successor;
+  }
+
   @Test
   void noAcknowledgedWriteIsLostWhenZonesAreReplacedAtRandom() {
     for (int seed = 1; seed <= 2; seed++) {
