@@ -33,6 +33,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C9](C9-the-next-stream-overtakes-the-end-of-a-session.md). A worker that ends a session can be overtaken by the next stream
 - [C10](C10-many-senders-overflow-a-healthy-stream.md). Many processes that each send once overflow a healthy stream
 - [C11](C11-a-crowd-blocks-the-networks-thread.md). A crowd that offers or links to a process on another node blocks the network's thread
+- [C12](C12-confirm-clears-a-start-that-has-not-handed-over.md). After `confirm` of a replacement from a snapshot, an agreed read lacks an acknowledged write and says `byAllHomes`
 
 **Shared state**
 - [S1](S1-a-blocked-stage-stops-the-handover.md). A removed node never hands over if the application blocks in a stage of a future
@@ -58,6 +59,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S23](S23-sets-of-two-versions-remove-each-other.md). Concurrent `set`s of one entry by two versions remove each other
 - [S24](S24-a-set-erases-fields-under-another-spelling.md). An old version's `set` erases the new fields of a value whose key has changed too
 - [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove (partly fixed) (*open*)
+- [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
+- [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
@@ -124,6 +127,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D12](D12-a-damaged-small-file-keeps-a-node-down.md). A damaged `id` or `stopped`, or a missing manifest, keeps a node down
 - [D13](D13-renewed-certificates-leave-old-ones-behind.md). Renewing certificates leaves the old ones in the nodes' folders under `init`'s
 - [D14](D14-starts-just-before-a-stop-are-forgotten.md). Kept processes that started just before a stop of all nodes are forgotten
+- [D15](D15-a-node-runs-out-of-direct-memory.md). A node starts with more retention than the JVM allows direct memory, and its topics fail under load
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
