@@ -1,5 +1,6 @@
 package dev.troupe.state.disk;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -67,8 +68,8 @@ public final class RocksStorage implements Storage, Table {
     if (!isNew && Files.notExists(directory.resolve("CURRENT"))) {
       throw damaged("its file CURRENT is missing");
     }
-    if (!isNew && !hasFiles("MANIFEST-*")) {
-      throw damaged("its manifest is missing");
+    if (!isNew && !hasCurrentManifest()) {
+      throw damaged("the manifest that its file CURRENT names is missing");
     }
     // The database takes its own references to all three.
     try (var cache = new LRUCache(128 * MIB);
@@ -92,6 +93,14 @@ public final class RocksStorage implements Storage, Table {
       }
       return RocksDB.open(options, directory.toString());
     }
+  }
+
+  /**
+   * RocksDB reports a missing one as a failure of the disk, which would be tried again for ever.
+   */
+  private boolean hasCurrentManifest() throws IOException {
+    String name = Files.readString(directory.resolve("CURRENT"), ISO_8859_1).strip();
+    return name.matches("MANIFEST-\\d{1,20}") && !Files.notExists(directory.resolve(name));
   }
 
   /** A first start that was cut short leaves some files, but no log and no table. */

@@ -66,6 +66,16 @@ class DamagedFilesTest {
     assertThat(entriesIn(crashed)).isEqualTo(COMMITS);
   }
 
+  /** S29. It was taken for a disk that fails, and so was never set aside. */
+  @Test
+  void soIsAFileCurrentThatNamesAnotherManifest() throws IOException {
+    Path crashed = asAfterACrash(2);
+    Path current = crashed.resolve("CURRENT");
+    Files.writeString(current, Files.readString(current).replace("MANIFEST-0", "MANIFEST-1"));
+
+    assertWholeOrDamaged(crashed);
+  }
+
   /** S15. The manifest that is left lacks a table, but the log goes on after that. */
   @Test
   void soIsAManifestThatWasCut() throws IOException {
