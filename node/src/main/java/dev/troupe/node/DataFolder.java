@@ -34,7 +34,10 @@ final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "format";
 
   /** Raise this with any change after which what was stored before would be misread. */
-  private static final String CURRENT_FORMAT = "3";
+  private static final String CURRENT_FORMAT = "4";
+
+  /** This version reads it rightly, but what it adds would be misread by the one that wrote it. */
+  private static final String FORMER_FORMAT = "3";
 
   private static final String UNMARKED_FORMAT = "1";
 
@@ -94,7 +97,9 @@ final class DataFolder implements AutoCloseable {
               .formatted(path, earlier.get(), owner));
     }
     String format = read(FORMAT).orElse(UNMARKED_FORMAT);
-    if (!format.equals(CURRENT_FORMAT)) {
+    if (format.equals(FORMER_FORMAT)) {
+      write(FORMAT, CURRENT_FORMAT);
+    } else if (!format.equals(CURRENT_FORMAT)) {
       throw new IOException(
           "the data folder %s is in format %s, and this Troupe reads only %s; run the version that wrote it"
               .formatted(path, format, CURRENT_FORMAT));

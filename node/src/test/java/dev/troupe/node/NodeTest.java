@@ -178,6 +178,19 @@ class NodeTest {
     assertThat(start(builder).awaitReady(PATIENCE).state().flag("kept").read().join()).isTrue();
   }
 
+  /** D16. */
+  @Test
+  void aFolderInTheFormerFormatIsTakenAndMarkedSoThatItsVersionRefusesIt() throws IOException {
+    NodeBuilder builder = Node.builder().dataFolder(folder).unsafeSingleCopy();
+    start(builder).awaitReady(PATIENCE).close();
+    var disk = new FileDisk(folder);
+    disk.write("format", "3".getBytes(UTF_8));
+
+    start(builder).awaitReady(PATIENCE);
+
+    assertThat(disk.read("format").orElseThrow()).asString(UTF_8).isNotEqualTo("3");
+  }
+
   @Test
   void theNodeFailsWhenARootSupervisorGivesUp() {
     Node node = start(Node.builder()).awaitReady(PATIENCE);

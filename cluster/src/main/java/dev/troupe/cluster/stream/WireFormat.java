@@ -18,7 +18,11 @@ import java.util.List;
  * to whose end later versions may add fields.
  */
 final class WireFormat {
-  static final int VERSION = 1;
+  /**
+   * Raise this with any change, of the codec or a protocol too, that an older node would misread.
+   */
+  static final int VERSION = 2;
+
   static final byte[] PREAMBLE = "TROUPE\r\n".getBytes(US_ASCII);
   static final List<Lane> LANES = List.of(Lane.values());
   static final int RECORD_HEADER_BYTES = 5;

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.stream;
 
 import static dev.troupe.cluster.protocol.Lane.LIVE;
+import static dev.troupe.cluster.stream.WireFormat.VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.stream.Ending.Cause;
@@ -58,12 +59,19 @@ class HostilePeerTest {
     assertThat(peer.heard).contains("did not complete the handshake");
   }
 
+  /** D16. It encodes records in another way. */
+  @Test
+  void theFirstVersionIsTurnedAway() {
+    assertThat(new Peer().say(greeting(1, 1)).heard).contains("it speaks versions 1 to 1");
+  }
+
   @Test
   void aLaterVersionIsAcceptedOnlyIfItStillSpeaksOurs() {
-    assertThat(new Peer().say(greeting(2, 3)).heard).contains("it speaks versions 2 to 3");
+    assertThat(new Peer().say(greeting(VERSION + 1, 99)).heard)
+        .contains("it speaks versions %d to 99".formatted(VERSION + 1));
     assertThat(node.recorder.all()).isEmpty();
 
-    new Peer().say(greeting(1, 3));
+    new Peer().say(greeting(VERSION, 99));
     assertThat(node.recorder.all()).hasSize(1);
   }
 
@@ -71,7 +79,7 @@ class HostilePeerTest {
   void anOversizedFrameEndsTheStreamAtItsHeader() {
     byte[] header = ByteBuffer.allocate(5).putInt(Stream.MAX_FRAME_BYTES + 1).array();
 
-    var peer = new Peer().say(greeting(1, 1)).say(segment(0, header));
+    var peer = new Peer().say(greeting(VERSION, VERSION)).say(segment(0, header));
 
     assertThat(peer.closed).isTrue();
     assertThat(node.recorder.all().getFirst().ending().detail()).contains("the limit is");
@@ -80,7 +88,7 @@ class HostilePeerTest {
   /** A signal may be stuck behind such an answer, and its watcher must still hear within 5 s. */
   @Test
   void anAnswerThatWasHeldUpDoesNotStartTheWaitAnew() {
-    var peer = new Peer().say(greeting(1, 1));
+    var peer = new Peer().say(greeting(VERSION, VERSION));
     var end = node.recorder.all().getFirst();
 
     world.run(2_800);
@@ -92,7 +100,7 @@ class HostilePeerTest {
 
   @Test
   void aPeerThatAnswersPingsButAcknowledgesNothingLosesItsStream() {
-    var peer = new Peer().say(greeting(1, 1));
+    var peer = new Peer().say(greeting(VERSION, VERSION));
     var end = node.recorder.all().getFirst();
     end.send(LIVE, 100);
 
@@ -106,7 +114,7 @@ class HostilePeerTest {
 
   @Test
   void aPeerThatTalksButDoesNotHearLosesItsStream() {
-    var peer = new Peer().say(greeting(1, 1));
+    var peer = new Peer().say(greeting(VERSION, VERSION));
 
     for (int stamp = 1; stamp <= 12; stamp++) {
       peer.say(WireFormat.encode(new Control.Status(stamp, 1, new long[3], 0)));
@@ -120,7 +128,9 @@ class HostilePeerTest {
   void anAttachmentThatWasOvertakenDisturbsNothing() {
     var leader = new Member(new NodeId("leader", 7), PEER.address(), "zone");
     byte[] hello =
-        join(WireFormat.PREAMBLE, WireFormat.encode(new Control.Hello(1, 1, "test", leader)));
+        join(
+            WireFormat.PREAMBLE,
+            WireFormat.encode(new Control.Hello(VERSION, VERSION, "test", leader)));
     var slow = new Peer().say(hello);
     var fast = new Peer().say(hello);
 
@@ -136,7 +146,7 @@ class HostilePeerTest {
     byte[] frame = ByteBuffer.allocate(6).putInt(1).array();
     byte[] conversation =
         join(
-            greeting(1, 1),
+            greeting(VERSION, VERSION),
             WireFormat.encode(new Control.Status(1, 1, new long[3], 0)),
             segment(0, frame),
             WireFormat.encode(new Control.End("bye")));

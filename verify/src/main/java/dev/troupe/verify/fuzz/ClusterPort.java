@@ -41,6 +41,9 @@ import java.util.stream.Stream;
  * other, so one that tells well-formed lies may break those protocols.
  */
 final class ClusterPort implements Port {
+  /** As the newest that a hello offers, so that it is taken whatever the node speaks. */
+  private static final int ANY_VERSION = Integer.MAX_VALUE;
+
   /** The input is all that comes on a connection without TLS. */
   private static final int PLAINTEXT = 0;
 
@@ -210,7 +213,8 @@ final class ClusterPort implements Port {
 
   private static byte[] hello(String name) {
     var body = new ByteArrayOutputStream();
-    body.writeBytes(ByteBuffer.allocate(20).putInt(1).putInt(1).putLong(2).putInt(7400).array());
+    body.writeBytes(
+        ByteBuffer.allocate(20).putInt(1).putInt(ANY_VERSION).putLong(2).putInt(7400).array());
     Stream.of("cluster", name, "zone", "host")
         .forEach(it -> body.writeBytes(withLength(bytes(it), 2)));
     return join(bytes("TROUPE\r\n"), record(2, body.toByteArray()));

@@ -1,0 +1,17 @@
+# D16. Two versions of Troupe take each other's folders and streams, and misread them
+
+**Found by** a tester of the operator's tools, on real nodes.
+
+**How it showed.** An earlier build started on folders that a later one had written. A set's `contains` was false, a counter read 0, and a remove was acknowledged and removed nothing. In a rolling upgrade the handshake passed, and the new node was never admitted and did not say why.
+
+**Cause.** The encoding of records had changed, and neither the wire's version nor the folder's format was raised.
+
+**Fix.** The wire has version 2, and a folder format 4. A folder in format 3 is taken, and marked before anything is stored in it.
+
+**Test.** `HostilePeerTest.theFirstVersionIsTurnedAway` and `NodeTest.aFolderInTheFormerFormatIsTakenAndMarkedSoThatItsVersionRefusesIt` failed without the fix. The other tests of `HostilePeerTest` now greet with the current version, where they said 1.
+
+**What failed on the way.** Nothing.
+
+**What is left.** Nothing makes whoever changes an encoding raise these numbers.
+
+**Cost.** No rolling upgrade from those builds, and no way back on the same folders.
