@@ -61,6 +61,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove (partly fixed) (*open*)
 - [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
 - [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
+- [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
@@ -128,6 +129,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D13](D13-renewed-certificates-leave-old-ones-behind.md). Renewing certificates leaves the old ones in the nodes' folders under `init`'s
 - [D14](D14-starts-just-before-a-stop-are-forgotten.md). Kept processes that started just before a stop of all nodes are forgotten
 - [D15](D15-a-node-runs-out-of-direct-memory.md). A node starts with more retention than the JVM allows direct memory, and its topics fail under load
+- [D16](D16-two-versions-take-each-others-bytes.md). Two versions of Troupe take each other's folders and streams, and misread them
+- [D17](D17-status-hides-a-disk-that-cannot-save-the-view.md). `status` says nothing of a disk on which the view cannot be saved
+- [D18](D18-an-intermediate-certificate-ends-unannounced.md). An intermediate certificate ends without a warning, and an expired one is no problem to `status`
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -187,8 +187,12 @@ final class Assembly {
     return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
   }
 
-  private static Instant expiry(Path certificate) throws IOException {
-    return Pem.readCertificates(certificate).getFirst().getNotAfter().toInstant();
+  /** A chain is of no use once any of its certificates has ended. */
+  static Instant expiry(Path chain) throws IOException {
+    return Pem.readCertificates(chain).stream()
+        .map(it -> it.getNotAfter().toInstant())
+        .min(Instant::compareTo)
+        .orElseThrow();
   }
 
   private CompletableFuture<?> whenServing() {

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param waitingFor in words, why it is not a member or has no leader
  * @param removed the nodes that were removed while silent, or replaced by a start on another disk,
  *     and have not handed over what they store
+ * @param diskFailing whether its last try to save the view has failed
  */
 public record MembershipStatus(
     Stage stage,
@@ -21,4 +22,5 @@ public record MembershipStatus(
     List<NodeId> voters,
     Optional<NodeId> leader,
     Optional<String> waitingFor,
-    List<NodeId> removed) {}
+    List<NodeId> removed,
+    boolean diskFailing) {}

@@ -20,7 +20,14 @@ final class Notices {
   private final Convener convener;
   private volatile MembershipStatus status =
       new MembershipStatus(
-          Stage.JOINING, 0, 0, List.of(), Optional.empty(), Optional.of("its disk"), List.of());
+          Stage.JOINING,
+          0,
+          0,
+          List.of(),
+          Optional.empty(),
+          Optional.of("its disk"),
+          List.of(),
+          false);
   private long quietSince;
   private long foreignerNotedAt;
 
@@ -52,7 +59,8 @@ final class Notices {
             known.voters(),
             leader,
             waitingFor,
-            known.removed());
+            known.removed(),
+            agreements.isDiskFailing());
     if (waitingFor.isEmpty()) {
       quietSince = host.nanoTime();
     } else if (host.nanoTime() - quietSince >= PATIENCE) {

@@ -164,13 +164,16 @@ public final class Survey {
     return problems;
   }
 
-  private static List<String> ailments(Vitals vitals) {
+  static List<String> ailments(Vitals vitals) {
     var ailments = new ArrayList<String>();
     if (vitals.waitingFor() != null) {
       ailments.add(" is waiting for " + vitals.waitingFor());
     }
     if (!vitals.diskHealthy()) {
       ailments.add(" cannot use its disk");
+    }
+    if (vitals.certificateExpiry() instanceof Instant end && end.isBefore(Instant.now())) {
+      ailments.add(" can neither reconnect nor restart, as its certificate ended at " + end);
     }
     if (!vitals.awaited().isEmpty()) {
       ailments.add(

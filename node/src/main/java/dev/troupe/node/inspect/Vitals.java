@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param behind the numbers of those shards
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
+ * @param diskHealthy whether it can store both shared state and the view
  * @param rollback null unless it has started on an old or empty data folder
  * @param givenUp its kept processes that are down after too many restarts, by kind
  */
@@ -60,7 +61,7 @@ public record Vitals(
         new TreeSet<>(subject.state().shardsBehind()),
         subject.state().awaited(),
         state.shardsToHandOver(),
-        state.diskHealthy(),
+        state.diskHealthy() && !membership.diskFailing(),
         subject.rollback().get().orElse(null),
         subject.names().givenUp(),
         subject.certificateExpiry().orElse(null));

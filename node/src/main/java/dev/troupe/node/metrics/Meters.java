@@ -89,7 +89,7 @@ public final class Meters implements MeterBinder {
     }
   }
 
-  private static void state(Source<StateMetrics> state) {
+  private void state(Source<StateMetrics> state) {
     state.counter("writes", StateMetrics::writesAcknowledged, "outcome", "acknowledged");
     state.counter("writes", StateMetrics::writesRefused, "outcome", "refused");
     state.counter("writes", StateMetrics::writesUnknown, "outcome", "unknown");
@@ -99,7 +99,9 @@ public final class Meters implements MeterBinder {
     state.gauge("shards.catching.up", StateMetrics::shardsCatchingUp);
     state.gauge("shards.short.of.copies", StateMetrics::shardsShortOfCopies);
     state.gauge("shards.to.hand.over", StateMetrics::shardsToHandOver);
-    state.gauge("disk.healthy", it -> it.diskHealthy() ? 1 : 0);
+    state.gauge(
+        "disk.healthy",
+        it -> it.diskHealthy() && !subject.membership().status().diskFailing() ? 1 : 0);
   }
 
   private void names(MeterRegistry registry) {

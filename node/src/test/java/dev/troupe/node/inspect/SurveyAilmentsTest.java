@@ -1,0 +1,39 @@
+package dev.troupe.node.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** D18. A problem makes {@code status} fail, and so stops a rolling restart. */
+class SurveyAilmentsTest {
+  @Test
+  void aCertificateIsAProblemOnceItHasEnded() {
+    assertThat(ailmentsWith(Instant.now().plusSeconds(3_600))).isEmpty();
+    assertThat(ailmentsWith(Instant.now().minusSeconds(1)))
+        .singleElement()
+        .asString()
+        .contains("certificate");
+  }
+
+  private static List<String> ailmentsWith(Instant expiry) {
+    return Survey.ailments(
+        new Vitals(
+            Subject.Phase.UP,
+            0,
+            0,
+            1,
+            List.of(),
+            null,
+            0,
+            Set.of(),
+            List.of(),
+            0,
+            true,
+            null,
+            List.of(),
+            expiry));
+  }
+}
