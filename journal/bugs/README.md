@@ -132,6 +132,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D16](D16-two-versions-take-each-others-bytes.md). Two versions of Troupe take each other's folders and streams, and misread them
 - [D17](D17-status-hides-a-disk-that-cannot-save-the-view.md). `status` says nothing of a disk on which the view cannot be saved
 - [D18](D18-an-intermediate-certificate-ends-unannounced.md). An intermediate certificate ends without a warning, and an expired one is no problem to `status`
+- [D19](D19-down-overlooks-writes-on-stand-ins.md). `down` says that nothing is at stake, although the nodes have the only copies of writes
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges a cluster by its view, and by what those of its nodes say that answer. */
 public final class Survey {
@@ -99,12 +100,27 @@ public final class Survey {
                 last == 0
                     ? "Each of those has another home in reach, which has caught up."
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
+    List<String> away = disksOutOfReach();
+    if (away.size() >= Group.HOMES) {
+      warnings.add(
+          ("Any three of %s may have acknowledged writes beyond a cut, in place of their homes:"
+                  + " SUCH WRITES MAY BE LOST. Keep their disks, and start them on those if you can.")
+              .formatted(away));
+    }
     if (2 * answers.size() <= view.members().size()) {
       warnings.add(
           "Only %d of %d members answer. It may be this side that is cut off."
               .formatted(answers.size(), view.members().size()));
     }
     return new Risk(names, warnings);
+  }
+
+  /** The members that are silent, and the former ones that have not handed over. */
+  private List<String> disksOutOfReach() {
+    return Stream.concat(
+            view.members().keySet().stream().filter(name -> !answers.containsKey(name)),
+            membership.removed().stream().map(NodeId::toString))
+        .toList();
   }
 
   private void requireSilentMember(String name) {
