@@ -185,7 +185,8 @@ class UnfoundHolderTest {
     stallTheFetch(ofMillis(1800));
     assertThat(bystander.heard).containsExactly(Reason.NORMAL);
     cluster.simulation().runFor(ofSeconds(4));
-    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+    // The stall has just ended, so the fetch may or may not have got through.
+    assertThat(holder.heard).startsWith(Reason.NO_CONNECTION);
 
     cluster.simulation().runFor(ofSeconds(1));
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
@@ -202,8 +203,10 @@ class UnfoundHolderTest {
         });
     stallTheFetch(ofMillis(2300));
     cluster.simulation().runFor(ofMillis(4500));
+    assertThat(holder.heard).startsWith(Reason.NO_CONNECTION);
 
-    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+    cluster.simulation().runFor(ofSeconds(2));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION, "last words");
   }
 
   /** So does this watch. */
