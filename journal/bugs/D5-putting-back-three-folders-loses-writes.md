@@ -13,18 +13,23 @@ The guide now says: all folders, or at most two at a time with a wait for `statu
 of an orderly stop counts as old too. Such a node notes the views in which it had yet to catch up (`RollbackWatch`). If those overlap for all homes of a shard, `status` names the nodes and warns that acknowledged writes may be lost.
 Three empty disks give the same warning.
 
+A folder that is rolled back in place is noticed by the count that the others have heard of it ([S10](S10-a-disk-that-comes-back-undoes-a-remove.md)). The start before it is then listed as not having handed over, and that list outlives restarts.
+While three listed disks count, `readAgreed` does not say `byAllHomes`. It used to, if their nodes were known to have ended.
+
 ## Test
 `PuttingBackSomeFoldersTest`. Its first form only looked for the wrong sentence. It now checks that two and then two more folders lose nothing and give no warning,
 and that three at once lose only keys that had no other home, with the warning.
+`FormerMembersTest.threeHomesThatWereRolledBackInPlaceAreNoticedAndLeaveAgreedReadsUnsure` failed without either of the last two changes. Its control has three homes that only crash.
 
 ## What failed on the way
 Nothing.
 
 ## What is left
-Writes are still lost if an operator puts back three folders against the guide. The warning is kept in memory, so it ends when one of the homes restarts. There is none if a file system
-was rolled back in place to a snapshot of the node's latest start, which looks like a crash, or if no node that remembers the later starts is in reach. It can be a false alarm after a full restore of backups that were taken one stopped node after another, and after a power cut of machines that nothing identifies.
+Writes are still lost if an operator puts back three folders against the guide. `FormerMembersTest.aWriteOutlivesTheRollbackOfAllItsHomes` shows that, and is expected to fail.
+No fix is possible: the write was on three disks, and now is on none. More copies would only raise the number.
+The warning that names the shards ends when one of the homes restarts; the list stays. There is neither for a rollback that goes unnoticed. It can be a false alarm after a full restore of backups that were taken one stopped node after another, and after a power cut of machines that nothing identifies.
 
 ## Cost
-One more field in the vitals that nodes exchange for `status`.
+One more field in the vitals that nodes exchange for `status`. After three disks were lost or put back together, `byAllHomes` is false until `bin/troupe down` has been given the ids that `status` lists. That includes a full restore from snapshots of running nodes.
 
 **Review.** By reading only. The new test is stricter than the one that it replaces, which a change of the guide alone would have satisfied.

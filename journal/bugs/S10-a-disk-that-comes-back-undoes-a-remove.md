@@ -7,13 +7,20 @@
 **Fix.** That a start has ended does not show that its disk is gone. Unless its successor has the same data folder, or a copy with evidence, it is listed as not having handed over, also at a restart of the whole cluster.
 Fences wait for that list ([S9](S9-a-rolling-restart-forgets-a-removed-node.md)).
 
-**Test.** `LateWritesTest.anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove`.
+A folder that is rolled back in place looks like the same folder, so the others must notice it (`Pulses`). Each member counts up in a file every 5 s and reports the count once it is synced.
+A start that reports less than was heard of its folder is not admitted until it has begun a new *lineage*, with which it counts as another disk, also after further restarts. A folder without `state` drops its count and its mark of an orderly stop, so it is noticed too.
 
-**What failed on the way.** Nothing.
+**Test.** `LateWritesTest`: `anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove`, `norDoesItIfItsFolderWasRolledBackToAnOlderSnapshotAndThenForwardAgain` and `norIfTheNodeRestartedOnTheOlderContentInBetween`. Each failed without its fix.
+`PuttingBackSomeFoldersTest.aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk` runs real nodes. No real file system was rolled back.
 
-**Cost.** After a disk is replaced, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id.
+**What failed on the way.** At first counts were compared by name alone. A successor that had started from a snapshot got ahead of the original, which was then taken for rolled back, and stayed listed although it had handed over. `replaced-zone` found that, with the seeds 72006, 72031 and 72035.
 
-**Left.** A folder that is rolled back in place, or of which only `state` is deleted, looks like the same folder. If its newer content comes back later still, that can undo a remove.
-`LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail. No cure was built: nothing tells the start on the older content from one after a crash, so only fences that stay for good would cover it.
+**Cost.** After a disk is replaced or rolled back, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id. One small synced write every 5 s on each node. A report has a field more, there is one more message, and the saved view has a new format; the old one is still read.
 
-**Review.** Someone who did not write the fix read it, and showed what is left with that test. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).
+**Left.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. It does too if only `state` is rolled back.
+If the newer content comes back later still, its unconfirmed add can undo a remove. `LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail.
+
+That start cannot be told apart. In one history the node is cut off, stores an add, and is rolled back to the moment of the cut. In the other it crashes at that moment. Every disk and every message is the same in both.
+So fences would have to stay after every crash, until an operator said otherwise. The other way is to drop what the newer content brings when it returns. That was not built, because three folders that are rolled forward to undo [D5](D5-putting-back-three-folders-loses-writes.md) bring acknowledged writes in just this way.
+
+**Review.** Someone who did not write the fix read it before the counts were added, and showed that a rollback in place went unnoticed. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.host.FileDisk;
+import dev.troupe.cluster.membership.Pulse;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.process.NodeId;
 import java.io.IOException;
@@ -105,6 +106,7 @@ final class DataFolder implements AutoCloseable {
               .formatted(path, format, CURRENT_FORMAT));
     }
     identity = readIdentity();
+    forgetLastStartUnlessStoreExists();
   }
 
   /**
@@ -118,6 +120,14 @@ final class DataFolder implements AutoCloseable {
   /** What tells it from a copy of the whole disk on this machine, until the next reboot. */
   String device() throws IOException {
     return String.valueOf(requireNonNullElse(lockAttributes().fileKey(), path));
+  }
+
+  /** If the store has been deleted, the rest must not pass for the folder of the last start. */
+  private void forgetLastStartUnlessStoreExists() throws IOException {
+    if (Files.notExists(path.resolve("state"))) {
+      Files.deleteIfExists(path.resolve(STOPPED));
+      Files.deleteIfExists(path.resolve("membership").resolve(Pulse.FILE));
+    }
   }
 
   /** The incarnation that last stopped here in an orderly way. */

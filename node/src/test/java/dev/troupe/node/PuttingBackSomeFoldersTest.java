@@ -85,6 +85,19 @@ class PuttingBackSomeFoldersTest {
         .contains("n0, n1, n2");
   }
 
+  /** S10. The folder is the same, and its node had stopped in order. */
+  @Test
+  void aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk() throws IOException {
+    assertThat(restart(List.of("n0"), List.of()).warnings()).isEmpty();
+    Objects.requireNonNull(nodes.get("n0")).close();
+    Files.move(folder.resolve("n0/data/state"), folder.resolve("n0/state"));
+
+    Status status = restart(List.of("n0"), List.of());
+
+    assertThat(status.warnings()).singleElement().asString().contains("not handed over: [n0");
+    assertThat(lostWrites()).isEmpty();
+  }
+
   /** Returns the first status without a problem. */
   private Status restart(List<String> names, List<String> fromBackup) {
     names.stream().filter(nodes::containsKey).map(nodes::get).forEach(Node::close);

@@ -35,7 +35,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
 
   private final Host<MembershipMessage> host;
   private final String name;
-  private final Evidence evidence;
+  private final Platform platform;
+  private final Pulses pulses;
   private final Archive archive;
   private final List<Address> seeds;
   private final Handover handover;
@@ -60,7 +61,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
       Handover handover) {
     this.host = host;
     this.name = name;
-    evidence = new Evidence(platform.location(), platform.stopped(), false);
+    this.platform = platform;
+    pulses = new Pulses(host, disk);
     this.seeds = seeds;
     this.handover = handover;
     archive = new Archive(host, disk, () -> {});
@@ -83,7 +85,7 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
     archive.load(
         found -> {
           onDisk = found;
-          tick();
+          pulses.load(this::tick);
         });
   }
 
@@ -127,6 +129,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
 
   private void tellOfHandover() {
     Member self = host.self();
+    var evidence =
+        new Evidence(platform.location().with(pulses.own().lineage()), platform.stopped(), false);
     Optional<NodeId> predecessor = Removals.predecessor(name, onDisk, evidence);
     boolean isListed =
         released.removed().stream()
@@ -148,7 +152,8 @@ public final class AliasHandover implements Protocol<MembershipMessage> {
             false,
             List.of(),
             evidence,
-            predecessor);
+            predecessor,
+            pulses.own());
     released
         .keepers()
         .forEach(

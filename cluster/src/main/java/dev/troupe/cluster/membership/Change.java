@@ -27,7 +27,10 @@ import java.util.stream.IntStream;
  * the whole agreement, so one format serves the log, the network and the disk.
  */
 public record Change(Bytes bytes) {
-  private static final byte FORMAT = 3;
+  private static final byte FORMAT = 4;
+
+  /** A disk may still have a view in this format. */
+  private static final byte WITHOUT_LINEAGES = 3;
 
   private interface Writer<T> {
     void write(T element) throws IOException;
@@ -80,7 +83,8 @@ public record Change(Bytes bytes) {
 
   Agreement applyTo(Agreement base) {
     try (var in = new DataInputStream(new ByteArrayInputStream(bytes.toArray()))) {
-      if (in.readByte() != FORMAT || in.readLong() != base.number()) {
+      byte format = in.readByte();
+      if ((format != FORMAT && format != WITHOUT_LINEAGES) || in.readLong() != base.number()) {
         throw new IOException("a view in an unknown format, or meant to follow another view");
       }
       long number = in.readLong();
@@ -94,7 +98,7 @@ public record Change(Bytes bytes) {
       Map<String, Long> unconfirmed = new TreeMap<>();
       readAll(in, () -> Map.entry(in.readUTF(), in.readLong()))
           .forEach(entry -> unconfirmed.put(entry.getKey(), entry.getValue()));
-      Map<NodeId, Location> locations = readLocations(in, base.locations());
+      Map<NodeId, Location> locations = readLocations(in, base.locations(), format);
       List<NodeId> removed = readAll(in, () -> readId(in));
       List<Group> groups = readGroups(in, base.view().groups(), List.copyOf(members.keySet()));
       var view = new View(number, members, leaving, declared, unconfirmed, groups);
@@ -151,28 +155,34 @@ public record Change(Bytes bytes) {
         });
   }
 
-  /** A start of a node never moves, so only the new ones are written. */
+  /**
+   * A start of a node never moves, so only the new ones are written, and those with a new lineage.
+   */
   private static void writeLocations(
       DataOutputStream out, Map<NodeId, Location> before, Map<NodeId, Location> after)
       throws IOException {
     writeAll(
         out,
-        after.entrySet().stream().filter(entry -> !before.containsKey(entry.getKey())).toList(),
+        after.entrySet().stream()
+            .filter(entry -> !entry.getValue().equals(before.get(entry.getKey())))
+            .toList(),
         entry -> {
           writeId(out, entry.getKey());
           out.writeLong(entry.getValue().boot());
           out.writeLong(entry.getValue().port());
           out.writeLong(entry.getValue().folder());
           out.writeLong(entry.getValue().hardware());
+          out.writeLong(entry.getValue().lineage());
         });
   }
 
   private static Map<NodeId, Location> readLocations(
-      DataInputStream in, Map<NodeId, Location> before) throws IOException {
+      DataInputStream in, Map<NodeId, Location> before, byte format) throws IOException {
     Map<NodeId, Location> locations = new HashMap<>(before);
     for (int left = in.readUnsignedShort(); left > 0; left--) {
-      locations.put(
-          readId(in), new Location(in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+      NodeId node = readId(in);
+      var location = new Location(in.readLong(), in.readLong(), in.readLong(), in.readLong());
+      locations.put(node, format == WITHOUT_LINEAGES ? location : location.with(in.readLong()));
     }
     return locations;
   }

@@ -9,11 +9,24 @@ package dev.troupe.cluster.membership;
  * @param port the port that the node listens on, within that boot
  * @param folder the data folder that the node has locked, within that boot
  * @param hardware the machine together with that folder; it outlives a reboot
+ * @param lineage that of the folder's content, which changes if it is found to be rolled back
  */
-public record Location(long boot, long port, long folder, long hardware) {
-  /** Whether the data folder here is the very one that was there, and no copy of it. */
+public record Location(long boot, long port, long folder, long hardware, long lineage) {
+  /** As the machine shows it, which knows nothing of the folder's content. */
+  public Location(long boot, long port, long folder, long hardware) {
+    this(boot, port, folder, hardware, Pulse.NONE.lineage());
+  }
+
+  Location with(long otherLineage) {
+    return new Location(boot, port, folder, hardware, otherLineage);
+  }
+
+  /**
+   * Whether the data folder here is the very one that was there, and no copy or older state of it.
+   */
   boolean hasFolderOf(Location there) {
-    return boot == there.boot ? folder == there.folder : hardware == there.hardware;
+    return lineage == there.lineage
+        && (boot == there.boot ? folder == there.folder : hardware == there.hardware);
   }
 
   /** Whether a node that runs here proves, by running, that the node which ran there has ended. */

@@ -11,6 +11,7 @@ import dev.troupe.cluster.membership.MembershipMessage.Propose;
 import dev.troupe.cluster.membership.MembershipMessage.Raft;
 import dev.troupe.cluster.membership.MembershipMessage.Relay;
 import dev.troupe.cluster.membership.MembershipMessage.Released;
+import dev.troupe.cluster.membership.MembershipMessage.RolledBack;
 import dev.troupe.cluster.membership.MembershipMessage.Tell;
 import dev.troupe.cluster.membership.MembershipMessage.WhoIsThere;
 import dev.troupe.cluster.protocol.Disk;
@@ -60,6 +61,7 @@ public final class Membership implements Protocol<MembershipMessage> {
   private final Peers peers;
   private final Agreements agreements;
   private final Heartbeats heartbeats;
+  private final Pulses pulses;
   private final Standing standing;
   private final Declarations declarations;
   private final Gossip gossip;
@@ -116,6 +118,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     peers = new Peers(host);
     agreements = new Agreements(host, disk, this::onAgreementsChange);
     heartbeats = new Heartbeats(host);
+    pulses = new Pulses(host, disk);
     standing = new Standing(host, peers, views, handover, removed);
     declarations = new Declarations(host, peers, agreements);
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
@@ -210,13 +213,14 @@ public final class Membership implements Protocol<MembershipMessage> {
   @Override
   public void onStart() {
     peers.dial(settings.seeds());
-    agreements.load(
-        () -> {
-          loaded = true;
-          predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
-          peers.others().forEach(gossip::tell);
-          tick();
-        });
+    pulses.load(() -> agreements.load(this::onLoaded));
+  }
+
+  private void onLoaded() {
+    loaded = true;
+    predecessor = Removals.predecessor(host.self().name(), agreements.known(), evidence());
+    peers.others().forEach(gossip::tell);
+    tick();
   }
 
   @Override
@@ -238,8 +242,9 @@ public final class Membership implements Protocol<MembershipMessage> {
       return;
     }
     switch (message) {
-      case Tell(Report report) -> hear(report, () -> gossip.onTell(from, report));
-      case Answer(Report report) -> hear(report, () -> gossip.onAnswer(from, report));
+      case Tell(Report report) -> hear(from, report, () -> gossip.onTell(from, report));
+      case Answer(Report report) -> hear(from, report, () -> gossip.onAnswer(from, report));
+      case RolledBack(Pulse reported) -> pulses.onRolledBack(reported);
       case Relay relay -> gossip.onRelay(relay);
       case Fetch fetch -> gossip.onFetch(from, fetch);
       case Released(Change change) -> gossip.onReleased(from, change);
@@ -272,9 +277,14 @@ public final class Membership implements Protocol<MembershipMessage> {
     }
   }
 
-  private void hear(Report report, Runnable handling) {
+  private void hear(NodeId from, Report report, Runnable handling) {
     if (agreements.isForeign(report.cluster())) {
       notices.noteForeigner(report.member());
+      return;
+    }
+    if (pulses.showsRollback(report) && report.member().id().equals(from)) {
+      // It is not heard, and so not admitted, until it has ceased to pass for its earlier self.
+      peers.send(from, new RolledBack(report.pulse()));
       return;
     }
     handling.run();
@@ -288,6 +298,9 @@ public final class Membership implements Protocol<MembershipMessage> {
     host.schedule(TICK, this::tick);
     heartbeats.forgetStaleReports();
     agreements.retrySaving();
+    if (standing.published() > 0) {
+      pulses.beatIfDue();
+    }
     declarations.review();
     standing.reviewRequest(agreements.released().view());
     gossip.report();
@@ -386,12 +399,14 @@ public final class Membership implements Protocol<MembershipMessage> {
         agreements.isDiskFailing(),
         declarations.names(),
         evidence(),
-        predecessor);
+        predecessor,
+        pulses.own());
   }
 
   private Evidence evidence() {
     boolean confirmed = host.nanoTime() - confirmedAt < CONFIRMED_FOR.toNanos();
-    return new Evidence(platform.location(), platform.stopped(), confirmed);
+    return new Evidence(
+        platform.location().with(pulses.own().lineage()), platform.stopped(), confirmed);
   }
 
   private CompletableFuture<Void> asStep(Supplier<CompletableFuture<Void>> request) {

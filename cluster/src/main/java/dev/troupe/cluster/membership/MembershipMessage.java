@@ -12,6 +12,9 @@ public sealed interface MembershipMessage {
   /** A report that wants no answer. It may have been relayed. */
   record Answer(Report report) implements MembershipMessage {}
 
+  /** You have reported this pulse, but an earlier start on your folder had a later one. */
+  record RolledBack(Pulse reported) implements MembershipMessage {}
+
   /** Please pass my report on to these nodes, which I cannot reach. */
   record Relay(List<String> names, Report report) implements MembershipMessage {}
 

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param declared the nodes that an operator has told it are gone
  * @param evidence what it can show that earlier starts under its name have ended
  * @param predecessor the earlier start whose disk it has, if it knows of one
+ * @param pulse the one on its disk
  */
 public record Report(
     Member member,
@@ -30,4 +31,5 @@ public record Report(
     boolean diskFailing,
     List<String> declared,
     Evidence evidence,
-    Optional<NodeId> predecessor) {}
+    Optional<NodeId> predecessor,
+    Pulse pulse) {}

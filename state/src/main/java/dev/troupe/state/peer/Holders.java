@@ -145,9 +145,11 @@ public final class Holders {
 
   private Roll roll(int shard, Call call) {
     int away = peers.view().members().size() - peers.membersInReach().size();
-    int running = former.countedAsRunning();
-    int missingDisks = former.counted().size() - running + disksInDoubt(shard);
-    return new Roll(holders(shard, call.number), away + running, copies - missingDisks);
+    int counted = former.counted().size();
+    // So many may have had a write among themselves, even if only their disks are missing.
+    int unasked = counted >= copies ? counted : former.countedAsRunning();
+    int missingDisks = counted - unasked + disksInDoubt(shard);
+    return new Roll(holders(shard, call.number), away + unasked, copies - missingDisks);
   }
 
   /** The copies of a write are under distinct names, so none is counted twice. */

@@ -7,6 +7,7 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
@@ -97,6 +98,60 @@ class FormerMembersTest {
     for (Machine machine : List.of(reader, others().getLast())) {
       assertThat(read(machine)).isNotEqualTo(new Agreed<>(Set.of(), true));
     }
+  }
+
+  /** D5. The others have heard of each folder since its snapshot. */
+  @Test
+  void threeHomesThatWereRolledBackInPlaceAreNoticedAndLeaveAgreedReadsUnsure() {
+    List<Machine> rolledBack = rollBackAllHomesAfterAWrite();
+
+    assertThat(rolledBack).allMatch(it -> it.node().part(Membership.class).hasOldFolder());
+    assertThat(read(others().getFirst()).byAllHomes()).isFalse();
+
+    for (Machine machine : rolledBack) {
+      machine.kill();
+      machine.start();
+      simulation.runFor(ofSeconds(30));
+    }
+
+    assertThat(others().getFirst().node().part(Membership.class).status().removed()).hasSize(3);
+    assertThat(read(others().getFirst()).byAllHomes()).isFalse();
+  }
+
+  /** What is left of D5: no disk has the write any more. */
+  @Test
+  @KnownBug("D5")
+  void aWriteOutlivesTheRollbackOfAllItsHomes() {
+    rollBackAllHomesAfterAWrite();
+
+    assertThat(read(others().getFirst()).value()).containsOnly("hall");
+  }
+
+  @Test
+  void control_threeHomesThatOnlyCrashedAreNotTakenForRolledBack() {
+    start();
+    List<Machine> homes = homes();
+    simulation.runFor(ofSeconds(7));
+    await(rooms(homes.getFirst()).add("hall"));
+    homes.forEach(Machine::crash);
+    homes.forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+
+    assertThat(homes).noneMatch(it -> it.node().part(Membership.class).hasOldFolder());
+    assertThat(read(others().getFirst())).isEqualTo(new Agreed<>(Set.of("hall"), true));
+  }
+
+  private List<Machine> rollBackAllHomesAfterAWrite() {
+    start();
+    List<Machine> homes = homes();
+    homes.forEach(Machine::backUpDisk);
+    simulation.runFor(ofSeconds(7));
+    await(rooms(homes.getFirst()).add("hall"));
+    homes.forEach(Machine::crash);
+    homes.forEach(Machine::restoreOldDisk);
+    homes.forEach(Machine::start);
+    simulation.runFor(ofSeconds(60));
+    return homes;
   }
 
   /** Or it and two members could have a write alone, long after it had ceased to count. */

@@ -96,25 +96,22 @@ class LateWritesTest {
     assertThat(afterItsDiskReturns(false)).containsOnly("first", "kept");
   }
 
-  /** What is left of S10: nothing tells the start on the older content from one after a crash. */
+  /** S10. The others have heard of the folder since its snapshot, so they know it to be older. */
+  @Test
+  void norDoesItIfItsFolderWasRolledBackToAnOlderSnapshotAndThenForwardAgain() {
+    assertThat(afterARollback(ofSeconds(7), false)).containsOnly("first", "kept");
+  }
+
+  @Test
+  void norIfTheNodeRestartedOnTheOlderContentInBetween() {
+    assertThat(afterARollback(ofSeconds(7), true)).containsOnly("first", "kept");
+  }
+
+  /** What is left of S10: nobody has heard anything of the node that its snapshot lacks. */
   @Test
   @KnownBug("S10")
   void norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain() {
-    start(5);
-    Machine old = cluster.machine(OLD);
-    old.backUpDisk();
-    Damage cut = strandAnAddOfTheRunningEntity();
-    old.kill();
-    cut.heal();
-    acknowledged(NEW, state -> rooms(state).remove("left"));
-    old.swapDiskWithBackup();
-    old.start();
-    simulation.runFor(ofSeconds(40));
-    old.kill();
-    old.swapDiskWithBackup();
-    old.start();
-
-    assertThat(settledRooms()).containsOnly("first", "kept");
+    assertThat(afterARollback(Duration.ZERO, false)).containsOnly("first", "kept");
   }
 
   /** S3. The entity's add takes the place of the other writer's row, and its fence drops that. */
@@ -143,6 +140,30 @@ class LateWritesTest {
     }
     simulation.runFor(later);
     cluster.machine(OLD).start();
+
+    return settledRooms();
+  }
+
+  private Set<String> afterARollback(Duration fromSnapshotToCut, boolean restarts) {
+    start(5);
+    Machine old = cluster.machine(OLD);
+    old.backUpDisk();
+    simulation.runFor(fromSnapshotToCut);
+    Damage cut = strandAnAddOfTheRunningEntity();
+    old.kill();
+    cut.heal();
+    acknowledged(NEW, state -> rooms(state).remove("left"));
+    old.swapDiskWithBackup();
+    old.start();
+    simulation.runFor(ofSeconds(40));
+    if (restarts) {
+      old.kill();
+      old.start();
+      simulation.runFor(ofSeconds(40));
+    }
+    old.kill();
+    old.swapDiskWithBackup();
+    old.start();
 
     return settledRooms();
   }

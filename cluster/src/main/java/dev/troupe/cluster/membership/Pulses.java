@@ -1,0 +1,114 @@
+package dev.troupe.cluster.membership;
+
+import dev.troupe.cluster.protocol.Disk;
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.NodeId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a data folder that was rolled back in place from one that a crash has left. By itself the
+ * folder cannot show that. So each member counts up in a file, and the others remember the count.
+ *
+ * <p><b>Invariant:</b> a count is reported only once it is synced, so no crash takes a folder
+ * behind what was heard of it. A folder that is behind begins a new lineage, and from then on
+ * counts as another disk.
+ */
+final class Pulses {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long BETWEEN_BEATS = Duration.ofSeconds(5).toNanos();
+  private static final int MOST_NAMES = 4096;
+
+  private record Heard(NodeId node, Location location, Pulse pulse) {}
+
+  private final Host<?> host;
+  private final Disk disk;
+  private final LinkedHashMap<String, Heard> heard = new LinkedHashMap<>();
+  private Pulse own = Pulse.NONE;
+  private boolean writing;
+  private long beatAt;
+
+  Pulses(Host<?> host, Disk disk) {
+    this.host = host;
+    this.disk = disk;
+    beatAt = host.nanoTime() - BETWEEN_BEATS;
+  }
+
+  /** A file that cannot be read vouches for nothing, just like one that is missing. */
+  void load(Runnable loaded) {
+    host.offload(
+        () ->
+            disk.read(Pulse.FILE)
+                .map(ByteBuffer::wrap)
+                .map(in -> new Pulse(in.getLong(), in.getLong()))
+                .orElse(Pulse.NONE),
+        found -> {
+          own = found;
+          loaded.run();
+        },
+        _ -> loaded.run());
+  }
+
+  Pulse own() {
+    return own;
+  }
+
+  /** For a member. If the write fails, the count merely proves less. */
+  void beatIfDue() {
+    if (!writing && host.nanoTime() - beatAt >= BETWEEN_BEATS) {
+      beatAt = host.nanoTime();
+      save(new Pulse(own.lineage(), own.beats() + 1), _ -> {});
+    }
+  }
+
+  /** Notes a report. Returns whether it is of a new start that is behind an earlier one. */
+  boolean showsRollback(Report report) {
+    NodeId node = report.member().id();
+    Heard last = heard.get(node.name());
+    Location location = report.evidence().location();
+    // A copy on another machine counts on by itself, and may get ahead of the original.
+    if (last != null
+        && location.hasFolderOf(last.location)
+        && report.pulse().isBehind(last.pulse)) {
+      return report.stage() == Stage.JOINING && !node.equals(last.node);
+    }
+    if (report.stage() != Stage.JOINING) {
+      heard.putLast(node.name(), new Heard(node, location, report.pulse()));
+      if (heard.size() > MOST_NAMES) {
+        heard.pollFirstEntry();
+      }
+    }
+    return false;
+  }
+
+  /** Another node has heard more of this folder than {@code reported}. */
+  void onRolledBack(Pulse reported) {
+    if (!writing && reported.equals(own)) {
+      LOG.warn("The data folder of {} is older than its last start left it", host.self().id());
+      // The node is not admitted under its old lineage, so it goes on even if its disk fails.
+      save(new Pulse(host.random().nextLong(), 0), unsaved -> own = unsaved);
+    }
+  }
+
+  private void save(Pulse next, Consumer<Pulse> failed) {
+    writing = true;
+    host.offload(
+        () -> {
+          var out = ByteBuffer.allocate(2 * Long.BYTES);
+          disk.write(Pulse.FILE, out.putLong(next.lineage()).putLong(next.beats()).array());
+          return next;
+        },
+        saved -> {
+          writing = false;
+          own = saved;
+        },
+        _ -> {
+          writing = false;
+          failed.accept(next);
+        });
+  }
+}
