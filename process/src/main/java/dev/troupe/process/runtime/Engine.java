@@ -213,6 +213,16 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return Math.max(0, settings.mailboxBudgetBytes() / 2 - budget.usedBytes());
   }
 
+  /** The most that all mailboxes together may hold. */
+  public long mailboxBudgetBytes() {
+    return settings.mailboxBudgetBytes();
+  }
+
+  /** About how much they hold now. */
+  public long mailboxBytes() {
+    return budget.usedBytes();
+  }
+
   /** What a local process has room for. A dead one takes anything. */
   public MailboxRoom roomIn(Pid<?> local) {
     Process<?> process = process(local);

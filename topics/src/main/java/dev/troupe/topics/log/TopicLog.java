@@ -37,7 +37,9 @@ public final class TopicLog {
   private record Enough(int messages, int bytes) {}
 
   /** A reader gains on a busy topic only if a page holds more than is published in a round trip. */
-  private static final Enough FOR_A_PAGE = new Enough(1024, 512 << 10);
+  public static final int LARGEST_PAGE = 512 << 10;
+
+  private static final int MESSAGES_A_PAGE = 1024;
 
   private static final Enough FOR_A_COPY = new Enough(256, 32 << 10);
 
@@ -130,15 +132,16 @@ public final class TopicLog {
    * @return null if the first has yet to be copied
    */
   public @Nullable Slice readAfter(Position position) {
-    return extentAfter(position) instanceof Extent extent ? read(extent) : null;
+    return extentAfter(position, LARGEST_PAGE) instanceof Extent extent ? read(extent) : null;
   }
 
-  /** The same as {@link #readAfter}, but it only measures. */
-  public @Nullable Extent extentAfter(Position position) {
+  /** The same as {@link #readAfter}, but it only measures, and may be asked for less. */
+  public @Nullable Extent extentAfter(Position position, int enoughBytes) {
     long now = store.now();
     boolean valid = position.epoch() == epoch && position.offset() <= head;
+    var enough = new Enough(MESSAGES_A_PAGE, Math.clamp(enoughBytes, 1, LARGEST_PAGE));
     long after = skipEvicted(valid ? Math.max(floor, position.offset()) : floor, now);
-    return after < uncopied ? null : measure(after, 1, FOR_A_PAGE);
+    return after < uncopied ? null : measure(after, 1, enough);
   }
 
   /** The slice ends early if a message has been evicted since it was measured. */

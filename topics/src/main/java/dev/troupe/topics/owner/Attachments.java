@@ -30,6 +30,8 @@ final class Attachments {
     /** Whether live work waits for that fetch's page. */
     boolean isUrgent;
 
+    int enoughBytes;
+
     private Attachment(Link link, long number) {
       this.link = link;
       this.number = number;

@@ -262,6 +262,7 @@ public final class OwnedTopic implements Resource {
       case TopicMessage.Fetch fetch when known != null -> {
         known.fetch = fetch.after();
         known.isUrgent = fetch.isUrgent();
+        known.enoughBytes = fetch.enoughBytes();
         if (!known.isInLine) {
           answerFetch(known, null);
         }
@@ -306,7 +307,7 @@ public final class OwnedTopic implements Resource {
         || attachments.find(link, attachment.number) == null) {
       return 0;
     }
-    TopicLog.Extent extent = measure(open, attachment.fetch);
+    TopicLog.Extent extent = measure(open, attachment.fetch, attachment.enoughBytes);
     if (extent == null) {
       attachment.fetch = null;
       link.send(new TopicMessage.NotYet(attachment.number));
@@ -347,10 +348,10 @@ public final class OwnedTopic implements Resource {
     return answerFetch(attachment, line);
   }
 
-  private static TopicLog.@Nullable Extent measure(TopicLog log, Position after) {
+  private static TopicLog.@Nullable Extent measure(TopicLog log, Position after, int enoughBytes) {
     return after.equals(TopicMessage.Fetch.HEAD_ONLY)
         ? new TopicLog.Extent(log.floor(), 0, 0)
-        : log.extentAfter(after);
+        : log.extentAfter(after, enoughBytes);
   }
 
   private static void sendPage(

@@ -2,6 +2,7 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
+import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Fit;
@@ -197,13 +198,25 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         // A page that was asked for under an earlier limit may be of an epoch before this one's.
         if (page.generation() == cursor.generation()
             && cursor.onPage(page.asked(), page.after(), page.head())) {
-          tellEvents(cursor, then);
-          for (Update<Object> message : page.messages()) {
-            deliverIfNext(cursor, message, then);
-          }
+          deliver(cursor, page, then);
           cursor.onPageEnd(page.head());
         }
       }
+    }
+  }
+
+  private void deliver(
+      Cursor cursor, Update.Page<Object> page, Context.Callback<Event<Object>> then)
+      throws Exception {
+    int weight = Messages.weigh(page);
+    kind.table.pages.hold(weight);
+    try {
+      tellEvents(cursor, then);
+      for (Update<Object> message : page.messages()) {
+        deliverIfNext(cursor, message, then);
+      }
+    } finally {
+      kind.table.pages.release(weight);
     }
   }
 

@@ -315,7 +315,9 @@ final class Relay extends Upstream {
         && isAttached()
         && fetches.openNext() instanceof Fetches.Group next) {
       Objects.requireNonNull(link())
-          .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent));
+          .send(
+              new TopicMessage.Fetch(
+                  name(), attachment(), next.after, next.isUrgent, kind.table.pages.largestPage()));
       lookAtWaitersLater(fetches);
     }
   }

@@ -32,6 +32,7 @@ public final class RelayTable {
 
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
+  final PageBudget pages;
   final LookUpLine liveLookUps;
   final LookUpLine lookUpsOfRecovery;
 
@@ -39,6 +40,7 @@ public final class RelayTable {
     this.engine = engine;
     liveLookUps = new LookUpLine(engine.nanoTime());
     lookUpsOfRecovery = new LookUpLine(engine.nanoTime());
+    pages = new PageBudget(engine);
   }
 
   public void onFrame(long attachment, Entry entry) {

@@ -44,8 +44,9 @@ public sealed interface TopicMessage {
    * Asks for a {@link Page}, or {@link NotYet}. A relay has one of these open at most.
    *
    * @param isUrgent whether live work waits for it
+   * @param enoughBytes the page ends with the message that takes it to so many
    */
-  record Fetch(TopicName topic, long attachment, Position after, boolean isUrgent)
+  record Fetch(TopicName topic, long attachment, Position after, boolean isUrgent, int enoughBytes)
       implements ToOwner {
     /** No topic has this position. The page that follows it has the head, and no messages. */
     public static final Position HEAD_ONLY = new Position(Attach.NO_EPOCH, Long.MAX_VALUE);
