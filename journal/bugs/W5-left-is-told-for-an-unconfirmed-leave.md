@@ -23,4 +23,5 @@ If all of a user's homes in reach have been away, and another was lost less than
 `UnconfirmedLeaveTest#noPostComesTwiceIfAHomeThatWasLongAwayReturnsBeyondANewCut` was expected to fail, and now passes. Another story shows that a true member's room comes after the heal.
 
 In that state a room that the user has joined on another device is withheld too, until the heal or the repair. A client that brings no positions at all is given the room from now, and so gets no post twice.
-By reading, a node that has itself been started since the home's return does not know that it was away, and would still serve the room. That takes three faults in a row, and has no test.
+A node that has just started cannot know who has been away, so it does not trust a lone home that it has not seen together with the others for 8 s (`LossesTest`).
+By reading, it would still trust two homes that had both been away, and have both come back beyond a cut from the third. That takes four faults at once, and has no test.

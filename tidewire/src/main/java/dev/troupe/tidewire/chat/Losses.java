@@ -24,12 +24,14 @@ final class Losses {
   private final Map<String, Long> returnedAt = new ConcurrentHashMap<>();
 
   private final Set<String> inReach = ConcurrentHashMap.newKeySet();
+  private final long startedAt;
   private volatile long lastAt;
   private volatile long lastSilenceAt;
 
   Losses(Node node) {
     this.node = node;
-    lastAt = node.nanoTime() - RECENT;
+    startedAt = node.nanoTime();
+    lastAt = startedAt - RECENT;
     lastSilenceAt = lastAt;
   }
 
@@ -58,7 +60,8 @@ final class Losses {
    */
   boolean mayAllBeBehind(List<String> replicas) {
     List<String> present = replicas.stream().filter(this::reaches).toList();
-    if (present.isEmpty() || !returnedAt.keySet().containsAll(present)) {
+    // A lone replica may have been away before this node started.
+    if (present.isEmpty() || (present.size() > 1 && !returnedAt.keySet().containsAll(present))) {
       return false;
     }
     return replicas.stream()
@@ -68,15 +71,14 @@ final class Losses {
 
   private boolean hasCaughtUp(String replica, String with) {
     return lostAt.get(with) instanceof Long lost
-        && returnedAt.get(replica) instanceof Long returned
-        && lost - returned >= TO_CATCH_UP;
+        && lost - returnedAt.getOrDefault(replica, startedAt) >= TO_CATCH_UP;
   }
 
   private boolean reaches(String name) {
     return name.equals(node.id().name()) || inReach.contains(name);
   }
 
-  private void onEvent(NodeEvent event) {
+  void onEvent(NodeEvent event) {
     String name = event.node().name();
     long now = node.nanoTime();
     var members = node.cluster().view().map(view -> view.members().keySet()).orElse(Set.of());
