@@ -49,6 +49,10 @@ final class Fetches {
       this.after = after;
     }
 
+    int enoughBytes() {
+      return waiters.stream().mapToInt(PageWaiter::enoughBytes).max().orElse(1);
+    }
+
     WorkClass workClass() {
       return isUrgent ? WorkClass.LIVE : WorkClass.RECOVERY;
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class PageBudget {
   /** A page also has one message at least, however large that is. */
-  private static final int SMALLEST = 4 << 10;
+  static final int SMALLEST = 4 << 10;
 
   /** Pages are halved for each such share of the mailboxes' budget that is held, but the first. */
   private static final int SHARES = 16;

@@ -11,4 +11,9 @@ interface PageWaiter {
 
   /** Whether it wants no page any more. */
   boolean isGone();
+
+  /** A larger page would be wasted on it. */
+  default int enoughBytes() {
+    return Integer.MAX_VALUE;
+  }
 }

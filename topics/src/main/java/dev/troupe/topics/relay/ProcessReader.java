@@ -11,6 +11,7 @@ import dev.troupe.topics.From;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
+import dev.troupe.topics.log.TopicLog;
 import dev.troupe.topics.reader.Cursor;
 import dev.troupe.topics.reader.Cursors;
 import dev.troupe.topics.reader.LeftTopics;
@@ -30,6 +31,10 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   private static final int MOST_OPEN_FETCHES = 8;
 
   private static final long LONGEST_WAIT_TO_FETCH = Duration.ofSeconds(3).toNanos();
+
+  /** Live topics wait behind all open fetches' pages, and must hear of a loss within 5 s. */
+  private static final long LONGEST_ON_A_PAGE = Duration.ofMillis(200).toNanos();
+
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
   private final RelayKind kind;
@@ -37,6 +42,9 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   private final Function<Update<Object>, ?> toMessage;
   private int openFetches;
   private @Nullable LeftTopics left;
+
+  /** How large a page it has lately got through in time. Relays read it. */
+  private volatile int appetite = TopicLog.LARGEST_PAGE;
 
   /** That of new cursors. It rises when one is removed whose page is on its way. */
   private int generation;
@@ -205,6 +213,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
     }
   }
 
+  /** If that takes long, it leaves the rest for another fetch, so that other mail gets its turn. */
   private void deliver(
       Cursor cursor, Update.Page<Object> page, Context.Callback<Event<Object>> then)
       throws Exception {
@@ -212,8 +221,16 @@ final class ProcessReader extends Cursors implements Reader<Object> {
     kind.table.pages.hold(weight);
     try {
       tellEvents(cursor, then);
-      for (Update<Object> message : page.messages()) {
-        deliverIfNext(cursor, message, then);
+      long began = kind.engine.nanoTime();
+      int taken = 0;
+      while (taken < page.messages().size() && kind.engine.nanoTime() - began < LONGEST_ON_A_PAGE) {
+        deliverIfNext(cursor, page.messages().get(taken++), then);
+      }
+      if (kind.engine.nanoTime() - began >= LONGEST_ON_A_PAGE && taken > 0) {
+        long bytes = (long) weight * taken / page.messages().size();
+        appetite = Math.clamp(bytes, PageBudget.SMALLEST, TopicLog.LARGEST_PAGE);
+      } else if (weight >= appetite / 2) {
+        appetite = Math.min(TopicLog.LARGEST_PAGE, appetite + appetite / 4);
       }
     } finally {
       kind.table.pages.release(weight);
@@ -309,6 +326,11 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         case LATER -> sendWhenItFits(page.with(List.of()).open(generation), delivery);
         case NEVER -> sendWhenItFits(page.withoutItsFirstFor(process).open(generation), delivery);
       }
+    }
+
+    @Override
+    public int enoughBytes() {
+      return appetite;
     }
 
     @Override

@@ -314,10 +314,9 @@ final class Relay extends Upstream {
     } else if (fetches != null
         && isAttached()
         && fetches.openNext() instanceof Fetches.Group next) {
+      int bytes = Math.min(next.enoughBytes(), kind.table.pages.largestPage());
       Objects.requireNonNull(link())
-          .send(
-              new TopicMessage.Fetch(
-                  name(), attachment(), next.after, next.isUrgent, kind.table.pages.largestPage()));
+          .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent, bytes));
       lookAtWaitersLater(fetches);
     }
   }

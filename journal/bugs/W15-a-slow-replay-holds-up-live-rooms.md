@@ -1,0 +1,16 @@
+# W15. A slow client's replay holds up its live rooms
+
+**Found by** a tester of the chat, on real nodes.
+
+**How it showed.** A client on 1 Mbit/s came back 4 MB behind in eight rooms. When the node of another of its rooms was killed, the `gap` came after 34 s.
+
+**Cause.** A session went through each page at its client's pace, and had up to eight pages of 512 KiB in its mailbox, ahead of all other news.
+
+**Fix.** A reader spends 0.2 s on a page at most, and leaves the rest for another fetch. It then asks for pages of about the size that it got through, and for a quarter more after each that it finishes in time.
+
+**Test.** `SlowReplayTest` failed before.
+
+**What failed on the way.** Nothing.
+
+**Cost.** The rest of such a page is sent twice, and a slow reader needs more round trips. A reader looks at the clock for each replayed message. Speed was not measured.
+A single post that the client takes long to read still holds up all behind it.
