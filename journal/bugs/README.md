@@ -112,6 +112,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T17](T17-a-move-during-a-change-of-seats-gives-a-gap.md). A planned move gives a gap if the name's group gains a seat while the heir is a second behind
 - [T18](T18-a-page-in-line-is-not-told.md). A subscriber whose page stood in line was not told
 - [T19](T19-many-logs-evict-an-heirs-recent-messages.md). Many lighter logs evicted a full heir's recent messages
+- [T21](T21-an-old-owner-strips-new-fields.md). A plain topic on a node of an old version strips new fields
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

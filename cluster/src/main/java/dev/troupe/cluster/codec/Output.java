@@ -101,7 +101,8 @@ public final class Output {
     size = Objects.checkIndex(kept, size + 1);
   }
 
-  void write(Bytes source) {
+  /** Appends the bytes as they are. */
+  public void write(Bytes source) {
     source.copyTo(reserve(source.length()), size);
     size += source.length();
   }

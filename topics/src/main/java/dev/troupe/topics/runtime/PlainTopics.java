@@ -1,6 +1,7 @@
 package dev.troupe.topics.runtime;
 
 import dev.troupe.cluster.codec.Codec;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
 import dev.troupe.topics.EntityTopic;
 import dev.troupe.topics.EntityTopics;
@@ -86,13 +87,10 @@ record PlainTopics<E>(EntityTopics<PlainEntity.Publish, E> topics, Class<E> type
       return topic.toString();
     }
 
-    /**
-     * It is encoded here once for nothing, so that a bad message fails in its sender and not in the
-     * topic.
-     */
+    /** It is encoded here, so a bad message fails in its sender, and the owner cannot change it. */
     private CompletableFuture<Receipt> submit(@Nullable Key key, E message) {
-      var _ = new Frame(key, message, codec);
-      return topic.submit(key, ticket -> new PlainEntity.Publish(type.cast(message), ticket));
+      Bytes encoded = new Frame(key, type.cast(message), codec).encodedMessage();
+      return topic.submit(key, ticket -> new PlainEntity.Publish(encoded, ticket));
     }
   }
 }

@@ -99,7 +99,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
   @Override
   public <E> Topics<E> topics(String kind, Class<E> type) {
     EntityTopics<PlainEntity.Publish, E> topics =
-        entityTopics(kind, type, publisher -> new PlainEntity<>(publisher, type), PLAIN);
+        entityTopics(
+            kind, type, publisher -> PlainEntity.of(publisher, type, parts.codec()), PLAIN);
     return new PlainTopics<>(topics, type, parts.codec());
   }
 

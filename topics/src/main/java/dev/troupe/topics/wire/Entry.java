@@ -36,7 +36,7 @@ public final class Entry {
     opened = published;
   }
 
-  /** For what {@link #encode} has written. The bytes are let go once they are decoded. */
+  /** For what a {@link Frame} has written. The bytes are let go once they are decoded. */
   public Entry(Position position, byte[] encoded) {
     this.position = position;
     this.weight = OVERHEAD_BYTES + encoded.length;
@@ -49,12 +49,12 @@ public final class Entry {
     opened = unreadable;
   }
 
-  static void encode(@Nullable Key key, Object message, Codec codec, Output out) {
+  /** An entry is this, and then the message. */
+  static void encodeKey(@Nullable Key key, Codec codec, Output out) {
     out.writeByte(key != null ? 1 : 0);
     if (key != null) {
       codec.encodeBriefly(key, out);
     }
-    codec.encode(message, out);
   }
 
   public Position position() {

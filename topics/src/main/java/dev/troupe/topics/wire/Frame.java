@@ -2,6 +2,7 @@ package dev.troupe.topics.wire;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.Output;
+import dev.troupe.process.Bytes;
 import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.message.Messages;
 import dev.troupe.topics.Event;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * and then the {@link Entry}.
  */
 public final class Frame {
+  /**
+   * Stands for a message that another node has encoded. Its bytes are passed on as they are, since
+   * they may have fields that this version does not know.
+   */
+  public record Verbatim(Object message, Bytes encoded) {}
+
   /** Where the entry begins in {@link #bytes}. */
   public static final int HEADER_BYTES = 1 + 3 * Long.BYTES;
 
@@ -30,6 +37,7 @@ public final class Frame {
   private final @Nullable Key key;
   private final Object message;
   private final int weight;
+  private final int messageStart;
   private @Nullable Entry entry;
 
   /**
@@ -39,10 +47,16 @@ public final class Frame {
    */
   public Frame(@Nullable Key key, Object message, Codec codec) {
     this.key = key;
-    this.message = message;
-    weight = Messages.weigh(message);
+    this.message = message instanceof Verbatim verbatim ? verbatim.message() : message;
+    weight = Messages.weigh(this.message);
     out.writeByte(TAG).writeLong(0).writeLong(0).writeLong(0);
-    Entry.encode(key, message, codec, out);
+    Entry.encodeKey(key, codec, out);
+    messageStart = out.size();
+    if (message instanceof Verbatim verbatim) {
+      out.write(verbatim.encoded());
+    } else {
+      codec.encode(message, out);
+    }
     if (entryLength() > MOST_BYTES) {
       throw new InvalidMessageException(
           "A published message may take 16 MiB, and this one takes %d bytes; publish it in pieces"
@@ -52,6 +66,11 @@ public final class Frame {
 
   public byte[] bytes() {
     return out.array();
+  }
+
+  /** A copy of the message's bytes, for a {@link Verbatim}. */
+  public Bytes encodedMessage() {
+    return Bytes.copyOf(out.array(), messageStart, out.size() - messageStart);
   }
 
   public int entryLength() {
