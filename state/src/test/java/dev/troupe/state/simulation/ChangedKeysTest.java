@@ -14,6 +14,8 @@ import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.service.Glimpse;
+import dev.troupe.state.service.StateService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -476,6 +478,22 @@ class ChangedKeysTest {
     await(seats.add(seat));
     await(removed);
     assertThat(await(seats.read())).containsOnly(seat);
+  }
+
+  @Test
+  void anOperatorSeesTheKeyAndNotWhatItHasLeftOut() {
+    Object seat = Version1.AT_DEFAULTS.getFirst();
+    start();
+    await(state().map("credit", typeOf(seat), Kind.counter()).at(seat).add(5));
+    await(state().map("guests", typeOf(seat), Kind.set(String.class)).at(seat).add("ada"));
+    var service = simulation.machine(0).node().part(StateService.class);
+
+    assertThat(await(service.glimpse("credit", 10)).entries())
+        .containsExactly(
+            new Glimpse.Entry("map<Seat,counter>", List.of("Seat[row=0]"), List.of("5")));
+    assertThat(await(service.glimpse("guests", 10)).entries())
+        .extracting(Glimpse.Entry::path)
+        .containsExactly(List.of("Seat[row=0]", "ada"));
   }
 
   private void assertUnreadable(CompletableFuture<?> result) {
