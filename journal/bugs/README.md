@@ -91,6 +91,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N31](N31-a-dead-process-stops-and-starts-others.md). A dead process can still stop and start kept processes, launch others, and publish to a group
 - [N32](N32-offers-overflow-a-mailbox.md). Offers overflow a mailbox, behind a send by name or by their weight
 - [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
+- [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.view.Member;
+import dev.troupe.cluster.view.View;
 import dev.troupe.names.lock.Holder;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
@@ -8,6 +9,8 @@ import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +34,25 @@ final class Calm {
   private static final long BETWEEN_QUESTIONS = Duration.ofSeconds(1).toNanos();
   private static final long ANSWER_LASTS = Duration.ofSeconds(2).toNanos();
 
+  /** A member that had started this long before any was missed has long had its copies. */
+  private static final long TO_CATCH_UP = Duration.ofSeconds(30).toNanos();
+
+  private static final long FOUNDING_VIEW = 1;
+
   private final Site site;
   private final Holder holder;
   private long from;
   private List<NodeId> missed = List.of();
   private long changedAt;
   private long nextQuestion;
+
+  /** When a member was first missed, after a time in which none was. */
+  private long troubledSince;
+
+  /** The starts of the members, and when they last changed. */
+  private Set<NodeId> starts = Set.of();
+
+  private long startsChangedAt = Long.MIN_VALUE;
 
   /** The node that has last said that it is calm. */
   private @Nullable NodeId witness;
@@ -51,6 +67,26 @@ final class Calm {
   boolean prevails() {
     long now = site.now();
     return now >= from || now < vouchedUntil;
+  }
+
+  /**
+   * Whether one member alone is missed, and the others have been in touch for so long that they
+   * agree. Every confirmed write has two copies among them, unless a disk has been lost. So none of
+   * them may have restarted, or joined, since well before the trouble began.
+   */
+  boolean prevailsButForOne() {
+    return missed.size() == 1
+        && site.now() >= changedAt + TO_CALM_DOWN
+        && startsChangedAt < troubledSince - TO_CATCH_UP
+        && site.peers().stream().allMatch(site.view()::holds);
+  }
+
+  void onView(View view) {
+    Set<NodeId> next = members().collect(Collectors.toSet());
+    if (!next.equals(starts) && view.number() != FOUNDING_VIEW) {
+      startsChangedAt = site.now();
+    }
+    starts = next;
   }
 
   /** Answers a {@link Question.IsCalm}, from what this node has seen itself. */
@@ -70,6 +106,7 @@ final class Calm {
     }
     List<NodeId> silent = members().filter(node -> !holder.isResponsive(node)).toList();
     if (!silent.equals(missed)) {
+      troubledSince = missed.isEmpty() ? site.now() : troubledSince;
       missed = silent;
       disturb();
     }

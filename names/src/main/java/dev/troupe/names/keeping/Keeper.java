@@ -197,6 +197,7 @@ public final class Keeper {
   }
 
   public void onView(View view) {
+    calm.onView(view);
     mover.onView(view);
     boolean isLeaving = view.leaving().contains(site.self().name());
     if (isLeaving && !draining) {

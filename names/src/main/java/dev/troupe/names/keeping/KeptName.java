@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Having won the name, it runs the process only for one of three reasons: a majority is sure of
  * it; somebody is found, after the win, to be waiting for it still; or the ledger has a start that
  * is newer than any stop. The ledger is eventually consistent, so it is believed only in a calm
- * cluster or if a majority remembers the same. With none of these reasons it gives up the name, or
- * is {@link Dormant} if the name's resource needs it.
+ * cluster, if a majority remembers the same, or if all that is missing for both is one member. With
+ * none of these reasons it gives up the name, or is {@link Dormant} if the name's resource needs
+ * it.
  */
 abstract class KeptName extends Enrolment {
   /** Somebody who waits to hear that the process runs, or that the name has its resource. */
@@ -41,6 +42,7 @@ abstract class KeptName extends Enrolment {
   @Nullable List<Summons> waiting;
   @Nullable ResourceHold resourceHold;
   private boolean remembered;
+  private boolean partlyRemembered;
 
   KeptName(Keeper keeper, Kind kind, String name) {
     super(keeper, name);
@@ -163,7 +165,8 @@ abstract class KeptName extends Enrolment {
   }
 
   private void decide(Memory memory) {
-    remembered = memory != Memory.NONE;
+    remembered = memory == Memory.FADED || memory == Memory.SURE;
+    partlyRemembered = memory == Memory.PARTIAL;
     if (memory == Memory.SURE) {
       onRevived(0);
       run();
@@ -195,7 +198,7 @@ abstract class KeptName extends Enrolment {
 
   private void consultLedger(Runnable then) {
     boolean calm = keeper.calm.prevails();
-    if (!calm && !remembered) {
+    if (!calm && !remembered && !(partlyRemembered && keeper.calm.prevailsButForOne())) {
       stayDown(Dormant.IN_DOUBT, Plain.UNSURE);
       keeper.site.soon(then);
       return;
@@ -232,7 +235,7 @@ abstract class KeptName extends Enrolment {
     }
     phase = dormant;
     leaveIfUnused();
-    if (phase == Dormant.IN_DOUBT && remembered) {
+    if (phase == Dormant.IN_DOUBT && (remembered || partlyRemembered)) {
       keeper.site.after(BETWEEN_CONSULTATIONS, () -> review(() -> {}));
     } else if (phase == Dormant.IN_DOUBT) {
       keeper.reviewer.reviewLater(this);

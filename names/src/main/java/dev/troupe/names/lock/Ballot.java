@@ -30,6 +30,7 @@ final class Ballot {
   private int sure;
 
   private int remembering;
+  private int granting;
   private long since;
 
   private long majoritySince = Long.MAX_VALUE;
@@ -58,6 +59,7 @@ final class Ballot {
     follow(bench);
     sure = with(sure, seat, memory == Memory.SURE);
     remembering = with(remembering, seat, memory != Memory.NONE);
+    granting = with(granting, seat, granted);
     refusals.remove(seat);
     if (!granted) {
       refusals.add(seat);
@@ -74,7 +76,13 @@ final class Ballot {
     if (Integer.bitCount(sure(bench)) >= bench.majority()) {
       return Memory.SURE;
     }
-    return Integer.bitCount(remembering) >= bench.majority() ? Memory.FADED : Memory.NONE;
+    if (Integer.bitCount(remembering) >= bench.majority()) {
+      return Memory.FADED;
+    }
+    int unheard = bench.group().seats().size() - Integer.bitCount(granting);
+    return sure != 0 && Integer.bitCount(sure) + unheard >= bench.majority()
+        ? Memory.PARTIAL
+        : Memory.NONE;
   }
 
   /** Call this while the claim has a majority. */
@@ -89,6 +97,7 @@ final class Ballot {
       since = bench.since();
       sure = 0;
       remembering = 0;
+      granting = 0;
     }
   }
 

@@ -4,6 +4,8 @@ package dev.troupe.names.lock;
 public enum Memory {
   /** Too little to go by. */
   NONE,
+  /** Some are sure of it, and would be a majority if those that have not answered were too. */
+  PARTIAL,
   /** They were sure of it under an earlier group, and have heard of no stop. */
   FADED,
   /** It has not been stopped. */

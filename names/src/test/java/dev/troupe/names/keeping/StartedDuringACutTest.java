@@ -1,0 +1,104 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.simulation.Network.Damage;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * N34. Rooms run on n0, which dies before a cut heals. Of the four replicas that are left, two are
+ * sure of the rooms and two know nothing. Only the ledger can tell which two have missed something.
+ */
+class StartedDuringACutTest {
+  private static final int ROOMS = 16;
+
+  private int starts;
+  private final SimulatedCluster cluster =
+      SimulatedCluster.start(
+          1,
+          5,
+          node ->
+              node.names()
+                  .<String>keepAlive(
+                      "room",
+                      _ -> {
+                        starts++;
+                        return (self, _) -> self.stop();
+                      }));
+
+  @BeforeEach
+  void settle() {
+    cluster.simulation().runFor(ofSeconds(40));
+  }
+
+  @Test
+  void thoseThatWereStartedDuringTheCutRunAgain() {
+    Damage cut = cutOffTwoNodes();
+    startRooms();
+    cluster.machine(0).kill();
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(starts).isEqualTo(2 * ROOMS);
+  }
+
+  @Test
+  void thoseThatWereStoppedOrHaveEndedDuringItDoNot() {
+    startRooms();
+    Damage cut = cutOffTwoNodes();
+    for (int id = 0; id < ROOMS; id += 2) {
+      cluster.await(room(id).stop());
+      Kept<String> next = room(id + 1);
+      cluster.run(0, _ -> next.send("end"));
+    }
+    cluster.simulation().runFor(ofSeconds(2));
+    cluster.machine(0).kill();
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(starts).isEqualTo(ROOMS);
+  }
+
+  @Test
+  void norIfTheOtherCopiesOfTheStopAreLost() {
+    startRooms();
+    Damage cut = cutOffTwoNodes();
+    IntStream.range(0, ROOMS).forEach(id -> cluster.await(room(id).stop()));
+    IntStream.range(0, 3).forEach(node -> cluster.machine(node).kill());
+    for (int node = 1; node < 3; node++) {
+      cluster.machine(node).emptyDisk();
+      cluster.machine(node).start();
+    }
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(60));
+
+    assertThat(starts).isEqualTo(ROOMS);
+  }
+
+  private Damage cutOffTwoNodes() {
+    Damage cut = cluster.simulation().network().isolate(cluster.machine(3), cluster.machine(4));
+    cluster.simulation().runFor(ofSeconds(5));
+    return cut;
+  }
+
+  private void startRooms() {
+    IntStream.range(0, ROOMS).forEach(id -> cluster.await(room(id).start(Placement.NEAR_CALLER)));
+  }
+
+  /** A stop needs most of its homes, so these have at most one beyond the cut. */
+  private Kept<String> room(int index) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(id -> cluster.node(0).<String>kept("room", "" + id))
+        .filter(it -> !it.replicaGroup().subList(0, 3).containsAll(List.of("n3", "n4")))
+        .skip(index)
+        .findFirst()
+        .orElseThrow();
+  }
+}
