@@ -1,6 +1,6 @@
 # O4. On saturated cores, streams end with no fault, and deadlines are missed
 
-**Not fixed.** It is a collection of symptoms, and only one of them has been traced.
+**Partly fixed.** It is a collection of symptoms, and only some of them have been traced.
 
 **How it showed.** At `fd9fed19`, with the cores about 80% busy or more, streams ended with no fault, `register` took over 5 s, lost processes came back late, writes were refused or late, and subscribers fell behind.
 
@@ -14,11 +14,14 @@
 | The same | One node was given no name from 11 to 18 s after the first start | All nodes got mostly `NoMajority` then. This one got its first name at 24 s |
 | The same, in the logs | One stream ended with no fault, 19 s after the first start | "An answer would take over 4.5 s". The check does not count that on starved nodes |
 
-**Cause.** The waits inside the nodes were not traced. `Mover` hands a share to a new node as soon as that hosts the kind, and learns how slow it is only from the first batch, which is stopped by then.
+**Cause.** The waits inside real nodes were not traced. The simulator showed three causes for a process that is given to a slow new node, as in the first row.
+- The node won the name with a bare majority, itself included, and waited only 50 ms for the other seats. So too few had told it of the process, and it gave the name up again, many times over. With packets of up to 0.4 s, a process ran nowhere for up to 11.6 s.
+- Its read of the ledger sometimes took 5 s, in 7 seeds of 60, while a second read was quick. Why the first is slow was not traced.
+- A node whose thread of the names ran only once a second could never claim, since each of its leases looked silent to it. Yet the wardens kept choosing it, and a process ran nowhere for 17 s.
 
-**Fix.** None was tried.
+**Fix.** A claim waits for the seats in reach, for one lease at most, if they may be all that is missing to tell that the process should run. A read of the ledger that has taken 1.5 s is made once more. And a node that has given a process to a new one claims it again if it runs nowhere after 2 s.
 
-**Test.** `SlowNewNodeTest`, marked as expected to fail, shows the first row in the simulator. If a new node's packets take up to 0.4 s from the moment that its share is stopped, a process runs nowhere for 5.75 s.
-In a trial in which that node's thread of the names was held up for a second at a time, one ran nowhere for 17 s; that was not traced. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
+**Test.** `SlowNewNodeTest#aProcessThatIsGivenToASlowNewNodeRunsAgainWithinFiveSeconds` and `#soDoesOneThatItCannotEvenClaim`. Their stories took 11.6 and 17 s without the fix. With it, the longest in 100 seeds of the first was 3.5 s. The runs on saturated cores were not repeated.
+`#soDoesOneThatADrainSendsThere` is marked as expected to fail: a process that a drain sends to such a node still runs nowhere for 17 s. Only a share is taken back, and the wardens still do not pass over an heir that cannot claim. O5 has a test of its own. The other rows have none, and have shown only on real nodes with saturated cores.
 
-**Cost.** None, since nothing has changed.
+**Cost.** One more look-up for each process of a share, and up to twice the reads of a slow ledger. If a few replicas wrongly remember a process and others have just gone silent, its start can wait 2.5 s.

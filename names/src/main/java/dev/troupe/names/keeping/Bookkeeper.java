@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 final class Bookkeeper {
   private static final int WRITES_AT_ONCE = 32;
   private static final int NAMES_PER_WRITE = 512;
+  private static final long BEFORE_READING_AGAIN = Duration.ofMillis(1500).toNanos();
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
   /** The stamps of a name's newest start and stop, each 0 if there is none. */
@@ -129,8 +130,25 @@ final class Bookkeeper {
         });
   }
 
-  /** Like all reads, this gives nothing if the ledger cannot be read. */
+  /**
+   * Like all reads, this gives nothing if the ledger cannot be read. A process may be down until it
+   * ends, and one unanswered question takes 5 s. So a slow read is made once more, beside the
+   * first.
+   */
   void read(String name, Consumer<Optional<History>> then) {
+    var history = new CompletableFuture<Optional<History>>();
+    var _ = history.thenAccept(found -> site.soon(() -> then.accept(found)));
+    readOnce(name, history::complete);
+    site.afterAbout(
+        BEFORE_READING_AGAIN,
+        () -> {
+          if (!history.isDone()) {
+            readOnce(name, found -> found.ifPresent(_ -> history.complete(found)));
+          }
+        });
+  }
+
+  private void readOnce(String name, Consumer<Optional<History>> then) {
     int shard = shardOf(name);
     await(lastStart(shard, name).thenCombine(ledger.lastStop(shard, name), History::new), then);
   }

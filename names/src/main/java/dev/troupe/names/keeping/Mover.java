@@ -2,6 +2,7 @@ package dev.troupe.names.keeping;
 
 import dev.troupe.cluster.view.View;
 import dev.troupe.names.directory.Sighting;
+import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ final class Mover {
   private static final int ARRIVING_AT_ONCE = 128;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(40);
+  private static final Duration BEFORE_TAKING_BACK = Duration.ofSeconds(2);
   private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
   private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
 
@@ -212,7 +214,7 @@ final class Mover {
       if (heir != null && keeper.market.hosts(heir, ward.kind.name)) {
         var slot = new Slot();
         if (move.heir() != null && ward.isRunning()) {
-          ward.moveIfAble(heir, slot::free, _ -> awaitArrival(ward, heir, slot::free));
+          ward.moveIfAble(heir, slot::free, _ -> onGivenAway(ward, heir, slot));
         } else {
           ward.moveTo(heir, slot::free, _ -> onLeft(ward, heir, slot));
         }
@@ -224,6 +226,25 @@ final class Mover {
     return move.heir() == null
         ? Math.min(MOVES_AT_ONCE, DRAINING_AT_ONCE - arriving)
         : Math.max(1, ARRIVING_AT_ONCE / members.size());
+  }
+
+  private void onGivenAway(Ward ward, NodeId heir, Slot slot) {
+    awaitArrival(ward, heir, slot::free);
+    String name = ward.name();
+    keeper.site.after(
+        BEFORE_TAKING_BACK,
+        () -> keeper.directory.lookUp(name, false, sighting -> takeBackIfDown(name, sighting)));
+  }
+
+  /**
+   * A new node can be too slow to win a name, and yet answer often enough for the wardens to go on
+   * choosing it. If it wins after all, this node's claim gives way.
+   */
+  private void takeBackIfDown(String name, Sighting sighting) {
+    if (isOnItsWay(sighting) && !(sighting instanceof Sighting.Busy)) {
+      keeper.site.tell(
+          keeper.site.self(), new Question.Summon(name, Question.Purpose.REVIVE, true));
+    }
   }
 
   private void onLeft(Ward ward, NodeId heir, Slot slot) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A majority is enough to be the only holder, but not to stay one: if two of its three granters
  * die with a rival that has the other two seats, the holder dies as well. So a claim waits a little
  * for the remaining seats before it counts as won. It waits longer if they may be all that is
- * missing to tell who held the name last.
+ * missing to tell who held the name last, or that its process should run.
  */
 final class Ballot {
   private static final long FOR_THE_SILENT = Duration.ofMillis(50).toNanos();
@@ -22,7 +22,7 @@ final class Ballot {
   private static final long FOR_A_RIVAL = Terms.UNRESPONSIVE + Terms.BETWEEN_RENEWALS;
 
   /** A seat that is later than this has lost its lease. */
-  private static final long FOR_SIGNATURES = Terms.AT_HOLDER;
+  private static final long FOR_WITNESSES = Terms.AT_HOLDER;
 
   final List<Seat> refusals = new ArrayList<>(0);
 
@@ -85,11 +85,19 @@ final class Ballot {
         : Memory.NONE;
   }
 
+  /** Whether too few seats have told of a kept process, but those yet to answer may be enough. */
+  boolean lacksMemory(Bench bench) {
+    follow(bench);
+    int told = Integer.bitCount(remembering);
+    int unheard = bench.group().seats().size() - Integer.bitCount(granting) - refusals.size();
+    return told > 0 && told < bench.majority() && told + unheard >= bench.majority();
+  }
+
   /** Call this while the claim has a majority. */
-  boolean hasWaitedEnough(boolean lacksSignatures, long now) {
+  boolean hasWaitedEnough(boolean lacksWitnesses, long now) {
     majoritySince = Math.min(majoritySince, now);
     long forTheRest = refusals.isEmpty() ? FOR_THE_SILENT : FOR_A_RIVAL;
-    return now - majoritySince >= (lacksSignatures ? FOR_SIGNATURES : forTheRest);
+    return now - majoritySince >= (lacksWitnesses ? FOR_WITNESSES : forTheRest);
   }
 
   private void follow(Bench bench) {

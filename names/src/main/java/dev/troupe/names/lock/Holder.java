@@ -187,12 +187,13 @@ public final class Holder {
   }
 
   private boolean hasHeardEnough(Hold hold, Ballot ballot, long now) {
-    boolean lacksSignatures = ballot.lacksSignatures(hold, now);
+    boolean lacksWitnesses =
+        ballot.lacksSignatures(hold, now) || ballot.lacksMemory(hold.shard.bench());
     boolean complete =
-        lacksSignatures
+        lacksWitnesses
             ? isGrantedByAllInReach(hold)
             : hold.shard.isGrantedByAllThatAnswer(hold, now);
-    return complete || ballot.hasWaitedEnough(lacksSignatures, now);
+    return complete || ballot.hasWaitedEnough(lacksWitnesses, now);
   }
 
   private void boundValidityBy(Hold hold) {

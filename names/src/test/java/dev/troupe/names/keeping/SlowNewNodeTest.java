@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -22,10 +23,26 @@ import org.junit.jupiter.api.Test;
  */
 class SlowNewNodeTest {
   @Test
-  @KnownBug("O4")
   void aProcessThatIsGivenToASlowNewNodeRunsAgainWithinFiveSeconds() {
     for (long seed = 1; seed <= 5; seed++) {
       new Story(seed).joinWithALagOf(ofMillis(400));
+    }
+  }
+
+  /** Its thread of the names runs once a second, which is too seldom to win a name. */
+  @Test
+  void soDoesOneThatItCannotEvenClaim() {
+    for (long seed : new long[] {5, 20, 25}) {
+      new Story(seed).joinAndStarve();
+    }
+  }
+
+  /** Only a share is taken back. */
+  @Test
+  @KnownBug("O4")
+  void soDoesOneThatADrainSendsThere() {
+    for (long seed = 1; seed <= 25; seed++) {
+      new Story(seed).drainWhileANewNodeStarves();
     }
   }
 
@@ -44,14 +61,43 @@ class SlowNewNodeTest {
     }
 
     void joinWithALagOf(Duration lag) {
+      var _ = cluster.simulation().network().delay(join(), lag);
+      assertThatAllRunAgainInTime();
+    }
+
+    void joinAndStarve() {
+      starve(join());
+      assertThatAllRunAgainInTime();
+    }
+
+    void drainWhileANewNodeStarves() {
+      starve(join());
+      var _ = cluster.node(0).drain();
+      assertThatAllRunAgainInTime();
+    }
+
+    private void starve(Machine machine) {
+      for (int second = 0; second < 17; second++) {
+        cluster
+            .simulation()
+            .after(
+                ofMillis(second * 1_001L),
+                () -> machine.node().holdUp(NamesProtocol.NAME, ofSeconds(1)));
+      }
+    }
+
+    /** Returns as the first process is stopped for the new node. */
+    private Machine join() {
       for (int id = 0; id < 40; id++) {
         cluster.await(cluster.node(id % 4).kept("room", "" + id).start(Placement.NEAR_CALLER));
       }
       cluster.simulation().runFor(ofSeconds(2));
       Machine newcomer = cluster.simulation().join();
       cluster.simulation().runUntil(ofSeconds(60), () -> !stoppedAt.isEmpty());
+      return newcomer;
+    }
 
-      var _ = cluster.simulation().network().delay(newcomer, lag);
+    private void assertThatAllRunAgainInTime() {
       cluster.simulation().runFor(ofSeconds(20));
 
       stoppedAt.values().forEach(this::ranNowhereSince);
