@@ -151,7 +151,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W12](W12-names-of-fields-stall-the-gateway.md). A stranger's names of fields stall all clients of a node
 - [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall (*open*)
 - [W14](W14-slow-clients-that-catch-up-fill-the-heap.md). Slow clients that catch up fill the heap
-- [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms
+- [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms (*open*)
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

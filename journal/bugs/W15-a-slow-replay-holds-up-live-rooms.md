@@ -10,7 +10,10 @@
 
 **Test.** `SlowReplayTest` failed before.
 
-**What failed on the way.** Nothing.
+**What is left.** **Partly fixed.** In the tester's story the `gap` now comes after 7.6 s, where 5 are promised. The client had read 950 KB meanwhile.
+We have not traced where those waited; the kernel's buffers are the first suspect. There is no test of this rest.
+
+**What failed on the way.** To pass over the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
 
 **Cost.** The rest of such a page is sent twice, and a slow reader needs more round trips. A reader looks at the clock for each replayed message. Speed was not measured.
 A single post that the client takes long to read still holds up all behind it.
