@@ -29,7 +29,8 @@ class FaultRunTest {
   /** A small machine divides the whole load further, so there it does not contain the basic one. */
   @Test
   void soItDoesUnderTheBasicLoadWhereThatRunsFaster(@TempDir Path folder) {
-    assumeTrue(Load.bearable(NODES, true).slowdown() < Load.bearable(NODES, false).slowdown());
+    assumeTrue(
+        Load.bearable(NODES, true, true).slowdown() < Load.bearable(NODES, false, true).slowdown());
 
     check(folder.resolve("run"), true);
   }
@@ -42,6 +43,7 @@ class FaultRunTest {
                 "--nodes=" + NODES,
                 "--seconds=50",
                 "--basic=" + basic,
+                "--mild",
                 "--keep=" + run);
 
     assertThat(status).as(() -> violationsIn(run)).isZero();

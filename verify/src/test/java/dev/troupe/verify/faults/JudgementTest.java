@@ -123,6 +123,52 @@ class JudgementTest {
     assertThat(violated()).containsExactly("Sends by name");
   }
 
+  @Test
+  void anAgreedReadMayNotBeBehindAtAll() {
+    record(9_990, A, new Fact.Writing(1, "key", "add", 7));
+    record(10_000, A, new Fact.Written(1, "Acknowledged", 0));
+    record(10_100, B, new Fact.ReadSet("key", "agreed", 10_001_000, ""));
+
+    assertThat(violated()).containsExactly("P4 state");
+  }
+
+  @Test
+  void aWriteThatNeededAHungDiskIsFound() {
+    record(20_000, A, new Fact.Writing(1, "key", "add", 7));
+    record(20_100, A, new Fact.Written(1, "Acknowledged", 0));
+    record(30_000, "faults", new Fact.DiskWasSlow("c", true, 19_000_000, 19_000_000, 30_000_000));
+
+    assertThat(violated()).containsExactly("P4 state");
+  }
+
+  @Test
+  void starvationExcusesAParcelThatIsLostWithItsStream() {
+    loseAParcelWhileStarved("NO_CONNECTION");
+
+    assertThat(violated()).isEmpty();
+  }
+
+  @Test
+  void butNotOneThatIsLostInAMove() {
+    loseAParcelWhileStarved("Shutdown[detail=moved]");
+
+    assertThat(violated()).containsExactly("Parcels");
+  }
+
+  @Test
+  void aFalseReasonForACouriersEndIsFound() {
+    record(20_000, A, new Fact.CourierEnding(1));
+    record(21_000, B, new Fact.CourierDown(1, "NO_CONNECTION"));
+
+    assertThat(violated()).containsExactly("Parcels");
+  }
+
+  private void loseAParcelWhileStarved(String reason) {
+    record(20_000, A, new Fact.Shipping(1, 1, "Large"));
+    record(20_100, A, new Fact.ReaderDown(1, reason));
+    record(25_000, A, new Fact.Starved(15_000_000, 9_000_000));
+  }
+
   private void runAfterAStop(long proofMillis) {
     record(10_000, A, new Fact.Keeping("name", "stopped"));
     record(12_000, A, new Fact.Keeping("name", "starting"));

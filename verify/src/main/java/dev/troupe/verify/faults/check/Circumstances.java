@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -95,6 +96,10 @@ final class Circumstances {
     return history.nodes().stream()
             .filter(life -> life.machine().equals(machine))
             .noneMatch(life -> presence(life).meets(wide))
+        || history.all(Fact.DiskWasSlow.class).stream()
+            .map(Entry::fact)
+            .filter(slow -> slow.hung() && slow.machine().equals(machine))
+            .anyMatch(hung -> new Span(hung.began(), hung.ended()).covers(span))
         || history.all(Fact.DiskWasFull.class).stream()
             .map(Entry::fact)
             .anyMatch(
@@ -136,12 +141,16 @@ final class Circumstances {
         || damage().anyMatch(span::meets);
   }
 
-  /** When packets may have been dropped, or a disk full. */
+  /** When packets may have been dropped, or a disk full or slow. */
   Stream<Span> damage() {
-    return Stream.concat(
-        history.all(Fact.Hindered.class).stream().map(it -> new Span(it.fact().asked(), it.time())),
-        history.all(Fact.DiskWasFull.class).stream()
-            .map(it -> new Span(it.fact().asked(), it.time())));
+    return Stream.of(
+            history.all(Fact.Hindered.class).stream()
+                .map(it -> new Span(it.fact().asked(), it.time())),
+            history.all(Fact.DiskWasFull.class).stream()
+                .map(it -> new Span(it.fact().asked(), it.time())),
+            history.all(Fact.DiskWasSlow.class).stream()
+                .map(it -> new Span(it.fact().asked(), it.time())))
+        .flatMap(Function.identity());
   }
 
   /** A node that is stopping may take a while over it. */

@@ -39,6 +39,7 @@ public record Judgement(List<Verdict> verdicts, String summary) {
             new JobCheck(history, circumstances).judge(),
             new VigilCheck(history, circumstances).judge(),
             new LetterCheck().judge(history),
+            new ParcelCheck(history, circumstances).judge(),
             new PresenceCheck(history, weather).judge(),
             new NodeCheck(history).judge(),
             new ProgressCheck(history, weather).judge());

@@ -45,6 +45,10 @@ final class ProgressCheck {
       verdict.countIf(recovery.fact().succeeded(), "recoveries");
       verdict.demand(recovery.fact().succeeded(), "the cluster did not recover", recovery);
     }
+    for (Entry<Fact.RestartWatched> restart : history.all(Fact.RestartWatched.class)) {
+      verdict.count("restarts beside a bad disk");
+      verdict.demand(restart.fact().ready(), "a bad disk kept a node from becoming ready", restart);
+    }
     List<Span> fair = weather.fairSpans().stream().filter(this::isLongEnough).toList();
     fair.forEach(this::checkEveryNodeWorks);
     long end = history.nodes().stream().mapToLong(Life::ended).max().orElse(0);
@@ -137,7 +141,7 @@ final class ProgressCheck {
     Set<String> onThreeReplicas =
         reads
             .distinct()
-            .filter(read -> !Set.of("any", "subscription").contains(read.getValue()))
+            .filter(read -> !Set.of("any", "agreed", "subscription").contains(read.getValue()))
             .collect(Collectors.groupingBy(Map.Entry::getKey, Collectors.counting()))
             .entrySet()
             .stream()

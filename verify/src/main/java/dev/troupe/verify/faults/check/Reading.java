@@ -11,10 +11,16 @@ record Reading(Entry<?> entry, String source, long began, Weather weather, long 
     return !write.isRefused() && write.start().time() <= entry.time() + clockError;
   }
 
-  /** Whether the write was acknowledged, and the replicas have had their time to converge since. */
+  /**
+   * Whether the write was acknowledged, and the replicas have had their time to converge since. An
+   * agreed read gives them none.
+   */
   boolean mustSee(Attempt write) {
     if (!write.isAcknowledged() || write.span().to() > began) {
       return false;
+    }
+    if (source.equals("agreed") && write.span().to() + clockError <= began) {
+      return true;
     }
     if (source.equals("subscription")) {
       // A subscriber hears nothing while it is cut off, and changes replica after a second.

@@ -73,7 +73,7 @@ final class StateCheck {
     Set<Long> seen =
         Circumstances.names(fact.elements()).stream().map(Long::valueOf).collect(toSet());
     Map<Long, List<Attempt>> elements = byElement.getOrDefault(fact.key(), Map.of());
-    verdict.count("reads");
+    verdict.count(fact.source().equals("agreed") ? "agreed reads" : "reads");
     for (long element : seen) {
       checkPresent(read, element, elements.getOrDefault(element, List.of()));
     }
@@ -86,7 +86,8 @@ final class StateCheck {
   }
 
   private void checkPresent(Reading read, long element, List<Attempt> writes) {
-    List<Attempt> adds = writes.stream().filter(it -> it.is("add") && read.maySee(it)).toList();
+    List<Attempt> adds =
+        writes.stream().filter(it -> (it.is("add") || it.is("echo")) && read.maySee(it)).toList();
     verdict.demand(
         !adds.isEmpty(), "a read showed what was refused or never written", element, writes, read);
     verdict.demand(

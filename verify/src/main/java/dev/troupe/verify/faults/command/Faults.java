@@ -26,6 +26,8 @@ import picocli.CommandLine.Option;
 public final class Faults implements Callable<Integer> {
   static final String BASIC =
       "Leaves out registers, flags, maps, topics and users that keep moving.";
+  static final String MILD =
+      "Leaves out large and slow messages, slow stop hooks, second writers and agreed reads, and the faults from HOMES_CUT on.";
 
   @Option(names = "--seed", description = "Draws the faults. Default: any.")
   private long seed = ThreadLocalRandom.current().nextLong(1_000_000);
@@ -45,6 +47,9 @@ public final class Faults implements Callable<Integer> {
   // (journal/checking-from-outside.md).
   @Option(names = "--basic", description = BASIC)
   private boolean basic;
+
+  @Option(names = "--mild", description = MILD)
+  private boolean mild;
 
   @Option(
       names = "--only",
@@ -68,8 +73,8 @@ public final class Faults implements Callable<Integer> {
     }
     Path folder =
         keep == null ? Files.createTempDirectory("troupe-faults-") : keep.toAbsolutePath();
-    List<Fault> faults = only == null ? List.of(Fault.values()) : only;
-    Load load = slowdown > 0 ? new Load(slowdown, basic) : Load.bearable(size, basic);
+    List<Fault> faults = only != null ? only : mild ? Fault.mild() : List.of(Fault.values());
+    Load load = slowdown > 0 ? new Load(slowdown, basic, mild) : Load.bearable(size, basic, mild);
     var run = new LocalRun(folder, seed, size, Duration.ofSeconds(seconds), faults, load);
     IO.println(
         "Seed %d: %d nodes, %d s of faults, %s, in %s"

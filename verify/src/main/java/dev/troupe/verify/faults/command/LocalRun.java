@@ -7,6 +7,7 @@ import dev.troupe.verify.faults.history.History;
 import dev.troupe.verify.faults.history.Recorder;
 import dev.troupe.verify.faults.history.RunClock;
 import dev.troupe.verify.faults.load.Load;
+import dev.troupe.verify.faults.nemesis.Disks;
 import dev.troupe.verify.faults.nemesis.Fault;
 import dev.troupe.verify.faults.nemesis.Fleet;
 import dev.troupe.verify.faults.nemesis.Storms;
@@ -44,7 +45,11 @@ record LocalRun(
   }
 
   private JavaCommand node(LocalNode node, Path settings) {
-    return part("node", List.of(settings.toString(), "--listen", gateway(node)))
+    var arguments = new ArrayList<>(List.of(settings.toString(), "--listen", gateway(node)));
+    if (faults.contains(Fault.SLOW_DISK) || faults.contains(Fault.HUNG_DISK)) {
+      arguments.add("--sync-delays=" + Disks.delaysOf(node));
+    }
+    return part("node", arguments)
         .withEnvironment("TROUPE_NODE_REPAIR_AFTER_S", Integer.toString(repairAfterSeconds()));
   }
 
@@ -53,6 +58,7 @@ record LocalRun(
     words.addAll(List.of("--secret", secret().toString(), "--origin", "0"));
     words.addAll(
         List.of("--slowdown", Integer.toString(load.slowdown()), "--basic=" + load.basic()));
+    words.add("--mild=" + load.mild());
     words.addAll(arguments);
     boolean small = Runtime.getRuntime().availableProcessors() < CORES_FOR_THE_OPTIMIZER;
     return JavaCommand.of(Part.class, words.toArray(String[]::new))

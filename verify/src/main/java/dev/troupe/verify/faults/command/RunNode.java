@@ -2,10 +2,12 @@ package dev.troupe.verify.faults.command;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.verify.faults.load.LoadedNode;
+import dev.troupe.verify.faults.load.Syncs;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,8 +30,17 @@ final class RunNode implements Runnable {
       description = "Where chat clients connect.")
   private String listen = "";
 
+  @Option(
+      names = "--sync-delays",
+      paramLabel = "FOLDER",
+      description = "A file in it named 200 delays each sync by 200 ms.")
+  private @Nullable Path syncDelays;
+
   @Override
   public void run() {
+    if (syncDelays != null) {
+      Syncs.delayAsToldIn(syncDelays);
+    }
     Address address = Address.parse(listen);
     var socket = new InetSocketAddress(address.host(), address.port());
     var node =

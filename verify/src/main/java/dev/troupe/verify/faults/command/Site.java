@@ -37,8 +37,11 @@ final class Site {
   @Option(names = "--basic", description = Faults.BASIC)
   private boolean basic;
 
+  @Option(names = "--mild", description = Faults.MILD)
+  private boolean mild;
+
   Load load() {
-    return new Load(slowdown, basic);
+    return new Load(slowdown, basic, mild);
   }
 
   RunClock clock() {

@@ -40,6 +40,13 @@ public sealed interface Fact {
   /** A machine could write no file; the times are as for {@link Hindered}. */
   record DiskWasFull(String machine, long asked, long began, long ended) implements Fact {}
 
+  /** A machine's syncs were slow, or did not return; the times are as for {@link Hindered}. */
+  record DiskWasSlow(String machine, boolean hung, long asked, long began, long ended)
+      implements Fact {}
+
+  /** Whether a restarted node became ready while its disk was slow, or another's hung. */
+  record RestartWatched(String machine, boolean ready, long began) implements Fact {}
+
   /** A machine starts with an old or empty disk. */
   record DiskLost(String machine) implements Fact {}
 
@@ -140,6 +147,17 @@ public sealed interface Fact {
   /** The writer's monitor of the name fired, and it is about to make another. */
   record ReaderDown(long writer, String reason) implements Letter {}
 
+  /**
+   * The letter that is about to be sent is a parcel: {@code Small}, {@code Large} or {@code Slow}.
+   */
+  record Shipping(long writer, long number, String kind) implements Fact {}
+
+  /** A process that has just sent a parcel is about to end normally. */
+  record CourierEnding(long courier) implements Fact {}
+
+  /** A process to which it sent no parcel was told of its end. */
+  record CourierDown(long courier, String reason) implements Fact {}
+
   /** One {@code run} of a kept process has seen a job for the first time. */
   record JobTaken(long job, long run) implements Fact {}
 
@@ -176,7 +194,8 @@ public sealed interface Fact {
 
   /**
    * A write is about to be made: an {@code add}, a {@code remove} or an {@code increment}; or a
-   * {@code set}, {@code enable} or {@code clear} of an entry, which for a register or flag is 0.
+   * {@code set}, {@code enable} or {@code clear} of an entry, which for a register or flag is 0. An
+   * {@code echo} is an add by an entity, which a successor may void without having seen it.
    */
   record Writing(long write, String key, String action, long element) implements Fact {
     /** The element of a {@code clear} of a whole map. */
@@ -186,7 +205,10 @@ public sealed interface Fact {
   /** A write was {@code Acknowledged} or {@code Refused}, or is {@code Unknown}. */
   record Written(long write, String outcome, int retries) implements Fact {}
 
-  /** A read of a set, from a named replica, from {@code any} or from a {@code subscription}. */
+  /**
+   * A read of a set, from a named replica, from {@code any} or from a {@code subscription}. It is
+   * {@code agreed} if it claims to lack no acknowledged write.
+   */
   record ReadSet(String key, String source, long began, String elements) implements Fact {}
 
   /** A read of a register, flag or map, as a sorted list of {@code entry=value}. */

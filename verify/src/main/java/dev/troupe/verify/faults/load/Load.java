@@ -6,16 +6,22 @@ package dev.troupe.verify.faults.load;
  * @param slowdown divides their rates
  * @param basic leaves out registers, flags, maps, topics, and the users and entities that keep
  *     moving
+ * @param mild leaves out parcels, slow stop hooks, second writers of an element and agreed reads
  */
-public record Load(int slowdown, boolean basic) {
-  /** What this machine's cores can bear. Undivided it takes a core a node, or 0.8 if basic. */
-  public static Load bearable(int nodes, boolean basic) {
-    int fifths = nodes * (basic ? 4 : 5);
-    return new Load(Math.ceilDiv(fifths, 5 * Runtime.getRuntime().availableProcessors()), basic);
+public record Load(int slowdown, boolean basic, boolean mild) {
+  /**
+   * What this machine's cores can bear. Undivided it takes a core a node, or 0.8 if basic, and 0.4
+   * more unless it is mild.
+   */
+  public static Load bearable(int nodes, boolean basic, boolean mild) {
+    int fifths = nodes * ((basic ? 4 : 5) + (mild ? 0 : 2));
+    return new Load(
+        Math.ceilDiv(fifths, 5 * Runtime.getRuntime().availableProcessors()), basic, mild);
   }
 
   @Override
   public String toString() {
-    return "1/%d of the %s load".formatted(slowdown, basic ? "basic" : "whole");
+    return "1/%d of the %s%s load"
+        .formatted(slowdown, mild ? "mild " : "", basic ? "basic" : "whole");
   }
 }

@@ -47,7 +47,8 @@ public final class LoadedNode {
       Load load) {
     var recording = new CompletableFuture<Recorder>();
     var builder = Node.fromFile(settings).onFailure(failure -> fail(recording.join(), failure));
-    builder.messages(Letters.Letter.class, Jobs.Job.class);
+    builder.messages(
+        Letters.Letter.class, Jobs.Job.class, Parcels.Parcel.class, Parcels.Watch.class);
     Server server =
         load.basic()
             ? Server.start(builder, tokens, listen, Limits.DEFAULT)
@@ -87,6 +88,12 @@ public final class LoadedNode {
       new Broadcasts(node, recorder).start(working);
       Moves.watch(node, server.chat(), recorder, watching);
     }
+    if (!load.mild()) {
+      // These are light, and what they look for is rare, so a small machine does not divide them.
+      new Parcels(node, recorder).start(watching);
+      new Echoes(node, recorder).start(watching);
+      new Reads(node, recorder).startAgreed(watching);
+    }
     working.every(500, "crash loops", () -> node.spawn(new CrashLoop(recorder)));
     return loaded;
   }
@@ -95,6 +102,8 @@ public final class LoadedNode {
   public String obey(List<String> words) {
     return switch (words.getFirst()) {
       case "status" -> status();
+      case "ready" -> Boolean.toString(node.isReady());
+      case "homes" -> homesOfAComingKey();
       case "admitted" -> Boolean.toString(node.cluster().view().isPresent());
       case "contested" -> Contests.seatsOfOne(node, Integer.parseInt(words.get(1)));
       case "leader" -> offices.leader();
@@ -104,6 +113,11 @@ public final class LoadedNode {
       case "flood" -> done(() -> masses.flood(words.get(1)));
       default -> throw new IllegalArgumentException("there is no command " + words);
     };
+  }
+
+  /** It is written when a cut that begins now has been noticed. */
+  private String homesOfAComingKey() {
+    return String.join(",", node.state().homes(Keys.set(Keys.periodAt(recorder.now()) + 2)));
   }
 
   private static String done(Runnable order) {

@@ -37,6 +37,24 @@ final class Reads {
     pulse.every(3_000, "subscriptions", this::subscribe);
   }
 
+  /** These are frequent, since a write lies only on stand-ins for just a moment after a heal. */
+  void startAgreed(Pulse pulse) {
+    pulse.every(200, "agreed reads", this::readAgreed);
+  }
+
+  private void readAgreed() {
+    long began = recorder.now();
+    String key = Keys.set(Math.max(0, Keys.periodAt(began) - draw(5)));
+    state
+        .set(key, Long.class)
+        .readAgreed()
+        .thenAccept(
+            set -> {
+              String source = set.byAllHomes() ? "agreed" : "any";
+              recorder.record(new Fact.ReadSet(key, source, began, text(set.value())));
+            });
+  }
+
   private void readRecent() {
     long period = Math.max(0, Keys.periodAt(recorder.now()) - draw(6));
     if (draw(3) == 0) {

@@ -58,11 +58,11 @@ final class Writes {
     change(Keys.set(Keys.periodAt(slot * SLOT)), action, slot);
   }
 
-  private CompletableFuture<WriteOutcome> change(String key, String action, long element) {
+  CompletableFuture<WriteOutcome> change(String key, String action, long element) {
     SharedSet<Long> set = state.set(key, Long.class);
     long id = recorder.newId();
     recorder.record(new Fact.Writing(id, key, action, element));
-    Write write = action.equals("add") ? set.add(element) : set.remove(element);
+    Write write = action.equals("remove") ? set.remove(element) : set.add(element);
     return write.outcome().whenComplete((outcome, _) -> written(id, outcome, 0));
   }
 

@@ -1,5 +1,8 @@
 package dev.troupe.verify.faults.nemesis;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** What can be done to a cluster. */
 public enum Fault {
   KILL,
@@ -42,18 +45,31 @@ public enum Fault {
   /** A cut heals, and another falls while the sides are merging. */
   SECOND_CUT,
   /** F3: two sides, for 30 s. */
-  LONG_CUT;
+  LONG_CUT,
+  /** The homes of a key are cut off, so that the other side's writes lie only on stand-ins. */
+  HOMES_CUT,
+  /** As {@link #NAMESAKE}, and the replaced nodes restart before the heal. */
+  RESTARTED_NAMESAKE,
+  /** Each sync takes up to 200 ms longer, and the node restarts. */
+  SLOW_DISK,
+  /** No sync returns. */
+  HUNG_DISK;
+
+  /** What a mild run draws from. A seed keeps its meaning only while this list stays the same. */
+  public static List<Fault> mild() {
+    return List.copyOf(EnumSet.range(KILL, LONG_CUT));
+  }
 
   /** Other faults know machines by name, so they would miss the second machine of a name. */
   boolean comesAlone() {
-    return this == NAMESAKE;
+    return this == NAMESAKE || this == RESTARTED_NAMESAKE;
   }
 
   /** The promises cover the loss of two disks at once, and no more. */
   int disksLost() {
     return switch (this) {
       case OLD_DISK, EMPTY_DISK -> 1;
-      case TWO_DISKS, NAMESAKE -> 2;
+      case TWO_DISKS, NAMESAKE, RESTARTED_NAMESAKE -> 2;
       default -> 0;
     };
   }

@@ -64,6 +64,13 @@ final class Machine {
     nextDisk = disk == Disk.KEPT ? nextDisk : disk;
   }
 
+  /** For the fault that keeps it down, and that will see to its end. */
+  synchronized void restartWhileKeptDown() {
+    node.kill();
+    Jvm jvm = node.start(command);
+    Thread.ofVirtual().start(() -> listen(jvm));
+  }
+
   synchronized void release() {
     keptDownBy--;
   }

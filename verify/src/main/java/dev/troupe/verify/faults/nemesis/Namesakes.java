@@ -29,11 +29,13 @@ final class Namesakes {
   private static final Duration PATIENCE = Duration.ofSeconds(45);
   private static final Duration GLANCE = Duration.ofSeconds(1);
 
+  private final Fault fault;
   private final Fleet fleet;
   private final Recorder recorder;
   private final Random random;
 
-  Namesakes(Fleet fleet, Recorder recorder, Random random) {
+  Namesakes(Fault fault, Fleet fleet, Recorder recorder, Random random) {
+    this.fault = fault;
     this.fleet = fleet;
     this.recorder = recorder;
     this.random = random;
@@ -46,7 +48,7 @@ final class Namesakes {
     boolean snapshots = random.nextBoolean();
     recorder.record(
         new Fact.Struck(
-            Fault.NAMESAKE.name(),
+            fault.name(),
             "%s are cut off, and %s replaced with %s"
                 .formatted(side, originals, snapshots ? "snapshots" : "empty disks")));
     List<Machine> namesakes = originals.stream().map(fleet::namesakeOf).toList();
@@ -67,6 +69,9 @@ final class Namesakes {
     }
     long earliestHeal = recorder.now() + random.nextInt(24, 32) * RunClock.SECOND;
     namesakes.forEach(this::awaitAdmission);
+    if (fault == Fault.RESTARTED_NAMESAKE) {
+      originals.forEach(this::restart);
+    }
     Waiting.sleep(Duration.ofSeconds(random.nextInt(12, 18)));
     while (recorder.now() < earliestHeal) {
       Waiting.sleep(GLANCE);
@@ -118,6 +123,13 @@ final class Namesakes {
     while (recorder.now() < end && !isAdmitted(namesake)) {
       Waiting.sleep(GLANCE);
     }
+  }
+
+  /** Its next start has been replaced as well, and must find that out at the heal. */
+  private void restart(Machine original) {
+    original.restartWhileKeptDown();
+    original.ask("ready", PATIENCE);
+    recorder.record(new Fact.Replaced(original.name()));
   }
 
   private static boolean isAdmitted(Machine namesake) {

@@ -56,7 +56,8 @@ final class Strike {
       case OLD_DISK -> kill(first(1), Disk.OLD, seconds(0, 6), LocalNode::kill);
       case EMPTY_DISK -> kill(first(1), Disk.EMPTY, seconds(0, 6), LocalNode::kill);
       case TWO_DISKS -> kill(first(2), Disk.EMPTY, seconds(0, 14), LocalNode::kill);
-      case NAMESAKE -> new Namesakes(fleet, recorder, random).strike(victims);
+      case NAMESAKE, RESTARTED_NAMESAKE ->
+          new Namesakes(fault, fleet, recorder, random).strike(victims);
       case KILL_LEADER -> kill(holding("leader", 1), Disk.KEPT, seconds(2, 12), LocalNode::kill);
       case KILL_TWO_VOTERS ->
           kill(holding("voters", 2), Disk.KEPT, seconds(4, 16), LocalNode::kill);
@@ -91,7 +92,25 @@ final class Strike {
         cut(sides(half), true, seconds(4, 8));
       }
       case LONG_CUT -> cut(sides(half), true, Duration.ofSeconds(30));
+      case HOMES_CUT -> cutOffHomes();
+      case SLOW_DISK -> new Disks(recorder, random).slowDown(founder(0));
+      case HUNG_DISK -> new Disks(recorder, random).hang(founder(0), founder(1));
     }
+  }
+
+  /** A victim that another fault will not make leave. */
+  private Machine founder(int place) {
+    return victims.stream().filter(it -> it.node().index() < FEWEST_NODES).toList().get(place);
+  }
+
+  /** Both sides need three nodes to take writes, so in the smallest cluster one joins first. */
+  private void cutOffHomes() {
+    if (victims.size() <= FEWEST_NODES && fleet.join().isPresent()) {
+      Waiting.sleep(Duration.ofSeconds(15));
+    }
+    List<String> homes = List.of(fleet.askAny("homes").split(","));
+    victims.sort(Comparator.comparing(machine -> !homes.contains(machine.name())));
+    cut(sides(3), true, seconds(10, 14));
   }
 
   private void kill(List<Machine> machines, Disk disk, Duration down, Consumer<LocalNode> how) {
