@@ -17,4 +17,4 @@ Each was run once, on three cores of a busy machine and with `--slowdown 16`. Wi
 No run has yet mixed the new faults with all the old ones.
 
 **The worse runs.** Six nodes on those three cores never became whole at a half or a third of the load: they lacked cores for 99% of their time, and always had hints to hand over. A mild run at a third was not whole either when it was stopped after 45 s.
-At a sixteenth, the run that missed L1 failed `Progress`, because clients heard nothing of two rooms in the last 7.5 s.
+At a sixteenth, the run that missed L1 failed `Progress`, because three clients heard nothing of one of their rooms. They take a step every 8 s at that load, and had never posted to it or been live in it, so we take it that they had yet to join.
