@@ -11,7 +11,7 @@ A folder that is rolled back in place looks like the same folder, so the others 
 A start that reports less than was heard of its folder is not admitted until it has begun a new *lineage*, with which it counts as another disk, also after further restarts. A folder without `state` drops its count and its mark of an orderly stop, so it is noticed too.
 
 **Test.** `LateWritesTest`: `anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove`, `norDoesItIfItsFolderWasRolledBackToAnOlderSnapshotAndThenForwardAgain` and `norIfTheNodeRestartedOnTheOlderContentInBetween`. Each failed without its fix.
-`PuttingBackSomeFoldersTest.aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk` runs real nodes. No real file system was rolled back.
+`PuttingBackSomeFoldersTest.aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk` runs real nodes. After a rollback, `entity-writes` now gives up the listed starts before it demands that all fences go, as it does after an empty disk. No real file system was rolled back.
 
 **What failed on the way.** At first counts were compared by name alone. A successor that had started from a snapshot got ahead of the original, which was then taken for rolled back, and stayed listed although it had handed over. `replaced-zone` found that, with the seeds 72006, 72031 and 72035.
 

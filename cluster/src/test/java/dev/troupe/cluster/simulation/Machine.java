@@ -33,6 +33,7 @@ public final class Machine {
   private int generation;
   private int boots;
   private int disks;
+  private boolean rolledBack;
   private boolean replaced;
   private boolean retired;
   private boolean powered;
@@ -91,6 +92,11 @@ public final class Machine {
   /** Whether it, or its disk, is not the first that its node has had. */
   public boolean hasNewHardware() {
     return isReplacement() || disks > 0;
+  }
+
+  /** Whether its disk has ever been put back to a backup. */
+  public boolean wasRolledBack() {
+    return rolledBack;
   }
 
   /** The node that runs here. */
@@ -194,6 +200,7 @@ public final class Machine {
   /** Gives a stopped machine the disk of its last {@link #backUpDisk}. */
   public void restoreOldDisk() {
     replaceDisk("old disk", copyOf(backup));
+    rolledBack = true;
   }
 
   /** Like {@link #restoreOldDisk}, but what it had until now becomes the backup. */
@@ -201,6 +208,7 @@ public final class Machine {
     var older = backup;
     backUpDisk();
     replaceDisk("old disk", older);
+    rolledBack = true;
   }
 
   /** Gives a stopped machine an empty disk. */

@@ -219,9 +219,10 @@ public final class EntityWritesScenario implements Scenario {
 
   /**
    * The cluster cannot tell new hardware from another machine, whose predecessor may yet hand over.
+   * A folder that was rolled back counts as another disk too, as its newer content may come back.
    */
   private boolean seemsToHaveReplacements() {
-    return everStarted.stream().anyMatch(Machine::hasNewHardware);
+    return everStarted.stream().anyMatch(it -> it.hasNewHardware() || it.wasRolledBack());
   }
 
   /** Fences wait for a replaced node until an operator gives it up, and must be gone after that. */
