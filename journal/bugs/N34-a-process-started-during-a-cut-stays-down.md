@@ -11,10 +11,10 @@
 - One member alone is missed, and the others have been in touch for 4 s.
 - No member has restarted or joined since 30 s before the trouble began. So no disk has been lost, and a confirmed stop has two copies in reach.
 
-**Test.** `StartedDuringACutTest`. `#thoseThatWereStartedDuringTheCutRunAgain` failed without the fix. Two more show that processes which were stopped stay down, also if two disks are lost.
+**Test.** `StartedDuringACutTest`. `#thoseThatWereStartedDuringTheCutRunAgain` failed without the fix. Two more show that processes which were stopped stay down, also if two disks are lost. In the tester's run on real nodes, two processes now ran again after 4.9 s and one after 10.5 s. Why that one took longer was not traced.
 
 **What failed on the way.** Nothing.
 
 **Limit.** With two members away, or after a recent restart, such a process still waits until they are back or removed, or for its next message. A stop may then lie only on a node that is away.
 
-**Cost.** The process runs about 4 s after the heal, not 3 s after the loss. While one member is away, the ledger is read once a second for a name that a few replicas wrongly remember.
+**Cost.** The process runs 4 s after the heal at the earliest, not 3 s after the loss. While one member is away, the ledger is read once a second for a name that a few replicas wrongly remember.
