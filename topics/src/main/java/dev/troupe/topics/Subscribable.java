@@ -38,11 +38,12 @@ public interface Subscribable<E> {
 
   /**
    * Asks the subscribing nodes who has a subscription or a feed just now. Nothing is stored for
-   * this.
+   * this. Equal requests of one node share their questions, and may wait 0.25 s for that.
    *
    * @param limit the most names to list, up to 10,000
    * @return fails with {@link TopicUnavailableException} if the owner or one of those nodes is out
-   *     of reach. A node that the owner has lost as well is given up after 10 s.
+   *     of reach, or owes more lists than it can send. A node that the owner has lost as well is
+   *     given up after 10 s.
    */
   CompletableFuture<Subscribers> subscribers(int limit);
 }

@@ -27,6 +27,7 @@ import dev.troupe.state.Write;
 import dev.troupe.topics.EntityTopics;
 import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
+import dev.troupe.topics.Subscribers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -248,16 +249,14 @@ public final class Chat {
   }
 
   /** The members whose users have a feed of the room. */
-  CompletableFuture<Notice.Members> members(long tag, String room) {
-    return rooms
-        .get(room)
-        .subscribers(MAX_LISTED)
-        .thenApply(
-            found -> {
-              var names = found.names().stream().map(name -> name.substring(USER.length() + 1));
-              return new Notice.Members(
-                  tag, names.distinct().toList(), found.total(), found.complete());
-            });
+  CompletableFuture<Subscribers> members(String room) {
+    return rooms.get(room).subscribers(MAX_LISTED);
+  }
+
+  /** Thousands of requests may share one list, so a session makes its copy only to pass it on. */
+  static Notice.Members toNotice(long tag, Subscribers members) {
+    var names = members.names().stream().map(name -> name.substring(USER.length() + 1));
+    return new Notice.Members(tag, names.distinct().toList(), members.total(), members.complete());
   }
 
   boolean reaches(NodeId other) {

@@ -452,7 +452,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void listMembers(Context<SessionMessage> self, long tag, String room) throws Exception {
     if (admits(tag, room)) {
       self.onComplete(
-          chat.members(tag, room), client::onNotice, _ -> refuse(tag, Refusal.UNAVAILABLE));
+          chat.members(room),
+          found -> client.onNotice(Chat.toNotice(tag, found)),
+          _ -> refuse(tag, Refusal.UNAVAILABLE));
     }
   }
 

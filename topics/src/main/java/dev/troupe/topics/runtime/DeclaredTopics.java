@@ -30,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** A kind of entity with topics, as the application sees it. */
 @SuppressWarnings("unchecked") // Below this, messages are untyped. Decoding checks their class.
 record DeclaredTopics<M, E>(
-    KeepAlive<M> entities, RelayKind relays, OwnedKind.Parts parts, OpenRequests requests)
+    KeepAlive<M> entities,
+    RelayKind relays,
+    OwnedKind.Parts parts,
+    OpenRequests requests,
+    SharedSurveys surveys)
     implements EntityTopics<M, E> {
   private static final int RECEIPT_BYTES = 128;
 
@@ -86,7 +90,9 @@ record DeclaredTopics<M, E>(
               new TopicName(kind.entities.kind(), id()),
               limit);
       return kind.requests.add(
-          kind.relays.head(id()).thenCompose(reply -> survey.askThrough(reply.owner())));
+          kind.surveys.request(
+              survey,
+              () -> kind.relays.head(id()).thenCompose(reply -> survey.askThrough(reply.owner()))));
     }
 
     @Override

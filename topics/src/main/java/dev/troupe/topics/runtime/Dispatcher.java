@@ -12,7 +12,11 @@ import java.util.Map;
 
 /** Passes what the links bring to the part that it is for. A kind may not be declared here yet. */
 record Dispatcher(
-    Map<String, LocalKind> kinds, RelayTable relays, Submissions submissions, Links links)
+    Map<String, LocalKind> kinds,
+    RelayTable relays,
+    Submissions submissions,
+    Links links,
+    OwedLists lists)
     implements Link.Listener {
   @Override
   public void onFrame(long attachment, Entry entry) {
@@ -57,8 +61,9 @@ record Dispatcher(
     switch (question) {
       case Question.Adopt _ -> kind.owned().handOver(id, reply);
       case Question.Copy copy -> kind.owned().readBackFrom(id, copy.newest(), reply);
-      case Question.ListNodes _ -> reply.accept(kind.owned().attachedNodes(id));
-      case Question.ListSubscribers list -> kind.relays().listSubscribers(list, reply);
+      case Question.ListNodes _ -> lists.send(reply, kind.owned().attachedNodes(id));
+      case Question.ListSubscribers list ->
+          kind.relays().listSubscribers(list, answer -> lists.send(reply, answer));
     }
   }
 

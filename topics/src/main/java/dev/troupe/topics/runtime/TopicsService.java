@@ -59,6 +59,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
   private final OwnedKind.Parts parts;
   private final Resources names;
   private final RelayTable relays;
+  private final SharedSurveys surveys;
   private final OpenRequests requests = new OpenRequests();
   private final Map<String, LocalKind> kinds = new ConcurrentHashMap<>();
 
@@ -91,7 +92,8 @@ public final class TopicsService implements PubSub, AutoCloseable {
             random,
             timeOfDay);
     relays = new RelayTable(engine);
-    links.serve(streams, new Dispatcher(kinds, relays, submissions, links));
+    surveys = new SharedSurveys(engine);
+    links.serve(streams, new Dispatcher(kinds, relays, submissions, links, new OwedLists(engine)));
     names.onReviving(links.searches()::onReviving);
     names.onDrain(links::announceDrain);
   }
@@ -126,7 +128,7 @@ public final class TopicsService implements PubSub, AutoCloseable {
           names.<M, OwnedTopic>keepAlive(
               kind, owned, topic -> factory.apply(owned.publisher(topic)), options);
       sweepLater(owned);
-      return new DeclaredTopics<>(entities, local.relays(), parts, requests);
+      return new DeclaredTopics<>(entities, local.relays(), parts, requests, surveys);
     } catch (RuntimeException refused) {
       kinds.remove(kind, local);
       throw refused;

@@ -16,6 +16,9 @@ public interface Link {
    */
   long TO_RECOVER = Duration.ofSeconds(10).toNanos();
 
+  /** A question is given up after so many nanoseconds, unless it is an heir's. */
+  long PATIENCE = Duration.ofMillis(4500).toNanos();
+
   /** So many bytes may be sent without a look at the node's budget, and on any thread. */
   int SMALL_BYTES = 32 << 10;
 
@@ -24,6 +27,7 @@ public interface Link {
     LIVE_PAGES(Lane.LIVE),
     BULK_PAGES(Lane.BULK),
     HEADERS(Lane.LIVE),
+    LISTS(Lane.LIVE),
     COPIES(Lane.BULK);
 
     public final Lane lane;

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** A link to another node. It lasts as long as one stream. */
 final class StreamLink implements Link, Receiver {
   private static final int MESSAGE_TAG = 0;
-  private static final long PATIENCE = Duration.ofMillis(4500).toNanos();
   private static final int MOST_OPEN_QUESTIONS = 65_536;
 
   /** An heir gives up once the previous owner has answered none of its questions for so long. */

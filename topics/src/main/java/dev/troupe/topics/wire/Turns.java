@@ -9,8 +9,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The answers of one sort that wait for one lane of a stream. Each is made only in its turn, on a
- * worker, and the oldest is first. A topic has one here at most. Thread-safe.
+ * The answers of one sort that wait for one lane of a stream. Each is sent in its turn, on a
+ * worker, and the oldest is first. A topic has one here at most, except for lists, which are
+ * bounded in bytes. Thread-safe.
  *
  * <p>Each time that the lane has been clear they get a share of it, even if other senders have
  * filled it again by then. So they neither starve nor flood the lane.
