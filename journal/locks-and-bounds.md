@@ -41,6 +41,7 @@ Disks, DNS and the arithmetic of handshakes are on helper threads. **The log is 
 | writes in flight | 250,000 units of 512 bytes | they are refused. Those that are to be retried wait, bounded only by their callers' patience |
 | values that were read and await decoding | 256 MiB | large reads fail |
 | messages to a group whose members are not known; a subscription's changes | 128 MiB each, since [S20](bugs/S20-two-queues-count-messages-and-not-bytes.md) | `publish` fails; the subscription ends |
+| lists of subscribers for congested streams | 32 MiB | the list fails |
 | retained messages of topics | `retention-mb`, in direct memory | the oldest go |
 | the newest rows of shared state | an eighth of the heap, in direct memory | older ones are only in RocksDB |
 

@@ -152,8 +152,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall (*open*)
 - [W14](W14-slow-clients-that-catch-up-fill-the-heap.md). Slow clients that catch up fill the heap
 - [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms (*open*)
-- [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms
 - [W16](W16-lists-of-members-end-streams.md). Requests for a large room's members end streams
+- [W17](W17-forwarded-posts-end-a-stream.md). Posts that users forward to other nodes end a stream
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

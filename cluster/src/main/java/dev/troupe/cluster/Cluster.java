@@ -29,6 +29,15 @@ public interface Cluster {
   List<Member> reachable();
 
   /**
+   * Whether more is being sent to that node than the way there carries, or than the node decodes.
+   * It is false of this node, and of one that is out of reach. It never blocks.
+   *
+   * <p>This is for a crowd of senders, such as a topic's forwarders, of which none sends enough to
+   * be held back. They should leave out what they can.
+   */
+  boolean isCongested(NodeId node);
+
+  /**
    * Lets messages of these types, and of all types that they name, leave and enter this node.
    *
    * @throws IllegalArgumentException if a type can never be encoded

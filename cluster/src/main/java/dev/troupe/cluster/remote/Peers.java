@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes that this one has heard of, and the way from an address to a pid. */
 final class Peers implements PidMapping {
@@ -78,5 +79,9 @@ final class Peers implements PidMapping {
     return known != null
         ? known
         : byName.computeIfAbsent(name, _ -> new Peer(this, made.getAndIncrement()));
+  }
+
+  @Nullable Session sessionWith(NodeId node) {
+    return byName.get(node.name()) instanceof Peer peer ? peer.sessionWith(node) : null;
   }
 }

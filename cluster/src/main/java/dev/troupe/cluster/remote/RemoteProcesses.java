@@ -79,6 +79,13 @@ public final class RemoteProcesses implements Cluster {
   }
 
   @Override
+  public boolean isCongested(NodeId node) {
+    return !node.equals(self.id())
+        && peers.sessionWith(node) instanceof Session session
+        && (session.throttle.isCongested() || session.throttle.isPeerBehind());
+  }
+
+  @Override
   public void register(Class<?>... messageTypes) {
     peers.codec.register(messageTypes);
   }

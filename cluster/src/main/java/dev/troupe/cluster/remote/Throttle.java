@@ -112,6 +112,10 @@ final class Throttle {
     }
   }
 
+  boolean isPeerBehind() {
+    return sentSincePause != null;
+  }
+
   void setPeerBehind(boolean behind) {
     sentSincePause = behind ? new ConcurrentHashMap<>() : null;
   }

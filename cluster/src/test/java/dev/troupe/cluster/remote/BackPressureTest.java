@@ -71,6 +71,16 @@ class BackPressureTest extends TwoNodes {
   }
 
   @Test
+  void theClusterTellsWhetherTheWayToANodeIsCongested() {
+    wire.near().setCongested(true);
+    assertThat(a.cluster.isCongested(b.engine.id())).isTrue();
+    assertThat(a.cluster.isCongested(a.engine.id())).isFalse();
+
+    wire.near().setCongested(false);
+    assertThat(a.cluster.isCongested(b.engine.id())).isFalse();
+  }
+
+  @Test
   void aCongestedStreamHoldsBackTheSenderThatFillsItButNotTheOthers() {
     wire.near().setCongested(true);
     String large = "x".repeat(100_000);

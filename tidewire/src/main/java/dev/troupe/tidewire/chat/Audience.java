@@ -1,6 +1,7 @@
 package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * answers. While too many are unanswered, that session's messages are held back, in order. If they
  * have waited for long, and the session's client is to blame, they are sent regardless and it may
  * overflow. One that is only behind a busy node stays paced, up to {@link #MOST_HELD} messages.
+ *
+ * <p>Posts are left out for a session on a node to which the way is congested; see {@link
+ * Abridgement}.
  */
 final class Audience {
   /** In units of one message, or of {@link #CHARACTERS_OF_A_UNIT} if it is a long post. */
@@ -51,6 +56,7 @@ final class Audience {
   }
 
   private final Blockages blockages;
+  private final Predicate<NodeId> isCongested;
   private List<Pid<SessionMessage>> all = List.of();
 
   /** Those for which nothing is held back. */
@@ -59,10 +65,12 @@ final class Audience {
   /** It is nearly always empty, and then takes no memory. */
   private Map<Pid<SessionMessage>, Line> lines = Map.of();
 
+  private @Nullable Abridgement abridgement;
   private int sinceMark;
 
-  Audience(Blockages blockages) {
+  Audience(Blockages blockages, Predicate<NodeId> isCongested) {
     this.blockages = blockages;
+    this.isCongested = isCongested;
   }
 
   List<Pid<SessionMessage>> all() {
@@ -86,9 +94,9 @@ final class Audience {
   }
 
   /** Sends a session all that has been held back for it. */
-  void stopPacing(Pid<SessionMessage> session) {
+  void stopPacing(Context<UserMessage> self, Pid<SessionMessage> session) {
     if (lines.get(session) instanceof Line line) {
-      line.held.forEach(next -> session.send(next.message()));
+      line.held.forEach(next -> deliver(self, session, next.message()));
       dropLine(session);
       findPrompt();
     }
@@ -96,10 +104,14 @@ final class Audience {
 
   void sendAll(Context<UserMessage> self, FromUser message) {
     List<Pid<SessionMessage>> receivers = prompt;
-    self.sendAll(receivers, message);
+    if (abridgement == null && !isAnyCongested(receivers)) {
+      self.sendAll(receivers, message);
+    } else {
+      receivers.forEach(it -> deliver(self, it, message));
+    }
     if (receivers != all) {
       var held = new Held(message, self.processes().nanoTime()); // One serves all lines.
-      all.stream().filter(it -> !receivers.contains(it)).forEach(it -> send(it, held));
+      all.stream().filter(it -> !receivers.contains(it)).forEach(it -> send(self, it, held));
     }
     sinceMark += units(message);
     if (sinceMark >= STEP) {
@@ -111,18 +123,52 @@ final class Audience {
   }
 
   void send(Context<UserMessage> self, Pid<SessionMessage> session, FromUser message) {
-    send(session, new Held(message, self.processes().nanoTime()));
+    send(self, session, new Held(message, self.processes().nanoTime()));
   }
 
-  private void send(Pid<SessionMessage> session, Held next) {
+  /** The spell of {@link Abridgement} is over. */
+  void tellHeads() {
+    if (abridgement != null) {
+      all.forEach(abridgement::tellHeads);
+      abridgement = null;
+    }
+  }
+
+  private void send(Context<UserMessage> self, Pid<SessionMessage> session, Held next) {
     if (lines.get(session) instanceof Line line && line.marks >= MOST_MARKS) {
       line.held.add(next);
       if (line.held.size() > MOST_HELD) {
-        session.send(line.held.remove().message());
+        deliver(self, session, line.held.remove().message());
       }
     } else {
-      session.send(next.message());
+      deliver(self, session, next.message());
     }
+  }
+
+  private void deliver(Context<UserMessage> self, Pid<SessionMessage> session, FromUser message) {
+    boolean isOwed = abridgement != null && abridgement.owes(session);
+    if (message instanceof Forwarded(Event.Published<Post> post)
+        && (isOwed || isCongested.test(session.node()))) {
+      if (abridgement == null) {
+        abridgement = new Abridgement();
+        self.sendAfter(Abridgement.SPELL, new User.Local.TellHeads());
+      }
+      abridgement.leaveOut(session, post);
+    } else {
+      if (abridgement != null) {
+        abridgement.tellHeads(session);
+      }
+      session.send(message);
+    }
+  }
+
+  private boolean isAnyCongested(List<Pid<SessionMessage>> sessions) {
+    for (int index = 0; index < sessions.size(); index++) {
+      if (isCongested.test(sessions.get(index).node())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void mark(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
@@ -140,7 +186,7 @@ final class Audience {
                 mark(self, session, line); // Its step is still in the session's mailbox.
                 inquire(self, session, line);
               }
-              case Outcome.Failed<Boolean> _ -> stopPacing(session); // Its monitor fires too.
+              case Outcome.Failed<Boolean> _ -> stopPacing(self, session); // Its monitor fires too.
             }
           }
         });
@@ -161,7 +207,7 @@ final class Audience {
     }
     int sent = 0;
     while (sent < STEP && line.held.peek() instanceof Held next) {
-      session.send(line.held.remove().message());
+      deliver(self, session, line.held.remove().message());
       sent += units(next.message());
     }
     if (sent >= STEP) {

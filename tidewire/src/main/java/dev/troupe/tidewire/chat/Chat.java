@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The chat service on one node. Users and rooms run once in the whole cluster and outlive their
@@ -86,6 +87,7 @@ public final class Chat {
   private final LoadShedder shedder = new LoadShedder();
   private final Losses losses;
   private final Blockages blockages;
+  private final Predicate<NodeId> congestion;
   private final EntityTopics<Room.Publish, Post> rooms;
   private final KeepAlive<UserMessage> users;
   private final Colocator<UserMessage> colocator;
@@ -110,6 +112,7 @@ public final class Chat {
     losses.watch();
     blockages = new Blockages(node);
     blockages.serve();
+    congestion = node.cluster()::isCongested;
     KeepAliveOptions options =
         KeepAliveOptions.DEFAULT
             .withPlacement(Placement.NEAR_CALLER)
@@ -257,6 +260,11 @@ public final class Chat {
   static Notice.Members toNotice(long tag, Subscribers members) {
     var names = members.names().stream().map(name -> name.substring(USER.length() + 1));
     return new Notice.Members(tag, names.distinct().toList(), members.total(), members.complete());
+  }
+
+  /** Tells whether the way to a node is congested. All users share the one object. */
+  Predicate<NodeId> congestion() {
+    return congestion;
   }
 
   boolean reaches(NodeId other) {

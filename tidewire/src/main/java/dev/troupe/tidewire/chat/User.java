@@ -34,8 +34,11 @@ final class User implements Behavior<UserMessage> {
   static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
   /** Messages that never leave the node. */
-  sealed interface Local extends UserMessage permits Local.Admit, Confirm {
+  sealed interface Local extends UserMessage permits Local.Admit, Local.TellHeads, Confirm {
     record Admit(Pid<SessionMessage> session) implements Local {}
+
+    /** See {@link Abridgement}. */
+    record TellHeads() implements Local {}
   }
 
   private final Chat chat;
@@ -50,7 +53,7 @@ final class User implements Behavior<UserMessage> {
   User(Chat chat, String name) {
     this.chat = chat;
     memberships = new Memberships(chat, name);
-    sessions = new Audience(chat.blockages());
+    sessions = new Audience(chat.blockages(), chat.congestion());
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 
@@ -71,7 +74,8 @@ final class User implements Behavior<UserMessage> {
       case Local.Admit(var session) -> admit(self, session);
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save, () -> follow(self));
-      case UserMessage.Blocked(var session) -> sessions.stopPacing(session);
+      case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
+      case Local.TellHeads _ -> sessions.tellHeads();
       case Stored news -> onStored(self, news);
       case Confirm confirm -> memberships.confirm(self, confirm, () -> follow(self));
       case BelongsHere(var reply) ->

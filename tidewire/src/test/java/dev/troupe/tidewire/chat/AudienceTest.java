@@ -45,14 +45,14 @@ class AudienceTest {
     blockages.serve();
     Pid<SessionMessage> mute = session(ofMute, false);
     blockages.add(mute, new AtomicBoolean(true));
-    var audience = new Audience(blockages);
+    var audience = new Audience(blockages, node.cluster()::isCongested);
     audience.add(session(ofQuick, true));
     audience.add(mute);
     Pid<UserMessage> user =
         node.spawn(
             (self, request) -> {
               if (request instanceof UserMessage.Blocked(var session)) {
-                audience.stopPacing(session);
+                audience.stopPacing(self, session);
               } else {
                 messages.forEach(message -> audience.sendAll(self, message));
               }
