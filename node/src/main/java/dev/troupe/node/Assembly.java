@@ -142,6 +142,7 @@ final class Assembly {
       transport.whenTurnedAway(admission.membership::onTurnedAway);
       transport.start();
       stalls.watch(transport.loop());
+      stalls.watchMemory(transport::hasRunOutOfMemory);
     }
     hosts.start();
     hosts.loops().forEach(stalls::watch);

@@ -3,10 +3,20 @@ package dev.troupe.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.troupe.cluster.view.Address;
+import dev.troupe.node.ClusterFolder.Plan;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +46,18 @@ class DirectMemoryTest {
     assertThat(outputOfANodeWith("-XX:MaxDirectMemorySize=80m")).contains("STARTED");
   }
 
+  /** D20. The application has taken all that Netty may have, and then somebody connects. */
+  @Test
+  void aNodeWhoseNetworkIsRefusedMemoryFails() throws Exception {
+    assertThat(outputOf(Hog.class, "-XX:MaxDirectMemorySize=80m"))
+        .contains("FAILED: Node n0 failed: the JVM has run out of memory");
+  }
+
   private String outputOfANodeWith(String option) throws IOException, InterruptedException {
+    return outputOf(Starter.class, option);
+  }
+
+  private String outputOf(Class<?> main, String option) throws IOException, InterruptedException {
     Path output = folder.resolve("output");
     Process node =
         new ProcessBuilder(
@@ -46,7 +67,8 @@ class DirectMemoryTest {
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
-                Starter.class.getName())
+                main.getName(),
+                folder.resolve("cluster").toString())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
@@ -56,6 +78,43 @@ class DirectMemoryTest {
       node.destroyForcibly().waitFor();
     }
     return Files.readString(output);
+  }
+
+  static final class Hog {
+    private Hog() {}
+
+    public static void main(String[] arguments) throws Exception {
+      int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+      Path cluster = Path.of(arguments[0]);
+      ClusterFolder.init(cluster, IntStream.range(0, 3).mapToObj(i -> plan(i, port)).toList());
+      var failure = new CompletableFuture<String>();
+      try (Node _ =
+          Node.fromFile(ClusterFolder.open(cluster).configuration("n0"))
+              .onFailure(why -> failure.complete(why.getMessage()))
+              .start()) {
+        List<ByteBuf> taken = takeAll();
+        try (var stranger = new Socket("127.0.0.1", port)) {
+          stranger.getOutputStream().write(new byte[100]);
+          System.out.println("FAILED: " + failure.get(20, TimeUnit.SECONDS));
+        }
+        taken.forEach(ByteBuf::release);
+      }
+    }
+
+    private static List<ByteBuf> takeAll() {
+      var taken = new ArrayList<ByteBuf>();
+      try {
+        while (true) {
+          taken.add(Unpooled.directBuffer(16 << 10));
+        }
+      } catch (OutOfMemoryError _) {
+        return taken;
+      }
+    }
+
+    private static Plan plan(int i, int port) {
+      return new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data"));
+    }
   }
 
   static final class Starter {

@@ -3,6 +3,7 @@ package dev.troupe.cluster.transport;
 import dev.troupe.cluster.stream.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
@@ -31,6 +32,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
   private final String remote;
   private final String resolved;
   private final List<ByteBuffer> unflushed = new ArrayList<>();
+  private final ChannelFutureListener afterWrite;
   private int unflushedBytes;
   private @Nullable Listener listener;
   private boolean closed;
@@ -40,6 +42,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
     this.channel = channel;
     this.remote = remote.getHostString() + ":" + remote.getPort();
     this.resolved = remote.toString();
+    afterWrite = written -> network.onFailure(written.cause());
   }
 
   void start(Function<Connection, Listener> listeners) {
@@ -73,7 +76,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
         piece += from.position(from.position() + count).hasRemaining() ? 0 : 1;
       }
       unflushedBytes -= size;
-      channel.writeAndFlush(out);
+      channel.writeAndFlush(out).addListener(afterWrite);
     }
     unflushed.clear();
   }
@@ -128,6 +131,7 @@ final class SocketConnection extends ChannelInboundHandlerAdapter implements Con
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    network.onFailure(thrown);
     Throwable cause = thrown instanceof DecoderException ? thrown.getCause() : thrown;
     switch (cause) {
       case SSLException failure -> onTlsFailure(failure);

@@ -57,6 +57,7 @@ final class SocketNetwork implements Network {
   private final EventLoop loop;
   private final @Nullable HandshakeGuard handshakes;
   private final Resolver resolver;
+  private volatile boolean outOfMemory;
 
   SocketNetwork(String node, InetAddress local, @Nullable Tls tls, Resolver.Lookup lookup) {
     this.local = local;
@@ -163,7 +164,7 @@ final class SocketNetwork implements Network {
   @Override
   public void execute(Runnable task) {
     try {
-      loop.execute(task);
+      loop.execute(() -> run(task));
     } catch (RejectedExecutionException _) {
       LOG.trace("A task came after the node had stopped");
     }
@@ -171,16 +172,28 @@ final class SocketNetwork implements Network {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    loop.schedule(
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException | Error failure) {
-            LOG.error("A timer of the stream protocol has failed", failure);
-          }
-        },
-        delayNanos,
-        NANOSECONDS);
+    loop.schedule(() -> run(task), delayNanos, NANOSECONDS);
+  }
+
+  private void run(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error failure) {
+      onFailure(failure);
+      LOG.error("A task of the stream protocol has failed", failure);
+    }
+  }
+
+  /** Netty catches whatever is thrown, so a lack of memory must be passed on by hand. */
+  void onFailure(@Nullable Throwable failure) {
+    if (failure instanceof OutOfMemoryError
+        || (failure != null && failure.getCause() instanceof OutOfMemoryError)) {
+      outOfMemory = true;
+    }
+  }
+
+  boolean hasRunOutOfMemory() {
+    return outOfMemory;
   }
 
   /** The JDK's ciphers work on arrays, and sockets on native memory. */

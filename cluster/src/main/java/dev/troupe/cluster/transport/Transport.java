@@ -121,6 +121,11 @@ public final class Transport implements AutoCloseable {
     return new Loop(network::execute, () -> 0);
   }
 
+  /** Whether the network has been refused memory. It may have lost anything, so it must close. */
+  public boolean hasRunOutOfMemory() {
+    return network.hasRunOutOfMemory();
+  }
+
   /** The counts so far. */
   public StreamStatistics statistics() {
     return switchboard.statistics();

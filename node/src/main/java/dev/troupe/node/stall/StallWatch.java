@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ public final class StallWatch implements AutoCloseable {
   /** For each subject apart, since one thread that is stuck often holds up another. */
   private final Map<String, Long> nextWarning = new HashMap<>();
 
+  private BooleanSupplier lacksMemory = () -> false;
   private volatile boolean closed;
 
   /** Watches only the scheduler so far. */
@@ -61,6 +63,11 @@ public final class StallWatch implements AutoCloseable {
   /** Before the start. A loop is judged from when it has first run a task. */
   public void watch(Loop loop) {
     pulses.add(new Pulse(loop));
+  }
+
+  /** Before the start. For a part whose thread outlives an {@link OutOfMemoryError}. */
+  public void watchMemory(BooleanSupplier hasRunOut) {
+    lacksMemory = hasRunOut;
   }
 
   /** Begins to look. */
@@ -82,6 +89,10 @@ public final class StallWatch implements AutoCloseable {
   private void run() {
     long origin = System.nanoTime();
     while (!closed) {
+      if (lacksMemory.getAsBoolean()) {
+        breakdown.onOutOfMemory();
+        return;
+      }
       try {
         waitAndLook(origin);
       } catch (OutOfMemoryError _) {
