@@ -28,7 +28,7 @@ A plain `read` may be behind, as before.
 
 **A folder that is rolled back in place.** If one of a write's three nodes was rolled back and the other two were away, the flag was true.
 That start cannot be told from one after a crash, so now every start after a crash is *in doubt*, and counts as a missing disk. So does a node whose damaged store was set aside.
-It vouches for a shard again once a conclusive roll call of its own has found no holder of that, which in a calm cluster takes a second. A new node, and one that stopped in order, is never in doubt, so a rolling restart costs nothing.
+It vouches for a shard again once a conclusive roll call of its own has found no holder of that, which in a calm cluster takes a second. A new node, and one that stopped in order and [in no doubt](L10-a-restart-ends-the-doubt-about-a-disk.md), starts without any, so a rolling restart costs nothing.
 `HiddenWritesTest` has a stand-in and a home that are rolled back, which both failed without this, and crashes that do not add up.
 The cost: `byAllHomes` is false while two members are away and one is in doubt, or one is away and two are. If two former members count and a member crashes before they are excused, it stays false until one returns or is given up.
 One former member is excused however many are in doubt, or a dead machine would count for good after each power cut. That is wrong only if both other nodes of its write were rolled back unnoticed, which is what is left of [S10](S10-a-disk-that-comes-back-undoes-a-remove.md).

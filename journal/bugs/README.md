@@ -135,6 +135,11 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D17](D17-status-hides-a-disk-that-cannot-save-the-view.md). `status` says nothing of a disk on which the view cannot be saved
 - [D18](D18-an-intermediate-certificate-ends-unannounced.md). An intermediate certificate ends without a warning, and an expired one is no problem to `status`
 - [D19](D19-down-overlooks-writes-on-stand-ins.md). `down` says that nothing is at stake, although the nodes have the only copies of writes
+- [D20](D20-the-network-outlives-a-lack-of-memory.md). A node whose network runs out of memory goes on, and says that it is live
+- [D21](D21-three-damaged-stores-give-no-warning.md). `status` gives no warning when all homes of a shard have set their stores aside
+- [D22](D22-a-voter-whose-disk-hangs-keeps-its-vote.md). A voter whose disk hangs keeps its vote, and `status` says that all is well
+- [D23](D23-a-replaced-disk-never-takes-the-view.md). If its disk is replaced under a running node, the view can never be saved again
+- [D24](D24-a-volume-that-is-attached-anew-stays-listed.md). The guide does not say that a volume which is attached anew after a crash counts as another disk
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
@@ -165,6 +170,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L7](L7-the-benchmark-does-not-take-in-a-dead-nodes-clients.md). After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
 - [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery (*open*)
 - [L9](L9-an-invalid-position-after-two-deaths.md). A client is told `INVALID_POSITION` after two deaths
+- [L10](L10-a-restart-ends-the-doubt-about-a-disk.md). An orderly restart ends a node's doubt about its disk, and an agreed read is wrongly `byAllHomes`
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

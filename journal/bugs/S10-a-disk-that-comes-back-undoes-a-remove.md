@@ -8,16 +8,18 @@
 Fences wait for that list ([S9](S9-a-rolling-restart-forgets-a-removed-node.md)).
 
 A folder that is rolled back in place looks like the same folder, so the others must notice it (`Pulses`). Each member counts up in a file every 5 s and reports the count once it is synced.
-A start that reports less than was heard of its folder is not admitted until it has begun a new *lineage*, with which it counts as another disk, also after further restarts. A folder without `state` drops its count and its mark of an orderly stop, so it is noticed too.
+A start that reports less than was heard of its folder is not admitted until it has begun a new *lineage*, with which it counts as another disk, also after further restarts.
+
+A folder notices by itself if only `state` is gone, empty or older. After each commit the store copies its sequence number to `state.mark`, beside its folder. A start that finds the store behind that begins a new lineage, and drops its mark of an orderly stop.
 
 **Test.** `LateWritesTest`: `anAddOnADiskThatComesBackAfterAnEmptyOneDoesNotUndoARemove`, `norDoesItIfItsFolderWasRolledBackToAnOlderSnapshotAndThenForwardAgain` and `norIfTheNodeRestartedOnTheOlderContentInBetween`. Each failed without its fix.
-`PuttingBackSomeFoldersTest.aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk` runs real nodes. After a rollback, `entity-writes` now gives up the listed starts before it demands that all fences go, as it does after an empty disk. No real file system was rolled back.
+`PuttingBackSomeFoldersTest.aFolderWhoseStoreWasMovedAwayCountsAsAnotherDisk` and `soDoesOneWhoseStoreAloneWasRolledBackOrEmptied` run real nodes; the second failed without the mark. After a rollback, `entity-writes` now gives up the listed starts before it demands that all fences go, as it does after an empty disk. No real file system was rolled back.
 
 **What failed on the way.** At first counts were compared by name alone. A successor that had started from a snapshot got ahead of the original, which was then taken for rolled back, and stayed listed although it had handed over. `replaced-zone` found that, with the seeds 72006, 72031 and 72035.
 
-**Cost.** After a disk is replaced or rolled back, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id. One small synced write every 5 s on each node. A report has a field more, there is one more message, and the saved view has a new format; the old one is still read.
+**Cost.** After a disk is replaced or rolled back, `status` warns, and fences stay, until `bin/troupe down` is given the old start's id. One small synced write every 5 s on each node, and an unsynced one with each commit. A report has a field more, there is one more message, and the saved view has a new format; the old one is still read.
 
-**Left.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. It does too if only `state` is rolled back.
+**Left.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. A rollback of `state` alone does only after a power cut, to a snapshot of the last half minute or so, for which `state.mark` was not written out yet.
 If the newer content comes back later still, its unconfirmed add can undo a remove. `LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail.
 
 That start cannot be told apart. In one history the node is cut off, stores an add, and is rolled back to the moment of the cut. In the other it crashes at that moment. Every disk and every message is the same in both.

@@ -79,12 +79,8 @@ final class Assembly {
     state =
         lifetime.own(
             StateService.open(
-                hosts,
-                folder.resolve("state"),
-                settings.copies(),
-                remote.codec(),
-                engine,
-                remote::pidOf));
+                hosts, folder.store(), settings.copies(), remote.codec(), engine, remote::pidOf));
+    folder.noteAtStop(state::vouchesForDisk);
     boolean keepsNothing = network == null && settings.dataFolder().isEmpty();
     names =
         lifetime.own(
@@ -102,7 +98,10 @@ final class Assembly {
                 System::currentTimeMillis));
     var removal =
         new Removal(
-            state.handover(), () -> replacement.onReplaced(engine.id(), remote.codec()), lifetime);
+            state.handover(),
+            folder.wasLeftInDoubt(),
+            () -> replacement.onReplaced(engine.id(), remote.codec()),
+            lifetime);
     rollbacks = new RollbackWatch(state);
     admission =
         new Admission(

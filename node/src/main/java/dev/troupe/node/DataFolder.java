@@ -9,17 +9,20 @@ import dev.troupe.cluster.host.FileDisk;
 import dev.troupe.cluster.membership.Pulse;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.service.StateService;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,8 @@ final class DataFolder implements AutoCloseable {
   private static final String FOUNDERS = "founders";
   private static final String ID = "id";
   private static final String STOPPED = "stopped";
+  private static final String VOUCHED = "vouched";
+  private static final String STORE = "state";
   private static final String LOCK = "lock";
   private static final String FORMAT = "format";
 
@@ -51,6 +56,7 @@ final class DataFolder implements AutoCloseable {
   private final FileChannel lock;
   private String identity = "";
   private volatile @Nullable NodeId member;
+  private volatile BooleanSupplier vouches = () -> false;
 
   private DataFolder(Path folder, boolean temporary) throws IOException {
     this.temporary = temporary;
@@ -106,7 +112,14 @@ final class DataFolder implements AutoCloseable {
               .formatted(path, format, CURRENT_FORMAT));
     }
     identity = readIdentity();
-    forgetLastStartUnlessStoreExists();
+    if (Files.notExists(store()) || StateService.wasRolledBack(store())) {
+      disownLastStart();
+    }
+  }
+
+  /** The folder of shared state. */
+  Path store() {
+    return path.resolve(STORE);
   }
 
   /**
@@ -122,12 +135,34 @@ final class DataFolder implements AutoCloseable {
     return String.valueOf(requireNonNullElse(lockAttributes().fileKey(), path));
   }
 
-  /** If the store has been deleted, the rest must not pass for the folder of the last start. */
-  private void forgetLastStartUnlessStoreExists() throws IOException {
-    if (Files.notExists(path.resolve("state"))) {
-      Files.deleteIfExists(path.resolve(STOPPED));
-      Files.deleteIfExists(path.resolve("membership").resolve(Pulse.FILE));
+  /** With another store, the rest must not pass for the folder of the last start. */
+  private void disownLastStart() throws IOException {
+    Files.deleteIfExists(path.resolve(STOPPED));
+    Path membership = path.resolve("membership");
+    if (Files.isDirectory(membership)) {
+      LOG.warn(
+          "The store in {} is not as its last start left it, so this counts as another disk", path);
+      new Pulse(new SecureRandom().nextLong(), 0).writeTo(new FileDisk(membership));
     }
+  }
+
+  /**
+   * Whether the last orderly stop, if there was one, was in doubt about its disk or has left
+   * another store. A restart must not end that doubt. Ask before the store is opened.
+   */
+  boolean wasLeftInDoubt() {
+    return stopped()
+        .filter(last -> !readEvidence(VOUCHED).equals(Optional.of(voucher(last))))
+        .isPresent();
+  }
+
+  /** On closing, notes whether the member vouches for its disk. */
+  void noteAtStop(BooleanSupplier vouchesForDisk) {
+    vouches = vouchesForDisk;
+  }
+
+  private String voucher(long incarnation) {
+    return incarnation + " " + StateService.progressOf(store());
   }
 
   /** The incarnation that last stopped here in an orderly way. */
@@ -165,6 +200,9 @@ final class DataFolder implements AutoCloseable {
     try (lock) {
       NodeId stopping = member;
       if (stopping != null && !temporary) {
+        if (vouches.getAsBoolean()) {
+          write(VOUCHED, voucher(stopping.incarnation()));
+        }
         write(STOPPED, Long.toString(stopping.incarnation()));
       }
     } finally {

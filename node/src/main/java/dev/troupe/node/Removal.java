@@ -16,12 +16,14 @@ final class Removal implements Handover, AutoCloseable {
   private static final Duration PATIENCE = Handover.LIMIT.plusMinutes(1);
 
   private final Handover state;
+  private final boolean wasLeftInDoubt;
   private final Runnable replaced;
   private final Lifetime lifetime;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private volatile boolean begun;
 
-  Removal(Handover state, Runnable replaced, Lifetime lifetime) {
+  Removal(Handover state, boolean wasLeftInDoubt, Runnable replaced, Lifetime lifetime) {
+    this.wasLeftInDoubt = wasLeftInDoubt;
     this.replaced = replaced;
     this.state = state;
     this.lifetime = lifetime;
@@ -45,7 +47,9 @@ final class Removal implements Handover, AutoCloseable {
 
   @Override
   public void onWholeDisk() {
-    state.onWholeDisk();
+    if (!wasLeftInDoubt) {
+      state.onWholeDisk();
+    }
   }
 
   @Override

@@ -81,7 +81,7 @@ final class Replacement implements AutoCloseable {
     try (Transport transport =
             Transports.open(network, alias, new Address(network.bind().host(), 0));
         var hosts = new ThreadHosts(transport.streams(), self.codec, _ -> ended.complete(false));
-        var state = StateHandover.open(hosts, folder.resolve("state"), settings.copies());
+        var state = StateHandover.open(hosts, folder.store(), settings.copies());
         // Once more, so that the protocols stop before their storage does.
         ThreadHosts _ = hosts) {
       for (Channel channel : Channel.values()) {

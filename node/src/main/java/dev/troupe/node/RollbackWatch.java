@@ -3,10 +3,11 @@ package dev.troupe.node;
 import dev.troupe.cluster.view.View;
 import dev.troupe.node.inspect.Rollback;
 import dev.troupe.state.service.StateService;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Notes for how many views a node that has started on an old data folder was behind. */
+/** Notes for how many views a node was behind that had an old data folder or a damaged store. */
 final class RollbackWatch {
   private final StateService state;
   private volatile @Nullable Rollback rollback;
@@ -26,6 +27,12 @@ final class RollbackWatch {
   }
 
   Optional<Rollback> rollback() {
-    return Optional.ofNullable(rollback);
+    Rollback atStart = rollback;
+    List<Long> views = state.viewsWithoutStore();
+    if (views.isEmpty()) {
+      return Optional.ofNullable(atStart);
+    }
+    long first = atStart == null ? views.getFirst() : atStart.firstView();
+    return Optional.of(new Rollback(first, views.getLast()));
   }
 }

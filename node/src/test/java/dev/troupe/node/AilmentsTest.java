@@ -35,6 +35,22 @@ class AilmentsTest {
     }
   }
 
+  /** D17. No view is due to be saved, and nobody writes to the store. */
+  @Test
+  void norIsOneThatFailsWhileItsNodeIsIdle() throws IOException {
+    try (Node node = Node.builder().dataFolder(folder).unsafeSingleCopy().start()) {
+      node.awaitReady(Duration.ofSeconds(30));
+      var registry = new SimpleMeterRegistry();
+      node.metrics().bindTo(registry);
+      var healthy = registry.get("troupe.disk.healthy").gauge();
+
+      Path obstacle = folder.resolve("membership/pulse~");
+      await().ignoreExceptions().until(() -> Files.isDirectory(Files.createDirectory(obstacle)));
+
+      await().atMost(Duration.ofSeconds(30)).until(() -> healthy.value() == 0);
+    }
+  }
+
   /** D18. */
   @Test
   void aChainEndsWithItsEarliestCertificate() throws IOException {

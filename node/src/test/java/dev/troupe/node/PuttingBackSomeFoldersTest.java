@@ -98,6 +98,39 @@ class PuttingBackSomeFoldersTest {
     assertThat(lostWrites()).isEmpty();
   }
 
+  /** S10. No node runs that has heard of the newer stores. */
+  @Test
+  void soDoesOneWhoseStoreAloneWasRolledBackOrEmptied() throws IOException {
+    await().until(() -> status().problems().isEmpty());
+    stopAll();
+    Files.move(folder.resolve("n0/data/state"), folder.resolve("n0/state"));
+    Files.move(folder.resolve("n0/backup/state"), folder.resolve("n0/data/state"));
+    Files.move(folder.resolve("n1/data/state"), folder.resolve("n1/state"));
+    Files.createDirectory(folder.resolve("n1/data/state"));
+
+    Status status = restart(ALL, List.of());
+
+    assertThat(status.warnings())
+        .singleElement()
+        .asString()
+        .contains("not handed over: [n0", ", n1");
+    assertThat(lostWrites()).isEmpty();
+  }
+
+  /** D21. */
+  @Test
+  void threeDamagedStoresAtOnceGiveTheSameWarningAsThreeOldFolders() throws IOException {
+    stopAll();
+    for (String name : List.of("n0", "n1", "n2")) {
+      Files.delete(folder.resolve(name).resolve("data/state/CURRENT"));
+    }
+
+    assertThat(restart(ALL, List.of()).warnings())
+        .singleElement()
+        .asString()
+        .contains("MAY BE LOST", "n0, n1, n2");
+  }
+
   /** Returns the first status without a problem. */
   private Status restart(List<String> names, List<String> fromBackup) {
     names.stream().filter(nodes::containsKey).map(nodes::get).forEach(Node::close);

@@ -32,7 +32,9 @@ class StateAfterProcessesStopTest {
     View view = Placement.first(List.of(self), 8);
     var remote = new RemoteProcesses(engine, streams, () -> view);
     var hosts = new ThreadHosts(streams, remote.codec(), _ -> {});
-    try (var service = StateService.open(hosts, folder, 1, remote.codec(), engine, remote::pidOf);
+    try (var service =
+            StateService.open(
+                hosts, folder.resolve("state"), 1, remote.codec(), engine, remote::pidOf);
         hosts) {
       engine.close();
       SharedSet<String> orders = service.state().set("orders", String.class);

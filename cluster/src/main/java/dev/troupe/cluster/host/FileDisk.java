@@ -58,6 +58,7 @@ public final class FileDisk implements Disk {
     Path draft = folder.resolve(name + "~");
     var bytes = ByteBuffer.allocate(HEADER_BYTES + content.length);
     bytes.putInt(FORMAT).putInt(checksum(content)).put(content).flip();
+    createDurably(folder); // Its disk may have been replaced.
     try (var channel = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
       while (bytes.hasRemaining()) {
         channel.write(bytes);

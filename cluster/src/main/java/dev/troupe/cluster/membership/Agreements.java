@@ -67,7 +67,9 @@ final class Agreements {
     }
   }
 
+  /** For each tick. */
   void retrySaving() {
+    archive.tick();
     if (archive.isFailing()) {
       archive.save(known);
     }

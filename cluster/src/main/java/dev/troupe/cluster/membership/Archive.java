@@ -15,9 +15,8 @@ final class Archive {
   private final Host<?> host;
   private final Disk disk;
   private final Runnable onSaved;
+  private final WriteWatch writes = new WriteWatch();
   private Agreement saved = Agreement.NONE;
-  private boolean writing;
-  private boolean failing;
 
   Archive(Host<?> host, Disk disk, Runnable onSaved) {
     this.host = host;
@@ -44,10 +43,10 @@ final class Archive {
 
   /** Starts a write, unless one is under way or none is needed. Call it until it has been done. */
   void save(Agreement agreement) {
-    if (writing || holds(agreement)) {
+    if (writes.isWriting() || holds(agreement)) {
       return;
     }
-    writing = true;
+    writes.onBegun();
     host.offload(
         () -> {
           disk.write(FILE, Change.whole(agreement).bytes().toArray());
@@ -55,21 +54,25 @@ final class Archive {
         },
         written -> {
           saved = written;
-          writing = false;
-          failing = false;
+          writes.onEnded(true);
           onSaved.run();
         },
         failure -> {
-          if (!failing) {
+          if (!writes.isFailing()) {
             LOG.error("Cannot save the view; another node will vote until the disk works", failure);
           }
-          writing = false;
-          failing = true;
+          writes.onEnded(false);
         });
   }
 
+  void tick() {
+    if (writes.tick()) {
+      LOG.error("Saving the view hangs; another node will vote until the disk works");
+    }
+  }
+
   boolean holds(Agreement agreement) {
-    return !writing && saved.equals(agreement);
+    return !writes.isWriting() && saved.equals(agreement);
   }
 
   long savedNumber() {
@@ -77,6 +80,6 @@ final class Archive {
   }
 
   boolean isFailing() {
-    return failing;
+    return writes.isFailing();
   }
 }

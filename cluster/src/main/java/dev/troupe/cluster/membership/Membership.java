@@ -311,7 +311,7 @@ public final class Membership implements Protocol<MembershipMessage> {
       followAgreements();
       search();
     }
-    notices.update(stage());
+    notices.update(stage(), isDiskFailing());
   }
 
   private void tickAsParticipant() {
@@ -349,7 +349,7 @@ public final class Membership implements Protocol<MembershipMessage> {
         voting.releaseIfSaved();
       }
     }
-    notices.update(stage());
+    notices.update(stage(), isDiskFailing());
   }
 
   /** Until this start is a member, the member of its name is the last start. */
@@ -382,6 +382,10 @@ public final class Membership implements Protocol<MembershipMessage> {
     return loaded && standing.stage() != Stage.OUT;
   }
 
+  private boolean isDiskFailing() {
+    return agreements.isDiskFailing() || pulses.isDiskFailing();
+  }
+
   private Stage stage() {
     return convener.isFounding() ? Stage.FOUNDING : standing.stage();
   }
@@ -396,7 +400,7 @@ public final class Membership implements Protocol<MembershipMessage> {
         Math.min(settledView.getAsLong(), standing.published()),
         voting.epoch(),
         voting.isLeader(),
-        agreements.isDiskFailing(),
+        isDiskFailing(),
         declarations.names(),
         evidence(),
         predecessor,

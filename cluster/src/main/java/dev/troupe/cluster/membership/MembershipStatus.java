@@ -13,7 +13,8 @@ import java.util.Optional;
  * @param waitingFor in words, why it is not a member or has no leader
  * @param removed the nodes that were removed while silent, or replaced by a start on another disk,
  *     and have not handed over what they store
- * @param diskFailing whether its last try to save the view has failed
+ * @param diskFailing whether its last write of the view or of its pulse has failed, or has hung for
+ *     20 s
  */
 public record MembershipStatus(
     Stage stage,

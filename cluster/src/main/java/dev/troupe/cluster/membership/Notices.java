@@ -44,7 +44,7 @@ final class Notices {
     return status;
   }
 
-  void update(Stage stage) {
+  void update(Stage stage, boolean diskFailing) {
     Agreement known = agreements.known();
     Optional<NodeId> leader = heartbeats.leader();
     Optional<String> waitingFor = waitingFor(stage, leader.isPresent());
@@ -60,7 +60,7 @@ final class Notices {
             leader,
             waitingFor,
             known.removed(),
-            agreements.isDiskFailing());
+            diskFailing);
     if (waitingFor.isEmpty()) {
       quietSince = host.nanoTime();
     } else if (host.nanoTime() - quietSince >= PATIENCE) {

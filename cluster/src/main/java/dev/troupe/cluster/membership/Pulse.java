@@ -1,5 +1,9 @@
 package dev.troupe.cluster.membership;
 
+import dev.troupe.cluster.protocol.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
 /**
  * How far a data folder has come. See {@link Pulses}.
  *
@@ -8,9 +12,21 @@ package dev.troupe.cluster.membership;
  */
 public record Pulse(long lineage, long beats) {
   /** Its name on the disk of membership. */
-  public static final String FILE = "pulse";
+  private static final String FILE = "pulse";
 
   static final Pulse NONE = new Pulse(0, 0);
+
+  static Pulse readFrom(Disk disk) throws IOException {
+    return disk.read(FILE)
+        .map(ByteBuffer::wrap)
+        .map(in -> new Pulse(in.getLong(), in.getLong()))
+        .orElse(NONE);
+  }
+
+  /** Returns once it is synced to the disk of membership. */
+  public void writeTo(Disk disk) throws IOException {
+    disk.write(FILE, ByteBuffer.allocate(2 * Long.BYTES).putLong(lineage).putLong(beats).array());
+  }
 
   boolean isBehind(Pulse other) {
     return lineage == other.lineage && beats < other.beats;

@@ -3,7 +3,6 @@ package dev.troupe.cluster.membership;
 import dev.troupe.cluster.protocol.Disk;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
@@ -28,8 +27,8 @@ final class Pulses {
   private final Host<?> host;
   private final Disk disk;
   private final LinkedHashMap<String, Heard> heard = new LinkedHashMap<>();
+  private final WriteWatch writes = new WriteWatch();
   private Pulse own = Pulse.NONE;
-  private boolean writing;
   private long beatAt;
 
   Pulses(Host<?> host, Disk disk) {
@@ -41,11 +40,7 @@ final class Pulses {
   /** A file that cannot be read vouches for nothing, just like one that is missing. */
   void load(Runnable loaded) {
     host.offload(
-        () ->
-            disk.read(Pulse.FILE)
-                .map(ByteBuffer::wrap)
-                .map(in -> new Pulse(in.getLong(), in.getLong()))
-                .orElse(Pulse.NONE),
+        () -> Pulse.readFrom(disk),
         found -> {
           own = found;
           loaded.run();
@@ -57,9 +52,17 @@ final class Pulses {
     return own;
   }
 
-  /** For a member. If the write fails, the count merely proves less. */
+  /** The beats try the disk even while there is no view to save. */
+  boolean isDiskFailing() {
+    return writes.isFailing();
+  }
+
+  /** For each tick of a member. If the write fails, the count merely proves less. */
   void beatIfDue() {
-    if (!writing && host.nanoTime() - beatAt >= BETWEEN_BEATS) {
+    if (writes.tick()) {
+      LOG.error("A write to the data folder hangs; another node will vote until the disk works");
+    }
+    if (!writes.isWriting() && host.nanoTime() - beatAt >= BETWEEN_BEATS) {
       beatAt = host.nanoTime();
       save(new Pulse(own.lineage(), own.beats() + 1), _ -> {});
     }
@@ -87,7 +90,7 @@ final class Pulses {
 
   /** Another node has heard more of this folder than {@code reported}. */
   void onRolledBack(Pulse reported) {
-    if (!writing && reported.equals(own)) {
+    if (!writes.isWriting() && reported.equals(own)) {
       LOG.warn("The data folder of {} is older than its last start left it", host.self().id());
       // The node is not admitted under its old lineage, so it goes on even if its disk fails.
       save(new Pulse(host.random().nextLong(), 0), unsaved -> own = unsaved);
@@ -95,19 +98,23 @@ final class Pulses {
   }
 
   private void save(Pulse next, Consumer<Pulse> failed) {
-    writing = true;
+    writes.onBegun();
     host.offload(
         () -> {
-          var out = ByteBuffer.allocate(2 * Long.BYTES);
-          disk.write(Pulse.FILE, out.putLong(next.lineage()).putLong(next.beats()).array());
+          next.writeTo(disk);
           return next;
         },
         saved -> {
-          writing = false;
+          writes.onEnded(true);
           own = saved;
         },
-        _ -> {
-          writing = false;
+        failure -> {
+          if (!writes.isFailing()) {
+            LOG.error(
+                "Cannot write to the data folder; another node will vote until the disk works",
+                failure);
+          }
+          writes.onEnded(false);
           failed.accept(next);
         });
   }

@@ -27,6 +27,17 @@ class FileDiskTest {
     assertThat(restarted.read("view").orElseThrow()).isEmpty();
   }
 
+  /** D23. */
+  @Test
+  void itsFolderIsMadeAgainOnADiskThatWasReplaced(@TempDir Path folder) throws IOException {
+    var disk = new FileDisk(folder.resolve("data/membership"));
+    Files.move(folder.resolve("data"), folder.resolve("old disk"));
+
+    disk.write("view", new byte[] {1});
+
+    assertThat(disk.read("view").orElseThrow()).containsExactly(1);
+  }
+
   @Test
   void everyFlippedByteAndEveryTruncationIsNoticed(@TempDir Path folder) throws IOException {
     var disk = new FileDisk(folder);

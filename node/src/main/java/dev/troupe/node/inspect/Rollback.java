@@ -4,7 +4,8 @@ import java.util.Collection;
 
 /**
  * The views in which a node was a member, but lacked writes that it had acknowledged, because it
- * had started on an old or empty data folder and had yet to catch up.
+ * had started on an old or empty data folder, or had set a damaged store aside, and had yet to
+ * catch up.
  */
 public record Rollback(long firstView, long lastView) {
   /** Whether there is a view in which none of them had caught up. */

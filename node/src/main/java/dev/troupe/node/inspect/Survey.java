@@ -209,7 +209,7 @@ public final class Survey {
           ("These nodes were removed while silent, or replaced, and have not handed over: %s."
                   + " Any three of them"
                   + " may have the only copies of a write. Reconnect them, or start them on their"
-                  + " disks; if they are gone for good, say so with 'down'")
+                  + " disks. If they are gone for good, or you know that a successor has the very disk, say so with 'down'. Until then agreed reads may not be byAllHomes")
               .formatted(membership.removed()));
     }
     answers.forEach(
@@ -244,7 +244,7 @@ public final class Survey {
     List<String> names =
         groups.stream().flatMap(group -> group.homes().stream()).distinct().sorted().toList();
     return Optional.of(
-        ("%s started on old or empty data folders at the same time, and %d shards have no other"
+        ("%s had old, empty or damaged data folders at the same time, and %d shards have no other"
                 + " home: ACKNOWLEDGED WRITES MAY BE LOST. Keep their newer folders, if there are"
                 + " any. This warning ends when these nodes restart")
             .formatted(names, groups.size()));

@@ -33,14 +33,44 @@ public final class RocksStorage implements Storage, Table {
   private static final long MIB = 1 << 20;
 
   private final Path directory;
+  private final @Nullable Path outsideMark;
   private @Nullable RocksDB database;
   private @Nullable Watermark synced;
+  private @Nullable Watermark syncedOutside;
   private @Nullable Milestones milestones;
+
+  /** It outlives a failure, after which the directory may be on another disk. */
+  private long lastSynced;
+
   private boolean closed;
 
   /** Touches nothing until it is opened. */
   public RocksStorage(Path directory) {
+    this(directory, null);
+  }
+
+  private RocksStorage(Path directory, @Nullable Path outsideMark) {
     this.directory = directory;
+    this.outsideMark = outsideMark;
+  }
+
+  /** One that also notes beside its directory how far it has come, for {@link #isBehindItsMark}. */
+  public static RocksStorage markedOutside(Path directory) {
+    return new RocksStorage(directory, outsideMarkOf(directory));
+  }
+
+  private static Path outsideMarkOf(Path directory) {
+    return directory.resolveSibling(directory.getFileName() + ".mark");
+  }
+
+  /** How far the closed store in a directory has come. The number rises with each commit. */
+  public static long progressOf(Path directory) {
+    return Watermark.read(directory.resolve(Watermark.FILE));
+  }
+
+  /** Whether a closed store was emptied, or replaced by an older one, since it was last open. */
+  public static boolean isBehindItsMark(Path directory) {
+    return progressOf(directory) < Watermark.read(outsideMarkOf(directory));
   }
 
   @Override
@@ -53,13 +83,25 @@ public final class RocksStorage implements Storage, Table {
       Files.createDirectories(directory);
       RocksLibrary.load();
       synced = new Watermark(directory);
+      if (synced.get() < lastSynced) {
+        throw damaged("it was emptied, or replaced by an older one, while its node was running");
+      }
       database = openDatabase(synced.get());
+      syncedOutside = outsideMark == null ? null : Watermark.copyIn(outsideMark);
       // A commit that was never confirmed may have been recovered, and is relied on from now on.
-      synced.set(database.getLatestSequenceNumber());
+      mark(database.getLatestSequenceNumber());
       milestones = new Milestones(database);
       return this;
     } catch (IOException | RocksDBException | UnsatisfiedLinkError failure) {
       throw failed("open", failure);
+    }
+  }
+
+  private void mark(long sequence) throws IOException {
+    requireNonNull(synced).set(sequence);
+    lastSynced = sequence;
+    if (syncedOutside != null) {
+      syncedOutside.set(sequence);
     }
   }
 
@@ -150,6 +192,7 @@ public final class RocksStorage implements Storage, Table {
     String name = directory.getFileName() + ".damaged-" + System.currentTimeMillis();
     try {
       Files.move(directory, directory.resolveSibling(name));
+      lastSynced = 0;
     } catch (IOException failure) {
       throw failed("set aside", failure);
     }
@@ -214,7 +257,7 @@ public final class RocksStorage implements Storage, Table {
       }
       requireNonNull(milestones).addTo(batch);
       open.write(options, batch);
-      requireNonNull(synced).set(open.getLatestSequenceNumber());
+      mark(open.getLatestSequenceNumber());
     } catch (IOException | RocksDBException failure) {
       // A later commit must not follow a milestone that may be missing.
       release();
@@ -237,6 +280,10 @@ public final class RocksStorage implements Storage, Table {
     if (synced != null) {
       synced.close();
       synced = null;
+    }
+    if (syncedOutside != null) {
+      syncedOutside.close();
+      syncedOutside = null;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.state.disk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -22,7 +23,28 @@ final class Watermark implements AutoCloseable {
   private final RandomAccessFile file;
 
   Watermark(Path directory) throws IOException {
-    file = new RandomAccessFile(directory.resolve(FILE).toFile(), "rwd");
+    this(directory.resolve(FILE), "rwd");
+  }
+
+  private Watermark(Path path, String mode) throws IOException {
+    file = new RandomAccessFile(path.toFile(), mode);
+  }
+
+  /** A copy of the mark that is not synced, and so may be behind after a power cut. */
+  static Watermark copyIn(Path path) throws IOException {
+    return new Watermark(path, "rw");
+  }
+
+  /** The mark in a file. One that is missing or cannot be read vouches for nothing, which is 0. */
+  static long read(Path path) {
+    if (!Files.isRegularFile(path)) {
+      return 0;
+    }
+    try (var mark = new Watermark(path, "r")) {
+      return mark.get();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   /** RocksDB's sequence number after a commit that was synced, or 0 if none is known. */
@@ -35,7 +57,7 @@ final class Watermark implements AutoCloseable {
     return file.readLong() == ~sequence ? sequence : 0;
   }
 
-  /** Returns once it is synced. */
+  /** Returns once it is synced, unless it is a copy. */
   void set(long sequence) throws IOException {
     file.seek(0);
     file.write(ByteBuffer.allocate(BYTES).putLong(sequence).putLong(~sequence).array());
@@ -46,7 +68,7 @@ final class Watermark implements AutoCloseable {
     try {
       file.close();
     } catch (IOException _) {
-      // Each mark was synced when it was set.
+      // Each mark that must last was synced when it was set.
     }
   }
 }

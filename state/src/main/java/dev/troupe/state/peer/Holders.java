@@ -112,6 +112,7 @@ public final class Holders {
   private @Nullable Calm lastReview;
   private boolean startedWhole;
   private boolean wasSetAside;
+  private volatile boolean vouchesForAll;
 
   /** A write is acknowledged when it is on {@code copies} disks. */
   public Holders(Host<StateMessage> host, Peers peers, int copies) {
@@ -168,7 +169,14 @@ public final class Holders {
     return word != null && word.vouched.get(shard);
   }
 
-  /** This node has had no earlier start, or the last one stopped in order and left this disk. */
+  /** Whether this node is in no doubt about any shard. Thread-safe. */
+  public boolean vouchesForAll() {
+    return vouchesForAll;
+  }
+
+  /**
+   * This node has had no earlier start, or the last one left this disk in order and in no doubt.
+   */
   public void onWholeDisk() {
     startedWhole = true;
   }
@@ -177,13 +185,15 @@ public final class Holders {
   public void onSetAside() {
     wasSetAside = true;
     vouched.clear();
+    vouchesForAll = false;
     if (peers.hasJoined()) {
       inquire();
     }
   }
 
   private void planInquiry() {
-    if (vouched.cardinality() < homesSince.length) {
+    vouchesForAll = vouched.cardinality() == homesSince.length;
+    if (!vouchesForAll) {
       nextInquiry.set();
     }
   }

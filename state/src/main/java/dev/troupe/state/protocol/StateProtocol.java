@@ -107,6 +107,8 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private final Alarm review;
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private int reviewsAsMember;
+  private boolean refilling;
+  private volatile List<Long> viewsWithoutStore = List.of();
   private volatile long settledView;
   private volatile boolean handedOver;
   private volatile List<Integer> shardsBehind = List.of();
@@ -175,6 +177,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     @Override
     public void onSetAside() {
       holders.onSetAside();
+      refilling = true;
     }
 
     @Override
@@ -359,8 +362,25 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return shardsBehind;
   }
 
+  /**
+   * The first and the last view in which this node had set a damaged store aside and had yet to
+   * catch up, or none. Thread-safe.
+   */
+  public List<Long> viewsWithoutStore() {
+    return viewsWithoutStore;
+  }
+
+  private void reviewRefill(View view) {
+    if (refilling && peers.hasJoined()) {
+      long first = viewsWithoutStore.isEmpty() ? view.number() : viewsWithoutStore.getFirst();
+      viewsWithoutStore = List.of(first, view.number());
+      refilling = queue.isFailing() || !catchUp.isDone();
+    }
+  }
+
   private void review() {
     View view = peers.view();
+    reviewRefill(view);
     if (view.number() > settledView && isSettled()) {
       settledView = view.number();
     }

@@ -37,7 +37,7 @@ public final class StateHandover implements Handover, AutoCloseable {
 
   /** Installs the protocol over the store in {@code folder}, which opens when the hosts start. */
   public static StateHandover open(Hosts hosts, Path folder, int copies) {
-    return new StateHandover(hosts, new RocksStorage(folder), copies);
+    return new StateHandover(hosts, RocksStorage.markedOutside(folder), copies);
   }
 
   @Override

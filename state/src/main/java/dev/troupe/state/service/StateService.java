@@ -71,7 +71,17 @@ public final class StateService implements AutoCloseable {
   public static StateService open(
       Hosts hosts, Path folder, int copies, Codec codec, Engine engine, PidMapping pids) {
     var processes = new EnginePort(engine, pids, Thread::startVirtualThread);
-    return new StateService(hosts, new RocksStorage(folder), copies, codec, processes);
+    return new StateService(hosts, RocksStorage.markedOutside(folder), copies, codec, processes);
+  }
+
+  /** See {@link RocksStorage#progressOf}. */
+  public static long progressOf(Path folder) {
+    return RocksStorage.progressOf(folder);
+  }
+
+  /** See {@link RocksStorage#isBehindItsMark}. */
+  public static boolean wasRolledBack(Path folder) {
+    return RocksStorage.isBehindItsMark(folder);
   }
 
   /** How much direct memory a store that is {@linkplain #open opened} in this JVM may take. */
@@ -129,6 +139,16 @@ public final class StateService implements AutoCloseable {
   /** See {@link StateProtocol#whenReady}. */
   public CompletableFuture<Boolean> whenReady() {
     return gateway.protocol().whenReady();
+  }
+
+  /** Whether this node vouches for its disk, so that a start after an orderly stop may too. */
+  public boolean vouchesForDisk() {
+    return gateway.protocol().holders().vouchesForAll();
+  }
+
+  /** The first and the last view in which this node lacked what a store that was set aside had. */
+  public List<Long> viewsWithoutStore() {
+    return gateway.protocol().viewsWithoutStore();
   }
 
   /** See {@link StateProtocol#shardsBehind}. */

@@ -58,6 +58,21 @@ class RocksStorageTest {
     storage.close();
   }
 
+  /** L10. The node went on with the empty store, and still vouched for it. */
+  @Test
+  void aStoreThatIsGoneWhenItIsOpenedAgainIsDamaged() throws IOException {
+    var storage = new RocksStorage(folder.resolve("state"));
+    storage.open().commit(entries(3));
+    Files.move(folder.resolve("state"), folder.resolve("other disk"));
+
+    assertThatThrownBy(storage::open)
+        .isInstanceOfSatisfying(
+            StorageException.class, failure -> assertThat(failure.isDamaged()).isTrue());
+    storage.setAside();
+    assertThat(keys(storage.open())).isEmpty();
+    storage.close();
+  }
+
   @Test
   void aFolderThatCannotBeMadeIsAFailureButNoDamage() throws IOException {
     Files.createFile(folder.resolve("state"));

@@ -382,6 +382,25 @@ class MembershipStoriesTest {
     assertThat(status(restless).epoch()).isGreaterThan(epoch);
   }
 
+  /** D22. With their votes, the restart of a third voter left no majority of disks. */
+  @Test
+  void votersWhoseDisksHangAreReplaced() {
+    form(7);
+    Machine leader = leader();
+    List<Machine> others = voters().stream().filter(voter -> voter != leader).toList();
+    List<Machine> hung = others.subList(0, 2);
+    hung.forEach(machine -> machine.hangDisk(ofSeconds(600)));
+    simulation.runFor(ofSeconds(30));
+
+    Machine restarted = others.getLast();
+    restarted.kill();
+    restarted.start();
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(restarted.node().view()).isPresent();
+    assertThat(voters(leader)).doesNotContainAnyElementsOf(hung);
+  }
+
   private void form(int nodes) {
     simulation.start(scenario, nodes);
     simulation.runUntilPasses(ofSeconds(5), scenario::checkProgress);

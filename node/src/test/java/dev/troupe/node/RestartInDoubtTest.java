@@ -1,0 +1,109 @@
+package dev.troupe.node;
+
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.cluster.view.Address;
+import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.admin.Endpoint;
+import dev.troupe.node.admin.Json;
+import dev.troupe.node.inspect.Status;
+import dev.troupe.state.SharedFlag;
+import dev.troupe.state.State;
+import java.io.IOException;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** L10. An orderly restart neither begins nor ends a node's doubt about its disk. */
+class RestartInDoubtTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  private final List<Node> nodes = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stopAll() {
+    nodes.forEach(Node::close);
+  }
+
+  /** The two that are away and the one that has lost its store may have had a write alone. */
+  @Test
+  void anAgreedReadStaysUnsureAfterTheRestartOfANodeWhoseStoreWasSetAside() throws IOException {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    ClusterFolder.init(folder, IntStream.range(0, 7).mapToObj(i -> plan(i, port)).toList());
+    IntStream.range(0, 7).forEach(i -> nodes.add(start(i)));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    List<Integer> bystanders = members(false);
+    List<Integer> voters = members(true);
+    int damaged = voters.getFirst();
+    List<String> steady = voters.stream().skip(1).map(i -> "n" + i).toList();
+    State state = nodes.get(voters.getLast()).state();
+    SharedFlag flag =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "order/" + i)
+            .filter(key -> steady.containsAll(state.homes(key)))
+            .map(state::flag)
+            .findFirst()
+            .orElseThrow();
+    bystanders.forEach(i -> nodes.get(i).close());
+
+    restart(damaged);
+    await().atMost(PATIENCE).until(() -> isSure(flag));
+
+    nodes.get(damaged).close();
+    Files.delete(dataOf(damaged).resolve("state/CURRENT"));
+    restart(damaged);
+    restart(damaged);
+
+    await().during(Duration.ofSeconds(3)).until(() -> !isSure(flag));
+  }
+
+  private static boolean isSure(SharedFlag flag) {
+    return flag.readAgreed().thenApply(read -> read.byAllHomes()).exceptionally(_ -> false).join();
+  }
+
+  private List<Integer> members(boolean voting) throws IOException {
+    String url = Files.readString(dataOf(0).resolve(Endpoint.URL_FILE)).strip();
+    var request = URI.create(url + "api/status").toURL().openConnection(Proxy.NO_PROXY);
+    String token = Files.readString(folder.resolve("admin.token")).strip();
+    request.setRequestProperty("Authorization", "Bearer " + token);
+    try (var body = request.getInputStream()) {
+      return Json.MAPPER.readValue(body, Status.class).members().stream()
+          .filter(member -> member.voter() == voting)
+          .map(member -> Integer.parseInt(member.name().substring(1)))
+          .toList();
+    }
+  }
+
+  private void restart(int i) {
+    nodes.get(i).close();
+    nodes.set(i, start(i));
+    nodes.get(i).awaitReady(PATIENCE);
+  }
+
+  private Path dataOf(int i) {
+    return folder.resolve("n" + i).resolve("data");
+  }
+
+  private Node start(int i) {
+    return Node.fromFile(ClusterFolder.open(folder).configuration("n" + i))
+        .dataFolder(dataOf(i))
+        .set("shards", "64")
+        .onFailure(_ -> {})
+        .start();
+  }
+
+  private static Plan plan(int i, int port) {
+    return new Plan("n" + i, new Address("127.0.0.1", port + i), "z", Path.of("data"));
+  }
+}
