@@ -7,7 +7,7 @@ kept 200 changes of 1 MB, and would have kept 100,000. Either can fill the heap;
 
 **Cause.** `Audience` and `Subscriber` bounded only the length of their queues.
 
-**Fix.** Each also has a mailbox's 128 MiB. Past that, `publish` fails with `StateUnavailableException`, and the subscription ends and says why. A change counts with its rows before and after.
+**Fix.** Each also has a mailbox's 128 MiB. Past that, `publish` fails with `StateUnavailableException`, and the subscription ends and says why. A change counts with the rows that came and went; at first it counted more, which was [S39](S39-small-changes-of-a-large-entry-end-a-subscription.md).
 
 **Test.** `HeavyBacklogsTest`. Both of its tests failed without the fix.
 

@@ -1,15 +1,20 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.troupe.process.Pid;
+import dev.troupe.state.Kind;
 import dev.troupe.state.ProcessGroup;
 import dev.troupe.state.SharedRegister;
+import dev.troupe.state.SharedSet;
 import dev.troupe.state.Subscription;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +59,39 @@ class HeavyBacklogsTest {
       } finally {
         stuck.complete("");
       }
+    }
+  }
+
+  /** S39. The changes of one entry share its rows, so those must not count once for each. */
+  @Test
+  void smallChangesOfALargeEntryDoNotEndASubscription() {
+    var stuck = new CompletableFuture<String>();
+    try (Node node = Node.builder().unsafeSingleCopy().start()) {
+      node.awaitReady(Duration.ofSeconds(30));
+      var map = node.state().map("large", String.class, Kind.set(String.class));
+      SharedSet<String> entry = map.at("entry");
+      for (int element = 0; element < 500; element++) {
+        entry.add(element + "x".repeat(2_000)).join();
+      }
+      var sizes = new LinkedBlockingQueue<Integer>();
+      Pid<Integer> process = node.spawn((_, size) -> sizes.add(size));
+      Subscription subscription =
+          map.subscribe(
+              process,
+              change -> {
+                stuck.join();
+                return change.updated().getOrDefault("entry", Set.of()).size();
+              });
+      try {
+        for (int element = 0; element < 200; element++) {
+          entry.add("small " + element).join();
+        }
+      } finally {
+        stuck.complete("");
+      }
+
+      await().until(() -> sizes.contains(700) || subscription.ended().isDone());
+      assertThat(subscription.ended()).isNotDone();
     }
   }
 }

@@ -32,8 +32,9 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   private static final Logger LOG = LoggerFactory.getLogger(Subscriber.class);
   private static final int MAX_WAITING = MailboxLimit.DEFAULT.messages();
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
+  private static final long REFERENCE_BYTES = 4;
 
-  /** Decodes and sends one change, whose rows have so many bytes. */
+  /** Decodes and sends one change, which holds on to so many bytes. */
   private record Sending(long bytes, Runnable task) {}
 
   private final Handle<?, C> handle;
@@ -140,8 +141,8 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
     convertAndSend(handle.snapshot(rows));
   }
 
-  private void sendChange(List<Difference> differences) {
-    differences.forEach(difference -> handle.location.checked(difference.after()));
+  private void sendChange(List<Row> arrived, List<Difference> differences) {
+    var _ = handle.location.checked(arrived);
     handle
         .change(children == null ? differences : children.inOneSpelling(differences))
         .ifPresent(this::convertAndSend);
@@ -152,11 +153,15 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
     guard(
         () -> {
           List<Difference> differences = handle.differences(transition);
-          long bytes = 0;
+          List<Row> arrived = transition.arrived(handle.location.place());
+          // The other rows of a changed entry are shared with the mirror, or were counted when they
+          // left it.
+          long bytes = Row.bytes(arrived) + transition.displacedBytes();
           for (Difference difference : differences) {
-            bytes += (long) Row.bytes(difference.before()) + Row.bytes(difference.after());
+            bytes += REFERENCE_BYTES * (difference.before().size() + difference.after().size());
           }
-          onWorker(bytes, () -> handle.classOfChanges().run(() -> sendChange(differences)));
+          onWorker(
+              bytes, () -> handle.classOfChanges().run(() -> sendChange(arrived, differences)));
         });
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.state.read;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,27 @@ public final class Transition {
       places.add(change.place);
     }
     return places;
+  }
+
+  /** The rows within a place that came, or replaced others. */
+  public List<Row> arrived(Bytes scope) {
+    var rows = new ArrayList<Row>(1);
+    for (Bytes position : byPosition.keySet()) {
+      Row row = now.get(position);
+      if (row != null && Places.isWithin(row.place(), scope)) {
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  /** The size of the rows that went or were replaced, which the mirror no longer holds. */
+  public long displacedBytes() {
+    long bytes = 0;
+    for (Change change : byPosition.values()) {
+      bytes += change.before == null ? 0 : change.before.bytes();
+    }
+    return bytes;
   }
 
   /** The rows within a place now. */
