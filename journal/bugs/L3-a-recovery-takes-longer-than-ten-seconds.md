@@ -8,6 +8,7 @@
 also if its look-up has only stood in line.
 
 **Fix.** Of the signal, in part. A new relay keeps quiet while all members are in reach, its line of look-ups is moving and has not passed it (`LookUpLine`), and it has only plain subscribers. It looks again every 1.5 s, so a cut is still told within 5 s.
+Once its look-up is answered it has another 4.5 s to attach. At first it had 2 s, and the test below then had one suspension: in that crowd an owner's head came over 2.1 s after the look-up.
 That is the case of a crowd of subscriptions with no fault, or after a heal. It helps in none of the runs above: those have dead nodes, and the chat subscribes through forwarders.
 
 Only less work for each client shortens the recovery. By reading the relay's part of it, one thing was found that was thrown away: a search's result while another attempt was open ([O5](O5-a-relay-chases-a-topic-that-keeps-moving.md)). Its share was not measured, and is probably small.

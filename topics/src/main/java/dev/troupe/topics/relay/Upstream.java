@@ -282,8 +282,11 @@ abstract class Upstream extends Serial {
       return;
     }
     long now = kind.engine.nanoTime();
+    // Once the line is behind it, a relay has as long to attach as one that never stood in line.
     boolean isUnderWay =
-        search != null ? line().isStillBefore(searchedAt, now) : now - searchedAt < SUSPEND_AFTER;
+        search != null
+            ? line().isStillBefore(searchedAt, now)
+            : now - searchedAt < SUSPEND_NEW_AFTER;
     if (isUnderWay && failures == 0 && !mayHaveLiveReaders() && kind.links.reachAllMembers()) {
       suspendLater = after(BETWEEN_LOOKS_AT_THE_LINE, this::suspendUnlessInLine);
     } else {
