@@ -6,7 +6,7 @@
 
 **Cause.** Only the first certificate of the chain was looked at, and its end was only ever a warning.
 
-**Fix.** The earliest end in the chain counts. Once that has passed, it is a problem of the node.
+**Fix.** The earliest end in the chain counts, [but for a copy of the root](D26-an-old-root-in-a-chain-is-a-false-alarm.md). Once that has passed, it is a problem of the node.
 
 **Test.** `AilmentsTest.aChainEndsWithItsEarliestCertificate` and `SurveyAilmentsTest` failed without the fix.
 

@@ -141,6 +141,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D22](D22-a-voter-whose-disk-hangs-keeps-its-vote.md). A voter whose disk hangs keeps its vote, and `status` says that all is well
 - [D23](D23-a-replaced-disk-never-takes-the-view.md). If its disk is replaced under a running node, the view can never be saved again
 - [D24](D24-a-volume-that-is-attached-anew-stays-listed.md). The guide does not say that a volume which is attached anew after a crash counts as another disk
+- [D25](D25-down-overlooks-a-disk-in-doubt.md). `down` says that nothing is at stake, although the third copy of a write was on a damaged store
+- [D26](D26-an-old-root-in-a-chain-is-a-false-alarm.md). An expired copy of the root in a chain is a lasting problem to `status`
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
@@ -172,6 +174,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery (*open*)
 - [L9](L9-an-invalid-position-after-two-deaths.md). A client is told `INVALID_POSITION` after two deaths
 - [L10](L10-a-restart-ends-the-doubt-about-a-disk.md). An orderly restart ends a node's doubt about its disk, and an agreed read is wrongly `byAllHomes`
+- [L11](L11-a-drain-ends-the-doubt-about-a-disk.md). A drain ends the doubt about a node's disk (*open*)
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

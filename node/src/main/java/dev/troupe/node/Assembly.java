@@ -113,7 +113,9 @@ final class Assembly {
             removal,
             rollbacks,
             lifetime);
-    departure = new Departure(names, admission.membership, engine, lifetime);
+    departure =
+        new Departure(
+            names, admission.membership, this::isInDoubtBesideAbsentNodes, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -187,9 +189,14 @@ final class Assembly {
     return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
   }
 
-  /** A chain is of no use once any of its certificates has ended. */
+  /** A chain ends with its first certificate to end. TLS ignores a copy of the root in it. */
   static Instant expiry(Path chain) throws IOException {
-    return Pem.readCertificates(chain).stream()
+    var certificates = Pem.readCertificates(chain);
+    return certificates.stream()
+        .filter(
+            it ->
+                it.equals(certificates.getFirst())
+                    || !it.getIssuerX500Principal().equals(it.getSubjectX500Principal()))
         .map(it -> it.getNotAfter().toInstant())
         .min(Instant::compareTo)
         .orElseThrow();
@@ -197,6 +204,17 @@ final class Assembly {
 
   private CompletableFuture<?> whenServing() {
     return CompletableFuture.allOf(names.whenServing(), state.whenReady());
+  }
+
+  private boolean isInDoubtBesideAbsentNodes() {
+    View view = view();
+    if (view == null || state.vouchesForDisk()) {
+      return false;
+    }
+    List<Member> inReach = subject.cluster().reachable();
+    return !admission.membership.status().removed().isEmpty()
+        || view.members().values().stream()
+            .anyMatch(member -> !member.id().equals(engine.id()) && !inReach.contains(member));
   }
 
   private long settledView() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -27,16 +28,30 @@ final class Departure {
   /** The longest that {@link #stopKeptProcesses} waits. */
   static final Duration PATIENCE = FOR_LAST_SENDS.plus(FOR_LAST_STARTS).plus(TO_STOP_ALL);
 
+  /** In a calm cluster, the doubt about a disk ends within a second or two. */
+  private static final int LOOKS_AT_DOUBT = 40;
+
+  private static final Executor BEFORE_NEXT_LOOK =
+      CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
+
   private final NamesService names;
+  private final BooleanSupplier doubtCounts;
   private final Membership membership;
   private final Executor workers;
   private final Lifetime lifetime;
   private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
   private volatile boolean begun;
 
-  Departure(NamesService names, Membership membership, Executor workers, Lifetime lifetime) {
+  /** {@code doubtCounts} says whether this node cannot vouch for its disk while others are away. */
+  Departure(
+      NamesService names,
+      Membership membership,
+      BooleanSupplier doubtCounts,
+      Executor workers,
+      Lifetime lifetime) {
     this.names = names;
     this.membership = membership;
+    this.doubtCounts = doubtCounts;
     this.workers = workers;
     this.lifetime = lifetime;
   }
@@ -67,10 +82,24 @@ final class Departure {
 
   /** The drain waits for the cluster's agreement, and runs tasks of the application's. */
   CompletableFuture<Void> leave() {
-    return membership
-        .prepareToLeave()
+    return whenFreeOfDoubt(LOOKS_AT_DOUBT)
+        .thenCompose(_ -> membership.prepareToLeave())
         .thenComposeAsync(_ -> drainOrStay(), workers)
         .thenCompose(_ -> membership.leave());
+  }
+
+  /** Once it has left, nobody would count its disk as one that may have lost a write. */
+  private CompletableFuture<Void> whenFreeOfDoubt(int looks) {
+    if (!doubtCounts.getAsBoolean()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (looks == 0) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "this node cannot vouch for its disk after a crash or damage, and nodes that are away may have the only other copies of its writes. Bring them back, or give them up with 'down'"));
+    }
+    return CompletableFuture.supplyAsync(() -> looks - 1, BEFORE_NEXT_LOOK)
+        .thenCompose(this::whenFreeOfDoubt);
   }
 
   private CompletableFuture<Void> drainOrStay() {

@@ -115,7 +115,8 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
   /**
    * Drains, hands over its seats and data too, and leaves for good. Close it afterwards. It begins
    * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
-   * would stay. Like the other orders, it also fails if the node stops first.
+   * would stay, or if it cannot vouch for its disk after a crash or damage while other nodes are
+   * away. Like the other orders, it also fails if the node stops first.
    */
   CompletableFuture<Void> leave();
 

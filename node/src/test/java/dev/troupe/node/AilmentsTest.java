@@ -54,17 +54,37 @@ class AilmentsTest {
   /** D18. */
   @Test
   void aChainEndsWithItsEarliestCertificate() throws IOException {
-    Path earlier = newAuthority("earlier");
-    long second = Instant.now().getEpochSecond();
-    await().until(() -> Instant.now().getEpochSecond() > second);
-    String both = Files.readString(newAuthority("later")) + Files.readString(earlier);
+    Path earlier = newCertificate("earlier");
+    Path later = newCertificate("later");
 
-    assertThat(Assembly.expiry(Files.writeString(folder.resolve("chain.pem"), both)))
-        .isEqualTo(Pem.readCertificates(earlier).getFirst().getNotAfter().toInstant());
+    assertThat(Assembly.expiry(chainOf(later, earlier))).isEqualTo(endOf(earlier));
   }
 
-  private Path newAuthority(String name) throws IOException {
-    var _ = CertificateAuthority.create(folder.resolve(name), name);
-    return folder.resolve(name).resolve("ca.pem");
+  /** D26. */
+  @Test
+  void butNotWithAnOldCopyOfItsRoot() throws IOException {
+    var _ = newCertificate("earlier");
+    Path later = newCertificate("later");
+
+    assertThat(Assembly.expiry(chainOf(later, folder.resolve("earlier/ca.pem"))))
+        .isEqualTo(endOf(later));
+  }
+
+  /** It ends with its authority, and before any that is made later. */
+  private Path newCertificate(String name) throws IOException {
+    Path own = folder.resolve(name);
+    Path certificate = CertificateAuthority.create(own, name).issue("n0", own).certificate();
+    long second = Instant.now().getEpochSecond();
+    await().until(() -> Instant.now().getEpochSecond() > second);
+    return certificate;
+  }
+
+  private Path chainOf(Path first, Path second) throws IOException {
+    return Files.writeString(
+        folder.resolve("chain.pem"), Files.readString(first) + Files.readString(second));
+  }
+
+  private static Instant endOf(Path certificate) throws IOException {
+    return Pem.readCertificates(certificate).getFirst().getNotAfter().toInstant();
   }
 }

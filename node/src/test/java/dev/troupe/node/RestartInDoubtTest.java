@@ -1,15 +1,19 @@
 package dev.troupe.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
+import dev.troupe.node.inspect.Risk;
 import dev.troupe.node.inspect.Status;
 import dev.troupe.state.SharedFlag;
 import dev.troupe.state.State;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,12 +22,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** L10. An orderly restart neither begins nor ends a node's doubt about its disk. */
+/**
+ * L10. An orderly restart neither begins nor ends a node's doubt about its disk. Nor may a drain
+ * end it (L11), and {@code down} counts it (D25).
+ */
 class RestartInDoubtTest {
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
@@ -66,22 +74,49 @@ class RestartInDoubtTest {
     restart(damaged);
 
     await().during(Duration.ofSeconds(3)).until(() -> !isSure(flag));
+    assertSoftly(
+        softly -> {
+          softly
+              .assertThat(riskOfDown(bystanders, voters.getLast()))
+              .as("D25")
+              .contains("MAY BE LOST", "n" + damaged);
+          softly
+              .assertThatThrownBy(() -> nodes.get(damaged).leave().get(30, TimeUnit.SECONDS))
+              .as("L11")
+              .hasMessageContaining("cannot vouch for its disk");
+        });
+
+    bystanders.forEach(this::restart);
+    await().atMost(PATIENCE).until(() -> isSure(flag));
+    assertThat(nodes.get(damaged).leave()).succeedsWithin(PATIENCE);
   }
 
   private static boolean isSure(SharedFlag flag) {
     return flag.readAgreed().thenApply(read -> read.byAllHomes()).exceptionally(_ -> false).join();
   }
 
-  private List<Integer> members(boolean voting) throws IOException {
-    String url = Files.readString(dataOf(0).resolve(Endpoint.URL_FILE)).strip();
-    var request = URI.create(url + "api/status").toURL().openConnection(Proxy.NO_PROXY);
-    String token = Files.readString(folder.resolve("admin.token")).strip();
-    request.setRequestProperty("Authorization", "Bearer " + token);
-    try (var body = request.getInputStream()) {
-      return Json.MAPPER.readValue(body, Status.class).members().stream()
-          .filter(member -> member.voter() == voting)
-          .map(member -> Integer.parseInt(member.name().substring(1)))
-          .toList();
+  private List<Integer> members(boolean voting) {
+    return ask(0, "status", Status.class).members().stream()
+        .filter(member -> member.voter() == voting)
+        .map(member -> Integer.parseInt(member.name().substring(1)))
+        .toList();
+  }
+
+  private String riskOfDown(List<Integer> away, int asked) {
+    return ask(asked, "risk?nodes=n" + away.getFirst(), Risk.class).warnings().toString();
+  }
+
+  private <T> T ask(int node, String question, Class<T> answer) {
+    try {
+      String url = Files.readString(dataOf(node).resolve(Endpoint.URL_FILE)).strip();
+      var request = URI.create(url + "api/" + question).toURL().openConnection(Proxy.NO_PROXY);
+      String token = Files.readString(folder.resolve("admin.token")).strip();
+      request.setRequestProperty("Authorization", "Bearer " + token);
+      try (var body = request.getInputStream()) {
+        return Json.MAPPER.readValue(body, answer);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

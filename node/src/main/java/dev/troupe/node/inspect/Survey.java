@@ -101,11 +101,17 @@ public final class Survey {
                     ? "Each of those has another home in reach, which has caught up."
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
     List<String> away = disksOutOfReach();
+    List<String> inDoubt = disksInDoubt();
     if (away.size() >= Group.HOMES) {
       warnings.add(
           ("Any three of %s may have acknowledged writes beyond a cut, in place of their homes:"
                   + " SUCH WRITES MAY BE LOST. Keep their disks, and start them on those if you can.")
               .formatted(away));
+    } else if (away.size() + inDoubt.size() >= Group.HOMES) {
+      warnings.add(
+          ("%s may lack writes after a crash or damage, and the other copies may be on %s:"
+                  + " SUCH WRITES MAY BE LOST. Keep those disks, and start them if you can.")
+              .formatted(inDoubt, away));
     }
     if (2 * answers.size() <= view.members().size()) {
       warnings.add(
@@ -120,6 +126,15 @@ public final class Survey {
     return Stream.concat(
             view.members().keySet().stream().filter(name -> !answers.containsKey(name)),
             membership.removed().stream().map(NodeId::toString))
+        .toList();
+  }
+
+  /** The members that cannot vouch for their disks, unless their last start counts already. */
+  private List<String> disksInDoubt() {
+    return answers.entrySet().stream()
+        .filter(answer -> answer.getValue().diskInDoubt())
+        .map(Map.Entry::getKey)
+        .filter(name -> view.members().containsKey(name) && !isRemoved(name))
         .toList();
   }
 

@@ -32,6 +32,7 @@ class SurveyAilmentsTest {
             List.of(),
             0,
             true,
+            false,
             null,
             List.of(),
             expiry));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
@@ -103,6 +104,30 @@ class HiddenWritesTest {
     cut.heal();
     rolledBack.start();
     simulation.runFor(ofSeconds(20));
+
+    assertThat(await(rooms(homes.getFirst()).readAgreed()))
+        .isNotEqualTo(new Agreed<>(Set.of(), true));
+  }
+
+  /** L11. A node refuses to begin such a drain. Here it is under way when the doubt arises. */
+  @Test
+  @KnownBug("L11")
+  void norIsItOnceThatStandInHasLeft() {
+    List<String> seats = cluster.seats.view().group(0).seats();
+    List<Machine> side = others.stream().filter(it -> !seats.contains(it.name())).toList();
+    Machine rolledBack = side.getFirst();
+    rolledBack.backUpDisk();
+    Damage cut = simulation.network().isolate(side.toArray(Machine[]::new));
+    simulation.runFor(ofSeconds(5));
+    await(rooms(rolledBack).add("hall"));
+    rolledBack.crash();
+    rolledBack.restoreOldDisk();
+    simulation.network().isolate(side.get(1), side.get(2));
+    cut.heal();
+    rolledBack.start();
+    ((Seating) cluster.seats).leave(rolledBack.name());
+    simulation.runUntil(ofSeconds(60), rolledBack::isRetired);
+    simulation.runFor(ofSeconds(5));
 
     assertThat(await(rooms(homes.getFirst()).readAgreed()))
         .isNotEqualTo(new Agreed<>(Set.of(), true));

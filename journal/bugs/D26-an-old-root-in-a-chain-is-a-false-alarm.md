@@ -1,0 +1,15 @@
+# D26. An expired copy of the root in a chain is a lasting problem to `status`
+
+**Found by** a tester who tried to break the fix of [D18](D18-an-intermediate-certificate-ends-unannounced.md), on real nodes.
+
+**How it showed.** The chains ended with an earlier certificate of the root. The nodes worked, but `status` said that they could neither reconnect nor restart.
+
+**Cause.** Every certificate in the file counted. TLS takes the root from `tls.authority`, and ignores the copy.
+
+**Fix.** Self-issued certificates after the first are left out.
+
+**Test.** `AilmentsTest.butNotWithAnOldCopyOfItsRoot` failed without the fix. The test of D18 made its chain of two roots, and now uses two issued certificates.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None.
