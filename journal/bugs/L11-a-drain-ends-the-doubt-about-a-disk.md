@@ -2,13 +2,13 @@
 
 **Found by** the tester who found [L10](L10-a-restart-ends-the-doubt-about-a-disk.md), by reading.
 
-**How it showed.** A node whose store had been set aside could leave while two others were away. By the code only those two count then, so an agreed read is `byAllHomes` without a write that the three had acknowledged.
+**How it showed.** In the simulator, three stand-ins acknowledged an add. Two stayed away, and the third was rolled back and then left. Only the two counted from then on, so an agreed read was `byAllHomes` without the add.
 
 **Cause.** The doubt is the node's own, and goes with it.
 
 **Fix.** While a node cannot vouch for its disk, and a member is out of reach or a former one is listed, `leave` waits 10 s for that to end and is then refused. The error names the ways out.
 
-**Test.** `RestartInDoubtTest` failed without the fix. It also leaves once the others are back.
+**Test.** `RestartInDoubtTest` failed without the fix: the drain was not refused, though it had not ended after 30 s. In that test the node leaves once the others are back.
 
 **What failed on the way.** Nothing.
 
