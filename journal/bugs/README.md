@@ -59,6 +59,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S23](S23-sets-of-two-versions-remove-each-other.md). Concurrent `set`s of one entry by two versions remove each other
 - [S24](S24-a-set-erases-fields-under-another-spelling.md). An old version's `set` erases the new fields of a value whose key has changed too
 - [S25](S25-a-late-add-of-another-version-undoes-a-remove.md). A kept process's late add from another version undoes its remove (partly fixed) (*open*)
+- [S30](S30-each-call-under-a-record-reads-the-whole-collection.md). Each remove, `set` and read of an entry under a record reads the whole collection
+- [S31](S31-an-entry-that-moves-is-read-as-empty.md). An entry that two versions set in turn is read as empty
+- [S32](S32-a-remove-in-onstop-ends-unknown.md). The remove of a record by a process that stops ends as `Unknown`
+- [S33](S33-an-agreed-read-trusts-one-home-about-spellings.md). After a heal, `readAgreed` of an entry lacks what another version has set
+- [S34](S34-removes-of-records-run-one-at-a-time.md). Removes of records whose constructor fills in a field run one at a time
+- [S35](S35-a-set-without-homes-leaves-the-earlier-value.md). A kept process's `set` without homes leaves its earlier value under another spelling
+- [S36](S36-a-large-change-ends-subscriptions-to-one-entry.md). A change of over 100,000 entries ends the subscriptions to any other entry of that map
 - [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
 - [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside

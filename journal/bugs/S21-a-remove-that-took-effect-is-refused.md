@@ -7,9 +7,9 @@
 **Cause.** It came with the fix of [S11](S11-changed-records-as-elements-and-keys.md). The remove was on three disks, and the search for other spellings had not ended. So the retry was an add of nothing, followed by that search.
 When this add was refused, that was reported as the outcome of the whole.
 
-**Fix.** Such a retry submits nothing, and goes straight on with the search. So it ends as `Acknowledged` or `Unknown`.
+**Fix.** At first such a retry submitted nothing, and went straight on with the search. Since [S32](S32-a-remove-in-onstop-ends-unknown.md) the search comes before the remove, which is then like any other write.
 
-**Test.** `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused`, which was seen to fail without the fix.
+**Test.** `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused`, which was seen to fail without the first fix. It cut during the search, and now cuts as soon as another node sees the element go.
 
 **What failed on the way.** Nothing.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A `set` goes on when no home answers, and then has no old value from which to copy unknown fields. Another writer's old value survives as a concurrent one. But a kept process's fence drops all that its earlier runs wrote.
 
-**Fix.** A run's first `set` of a register whose values may hold records is refused as `UNAVAILABLE`, unless a home has answered. Its later ones need no home, since the node remembers what it has carried over. `overwrite` never needs one.
+**Fix.** A run's first `set` of a register whose values may hold records is refused as `UNAVAILABLE`, unless a home has answered. Its later ones need no home, since the node remembers what it has carried over. `overwrite` needs one only [under a record](S35-a-set-without-homes-leaves-the-earlier-value.md).
 
 **Test.** `UpgradedEntitiesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the fix.
 

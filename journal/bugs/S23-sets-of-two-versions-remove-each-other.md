@@ -13,4 +13,4 @@ If no home answers it does without the search, as before, and the other spelling
 
 **What failed on the way.** Nothing.
 
-**Cost.** A `set` under a record waits for the pass over its collection before it writes, and no longer beside that. If the pass fails or outlasts the deadline, the `set` is refused as `UNAVAILABLE`; a retry waits for the same pass. Speed was not measured.
+**Cost.** A `set` under a record waits for the search before it writes, and no longer beside that. If the search fails or outlasts the deadline, the `set` is refused as `UNAVAILABLE`; a retry waits for the same search. Speed was not measured.

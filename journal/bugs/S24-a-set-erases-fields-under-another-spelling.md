@@ -6,7 +6,7 @@
 
 **Cause.** The `set` copied unknown fields only from its own [spelling](S11-changed-records-as-elements-and-keys.md) of the key, where there was no row. The other spelling was then removed unread.
 
-**Fix.** That of [S23](S23-sets-of-two-versions-remove-each-other.md): all spellings are observed before the write, and the unknown fields are copied from all of them. The entry is then under the key as the old version spells it, as before.
+**Fix.** That of [S23](S23-sets-of-two-versions-remove-each-other.md): all spellings are observed before the write, and the unknown fields are copied from all of them. The entry [stays where it was](S31-an-entry-that-moves-is-read-as-empty.md).
 
 **Test.** `ChangedKeysTest#aSetKeepsTheUnknownFieldsOfAValueUnderAnotherSpelling`, which was seen to fail without the fix.
 

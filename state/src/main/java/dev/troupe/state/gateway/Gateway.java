@@ -116,11 +116,6 @@ public final class Gateway {
         : processes.asCaller(by -> write(mutation, by));
   }
 
-  /** The same for a write that takes away more than it can name. */
-  public Write write(Mutation mutation, Leftovers leftovers) {
-    return processes.asCaller(by -> leftovers.removeAfter(this, mutation, by));
-  }
-
   PendingWrite write(Mutation mutation, @Nullable Author author) {
     if (mutation.bytes() > State.MAX_WRITE_BYTES) {
       return refuse(mutation, "a write", mutation.bytes(), State.MAX_WRITE_BYTES);
@@ -236,6 +231,31 @@ public final class Gateway {
                 }));
   }
 
+  /** See {@link Scan#search}. It fails unless a home that has caught up has answered. */
+  public CompletableFuture<Answer> search(
+      Scan scan, @Nullable String replica, boolean asksAll, Bytes covered) {
+    return request(
+        result ->
+            scan.search(
+                protocol.reader(),
+                replica,
+                asksAll,
+                covered,
+                answer -> result.accept(() -> caughtUp(scan, replica, answer))));
+  }
+
+  /** Reads rows from one home, which also says which of some encoded dots it has not seen. */
+  public CompletableFuture<Answer> readExpecting(
+      Scan scan, @Nullable String replica, Bytes expected) {
+    return request(
+        result ->
+            scan.read(
+                protocol.reader(),
+                replica,
+                expected,
+                answer -> result.accept(() -> caughtUp(scan, replica, answer))));
+  }
+
   /** Finds out who may hold writes to a key that are on no home. */
   public CompletableFuture<Roll> callRoll(String key) {
     return request(result -> protocol.holders().callRoll(key, roll -> result.accept(() -> roll)));
@@ -253,13 +273,17 @@ public final class Gateway {
                 answer -> result.accept(() -> answer)));
   }
 
-  private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {
+  private static Answer caughtUp(Scan scan, @Nullable String replica, Answer answer) {
     if (!answer.caughtUp()) {
       throw new StateUnavailableException(
           "'%s' cannot be read now: %s is in reach, has caught up and has room to answer. Try again"
               .formatted(scan.key(), replica == null ? "no home" : "no home called " + replica));
     }
-    if (!answer.slice().otherType().isEmpty()) {
+    return answer;
+  }
+
+  private static Slice checked(Scan scan, @Nullable String replica, Answer answer) {
+    if (!caughtUp(scan, replica, answer).slice().otherType().isEmpty()) {
       throw new WrongTypeException(
           scan.key(), Places.type(scan.scope()), answer.slice().otherType());
     }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Write}, which remembers how to retry itself. */
@@ -30,27 +29,17 @@ final class PendingWrite extends Write {
 
   private final Gateway gateway;
   private final @Nullable Author author;
-  private final @Nullable Leftovers leftovers;
 
   /** Apart from this future itself, which the application may cancel or give a timeout. */
   private final CompletableFuture<Attempt> ended = new CompletableFuture<>();
 
   PendingWrite(Gateway gateway, @Nullable Author author) {
-    this(gateway, author, null);
-  }
-
-  PendingWrite(Gateway gateway, @Nullable Author author, @Nullable Leftovers leftovers) {
-    this.leftovers = leftovers;
     this.author = author;
     this.gateway = gateway;
   }
 
   void end(Ending ending) {
     end(new Attempt(ending));
-  }
-
-  void whenEnded(Consumer<Ending> then) {
-    ended.thenAccept(attempt -> then.accept(attempt.ending));
   }
 
   private void end(Attempt attempt) {
@@ -69,14 +58,14 @@ final class PendingWrite extends Write {
 
   @Override
   public Write retry() {
-    var retry = new PendingWrite(gateway, author, leftovers);
+    var retry = new PendingWrite(gateway, author);
     ended.thenCompose(this::next).thenAccept(retry::end);
     return retry;
   }
 
   @Override
   public Write retrying(Duration patience) {
-    var last = new PendingWrite(gateway, author, leftovers);
+    var last = new PendingWrite(gateway, author);
     long start = gateway.nanoTime();
     ended.thenAccept(attempt -> last.persist(attempt, start, patience, FIRST_PAUSE));
     return last;
@@ -107,10 +96,7 @@ final class PendingWrite extends Write {
       }
       synchronized (attempt) {
         if (attempt.next == null) {
-          attempt.next =
-              leftovers == null
-                  ? gateway.write(again, author)
-                  : leftovers.removeAfter(gateway, again, author);
+          attempt.next = gateway.write(again, author);
           return attempt.next.ended;
         }
         if (!attempt.next.ended.isDone()) {

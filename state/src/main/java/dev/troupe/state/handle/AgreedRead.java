@@ -94,6 +94,11 @@ final class AgreedRead<V> {
     return result;
   }
 
+  /** Whether the writes that its result must not lack were all on these nodes. */
+  synchronized boolean restsOnlyOn(List<String> nodes) {
+    return stage != null && stage.roll.holders().isEmpty() && nodes.containsAll(homes());
+  }
+
   private void nextRound() {
     conclusion().run();
     if (gateway.isClosed() || gateway.nanoTime() - began > PATIENCE) {

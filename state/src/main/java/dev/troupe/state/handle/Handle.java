@@ -71,9 +71,7 @@ abstract class Handle<V, C> implements Shared<V, C> {
 
   @Override
   public final CompletableFuture<Agreed<V>> readAgreed() {
-    var _ = location.readable();
-    return location.readInOneScan(
-        this::value, (all, toValue) -> new AgreedRead<>(location.gateway(), all, toValue).start());
+    return location.readAgreed(this::value);
   }
 
   @Override

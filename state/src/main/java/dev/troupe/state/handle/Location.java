@@ -1,11 +1,13 @@
 package dev.troupe.state.handle;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.Pid;
+import dev.troupe.state.Agreed;
 import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -14,18 +16,20 @@ import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
-import dev.troupe.state.gateway.Leftovers;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
 import dev.troupe.state.read.Transition;
 import dev.troupe.state.store.Slice;
 import dev.troupe.state.write.Mutation;
 import dev.troupe.state.write.SpellingSearch;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -137,28 +141,25 @@ record Location(
 
   /** Sets the register that is here. See {@link Mutation.Replace}. */
   Write replace(Bytes value, @Nullable Codec carrier) {
-    boolean mustSearch = stem != null && place.length() <= State.MAX_ELEMENT_BYTES;
-    return write(
-        new Mutation.Replace(
-            key, written(), value, carrier, mustSearch ? searchSpellings() : null));
+    return write(new Mutation.Replace(key, written(), value, carrier, searchSpellings()));
   }
 
   Write remove(boolean isLeaf) {
-    return write(new Mutation.Remove(key, place, omitted, isLeaf));
+    return write(new Mutation.Remove(key, place, omitted, isLeaf, Bytes.EMPTY, searchSpellings()));
   }
 
   private Write write(Mutation mutation, int placeBytes) {
-    if (placeBytes > State.MAX_ELEMENT_BYTES) {
-      return gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES);
-    }
-    return stem != null && mutation instanceof Mutation.Remove
-        ? gateway.write(mutation, new Leftovers(this::searchSpellings, omitted))
+    return placeBytes > State.MAX_ELEMENT_BYTES
+        ? gateway.tooLarge(mutation, "an element written", placeBytes, State.MAX_ELEMENT_BYTES)
         : gateway.write(mutation);
   }
 
-  private SpellingSearch searchSpellings() {
-    var collection = new Subject(key, requireNonNull(stem), null);
-    return new SpellingSearch(() -> spellings.storedOrEarlier(place, collection));
+  private @Nullable SpellingSearch searchSpellings() {
+    if (stem == null) {
+      return null;
+    }
+    var collection = new Subject(key, stem, null);
+    return new SpellingSearch(foresees -> spellings.toReplace(place, collection, foresees));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */
@@ -166,29 +167,51 @@ record Location(
     return spellings.lookouts().add(place, new Subject(key, requireNonNull(stem), replica), ward);
   }
 
-  /** The other places at which this value is stored; on the node {@code at}, if one is given. */
-  CompletableFuture<List<Bytes>> otherSpellings(@Nullable String at) {
+  /** The other places at which this value is stored, or was not long ago. */
+  private CompletableFuture<List<Bytes>> otherSpellings() {
     return stem == null
-        ? CompletableFuture.completedFuture(List.of())
-        : spellings.othersOf(readable(), new Subject(key, stem, at));
+        ? completedFuture(List.of())
+        : spellings.othersOf(readable(), new Subject(key, stem, replica));
   }
 
   /** Reads up to {@code limit} rows from here, and as many from each other spelling. */
   <T> CompletableFuture<T> read(int limit, Function<List<Row>, T> toValue) {
-    if (stem == null) {
-      return readAt(readable(), limit, toValue);
-    }
-    CompletableFuture<Stream<Row>> own = readAt(readable(), limit, List::stream);
-    return otherSpellings(replica)
+    return stem == null
+        ? readAt(readable(), limit, toValue)
+        : readSpellings(new TreeSet<>(Set.of(readable())), limit).thenApply(toValue);
+  }
+
+  /**
+   * A {@code set} may move the value to a later spelling. So they are read in order, and only then
+   * does a search tell whether those were all.
+   */
+  private CompletableFuture<List<Row>> readSpellings(SortedSet<Bytes> known, int limit) {
+    return readInOrder(known, limit)
         .thenCompose(
-            others -> {
-              CompletableFuture<Stream<Row>> all = own;
-              for (Bytes other : others) {
-                all = all.thenCombine(readAt(other, limit, r -> moved(r, other)), Stream::concat);
-              }
-              return all;
-            })
-        .thenApply(rows -> toValue.apply(rows.toList()));
+            rows ->
+                otherSpellings()
+                    .thenCompose(
+                        others ->
+                            known.addAll(others)
+                                ? readSpellings(known, limit)
+                                : completedFuture(rows)));
+  }
+
+  private CompletableFuture<List<Row>> readInOrder(Collection<Bytes> places, int limit) {
+    CompletableFuture<List<Row>> all = completedFuture(new ArrayList<>());
+    for (Bytes each : places) {
+      all =
+          all.thenCompose(
+              rows ->
+                  readAt(
+                      each,
+                      limit,
+                      more -> {
+                        moved(more, each).forEach(rows::add);
+                        return rows;
+                      }));
+    }
+    return all;
   }
 
   private <T> CompletableFuture<T> readAt(Bytes at, int limit, Function<List<Row>, T> toValue) {
@@ -196,24 +219,44 @@ record Location(
     return gateway.read(scan, replica, slice -> toValue.apply(checked(slice.rows())));
   }
 
-  /** Has {@code reader} read all rows of this value in one scan, however they are spelt. */
-  <T, R> CompletableFuture<R> readInOneScan(
-      Function<List<Row>, T> toValue,
-      BiFunction<Scan, Function<Slice, T>, CompletableFuture<R>> reader) {
-    return otherSpellings(null)
+  /** See {@link dev.troupe.state.Shared#readAgreed}. */
+  <T> CompletableFuture<Agreed<T>> readAgreed(Function<List<Row>, T> toValue) {
+    var own =
+        new AgreedRead<>(
+            gateway, Scan.all(key, readable()), slice -> toValue.apply(checked(slice.rows())));
+    return stem == null ? own.start() : own.start().thenCompose(it -> confirm(own, it, toValue));
+  }
+
+  /**
+   * What was agreed at this place stands if no home has another spelling. If one has, or that is
+   * less sure than the agreement, the homes must agree on a scan of the whole collection.
+   */
+  private <T> CompletableFuture<Agreed<T>> confirm(
+      AgreedRead<T> own, Agreed<T> agreed, Function<List<Row>, T> toValue) {
+    var collection = new Subject(key, requireNonNull(stem), null);
+    Function<Slice, T> ofAll =
+        slice -> toValue.apply(checked(inAnySpelling(slice.rows(), collection)));
+    return spellings
+        .observe(place, collection)
         .thenCompose(
-            others ->
-                stem == null || others.isEmpty()
-                    ? reader.apply(
-                        Scan.all(key, readable()), slice -> toValue.apply(checked(slice.rows())))
-                    : reader.apply(
-                        Scan.all(key, stem),
-                        slice ->
-                            toValue.apply(
-                                checked(
-                                    Stream.concat(Stream.of(place), others.stream())
-                                        .flatMap(spelling -> moved(slice.rows(), spelling))
-                                        .toList()))));
+            found ->
+                found.othersOf(place).isEmpty()
+                        && (!agreed.byAllHomes() || own.restsOnlyOn(found.homes()))
+                    ? completedFuture(agreed)
+                    : new AgreedRead<>(gateway, Scan.all(key, collection.scope()), ofAll).start());
+  }
+
+  private List<Row> inAnySpelling(List<Row> rows, Subject collection) {
+    var level = Spellings.Level.of(place, collection);
+    return rows.stream()
+        .map(row -> level.above(row.place()))
+        .distinct()
+        .filter(
+            stored ->
+                stored.equals(place)
+                    || spellings.respell(stored, collection.scope().length()).equals(place))
+        .flatMap(spelling -> moved(rows, spelling))
+        .toList();
   }
 
   /** Those of some rows that lie within another spelling of this place, as if they lay here. */
@@ -249,7 +292,8 @@ record Location(
     requirePositive(limit);
     Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
     var scan = new Scan(key, readable(), from, limit);
-    return otherSpellings(replica)
+    return otherSpellings()
+        .thenCompose(others -> readInOrder(others, 1))
         .thenCompose(
             others ->
                 others.isEmpty()

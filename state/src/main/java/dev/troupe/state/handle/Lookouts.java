@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,11 +107,11 @@ final class Lookouts {
 
     @Override
     public void onChange(Transition transition) {
-      for (Bytes stored :
-          transition.changedPlaces().stream().map(level::above).distinct().toList()) {
-        boolean isThere = !transition.after(stored).isEmpty();
-        onWorker(() -> take(stored, isThere));
+      var isThere = new LinkedHashMap<Bytes, Boolean>(2);
+      for (Bytes changed : transition.changedPlaces()) {
+        isThere.computeIfAbsent(level.above(changed), at -> !transition.after(at).isEmpty());
       }
+      onWorker(() -> isThere.forEach(this::take));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.troupe.state.handle;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
@@ -9,17 +9,15 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.fact.Places;
-import dev.troupe.state.fact.Row;
 import dev.troupe.state.gateway.Gateway;
-import dev.troupe.state.read.Scan;
+import dev.troupe.state.handle.SpellingIndex.Found;
 import dev.troupe.state.read.Subject;
-import dev.troupe.state.store.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,21 +25,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the other places at which an element or a map's key is stored. Its place is its bytes, and
  * a version of the application whose record has other fields <em>spells</em> the same value with
- * other bytes. Only decoding can tell, so the collection is read through. Thread-safe.
+ * other bytes. Only decoding can tell, so each collection has a {@link SpellingIndex}. Thread-safe.
  *
- * <p>Invariant: each answer comes from a pass that began after the question, since the other
- * version may write at any time. Those who ask while a large collection is being read share the
- * next pass.
+ * <p>Invariant: each answer comes from an update of that index that began after the question, since
+ * the other version may write at any time. Those who ask during one update share the next.
  */
 final class Spellings {
-  /** A collection of up to so many rows is read by each who asks. */
-  private static final int FEW_ROWS = 256;
-
   /** As many as four fields give, each of which may be there or not. */
   private static final int MOST_EARLIER = 15;
 
-  private static final int ROWS_PER_READ = 8192;
-  private static final int BYTES_PER_READ = 1 << 20;
+  /** The indexes that were used longest ago are dropped beyond this. */
+  private static final long MAX_KEPT_BYTES = 64 << 20;
 
   /** The places that lie so many segments below a stem. */
   record Level(Subject stem, int depth) {
@@ -63,23 +57,22 @@ final class Spellings {
     }
   }
 
-  /** One pass over a level, which is not changed once it has ended. */
-  private static final class Pass {
-    final Map<Bytes, Set<Bytes>> othersByOwn = new HashMap<>();
-    Bytes next = Bytes.EMPTY;
+  /** The update that follows the one that is under way. */
+  private static final class NextUpdate {
+    @Nullable CompletableFuture<Found> found;
+    boolean asksAll;
   }
 
-  /** A large level that is being read. */
-  private static final class Reading {
-    /** The pass that follows, if anyone waits for one. */
-    @Nullable CompletableFuture<Pass> next;
-  }
+  private record Kept(SpellingIndex index, long bytes) {}
 
   private final Gateway gateway;
   private final Codec codec;
 
-  /** Guarded by its own lock. The gateway's bound on reads is a bound on these too. */
-  private final Map<Level, Reading> readings = new HashMap<>();
+  /** Its lock guards the kept indexes too. The gateway's bound on reads is a bound on these. */
+  private final Map<Level, NextUpdate> updating = new HashMap<>();
+
+  private final SequencedMap<Level, Kept> kept = new LinkedHashMap<>();
+  private long keptBytes;
 
   private final Lookouts lookouts;
 
@@ -97,21 +90,30 @@ final class Spellings {
     };
   }
 
-  /** The other spellings of a place, all of which lie within {@code stem}. */
+  /** The other spellings of a place that one home has or had, all of which lie in {@code stem}. */
   CompletableFuture<List<Bytes>> othersOf(Bytes place, Subject stem) {
-    return find(Level.of(place, stem))
-        .thenApply(pass -> List.copyOf(pass.othersByOwn.getOrDefault(place, Set.of())));
+    return find(Level.of(place, stem), false).thenApply(found -> found.othersOf(place));
+  }
+
+  /** What a write would observe of the spellings at the level of a place. */
+  CompletableFuture<Found> observe(Bytes place, Subject stem) {
+    return find(Level.of(place, stem), true);
   }
 
   /**
-   * Those that are stored, and those that an earlier version would write, whose record lacks fields
-   * that this one's constructor fills in. A kept process must fence these before any row is there.
+   * Those that a write must observe.
+   *
+   * @param withEarlier whether those count that an earlier version would write, whose record lacks
+   *     fields that this one's constructor fills in. A kept process fences these before any row is
+   *     there
    */
-  CompletableFuture<List<Bytes>> storedOrEarlier(Bytes place, Subject stem) {
-    return othersOf(place, stem)
+  CompletableFuture<List<Bytes>> toReplace(Bytes place, Subject stem, boolean withEarlier) {
+    return observe(place, stem)
         .thenApply(
-            stored ->
-                Stream.concat(stored.stream(), earlier(place, stem.scope()).stream())
+            found ->
+                Stream.concat(
+                        found.othersOf(place).stream(),
+                        withEarlier ? earlier(place, stem.scope()).stream() : Stream.empty())
                     .distinct()
                     .toList());
   }
@@ -138,94 +140,89 @@ final class Spellings {
 
   /** A place whose last segments, those after {@code stemLength}, are as this version has them. */
   Bytes respell(Bytes place, int stemLength) {
+    return requireNonNullElse(respellIfRegistered(place, stemLength), place);
+  }
+
+  private @Nullable Bytes respellIfRegistered(Bytes place, int stemLength) {
     Bytes own = Bytes.copyOf(place.toArray(), 0, stemLength);
     for (int end = stemLength; end < place.length(); ) {
       try {
         Object value = codec.decode(Places.segment(place, end), Object.class);
         own = Places.child(own, codec.encodeBriefly(value));
-      } catch (DecodeException _) {
+      } catch (DecodeException unreadable) {
         // What this version cannot read is equal to none of its values.
-        return place;
+        return unreadable.unregisteredType().isPresent() ? null : place;
       }
       end = Places.childToward(place, end).length();
     }
     return own;
   }
 
-  private CompletableFuture<Pass> find(Level level) {
-    synchronized (readings) {
-      if (readings.get(level) instanceof Reading reading) {
-        return nextPass(reading);
+  private CompletableFuture<Found> find(Level level, boolean asksAll) {
+    SpellingIndex index;
+    synchronized (updating) {
+      if (updating.putIfAbsent(level, new NextUpdate()) instanceof NextUpdate next) {
+        next.asksAll |= asksAll;
+        if (next.found == null) {
+          next.found = new CompletableFuture<>();
+        }
+        return next.found;
       }
+      index = takeIndex(level);
     }
-    return read(level, new Pass(), FEW_ROWS)
-        .thenCompose(
-            begun -> begun.next.length() == 0 ? completedFuture(begun) : goOn(level, begun));
+    var found = new CompletableFuture<Found>();
+    update(level, index, asksAll, found);
+    return found;
   }
 
-  private CompletableFuture<Pass> goOn(Level level, Pass begun) {
-    synchronized (readings) {
-      if (readings.putIfAbsent(level, new Reading()) instanceof Reading reading) {
-        return nextPass(reading);
-      }
+  private SpellingIndex takeIndex(Level level) {
+    if (kept.remove(level) instanceof Kept(SpellingIndex index, long bytes)) {
+      keptBytes -= bytes;
+      return index;
     }
-    var ended = new CompletableFuture<Pass>();
-    readOn(level, begun, ended);
-    return ended;
+    int stemLength = level.stem.scope().length();
+    return new SpellingIndex(gateway, level, place -> respellIfRegistered(place, stemLength));
   }
 
-  private static CompletableFuture<Pass> nextPass(Reading reading) {
-    if (reading.next == null) {
-      reading.next = new CompletableFuture<>();
-    }
-    return reading.next;
-  }
-
-  private void beginNextPass(Level level) {
-    CompletableFuture<Pass> next;
-    synchronized (readings) {
-      next = requireNonNull(readings.remove(level)).next;
-      if (next == null) {
-        return;
-      }
-      readings.put(level, new Reading());
-    }
-    readOn(level, new Pass(), next);
-  }
-
-  private void readOn(Level level, Pass pass, CompletableFuture<Pass> ended) {
+  private void update(
+      Level level, SpellingIndex index, boolean asksAll, CompletableFuture<Found> result) {
     var _ =
-        read(level, pass, ROWS_PER_READ)
+        index
+            .update(asksAll)
             .whenComplete(
-                (_, failure) -> {
-                  if (failure == null && pass.next.length() > 0) {
-                    readOn(level, pass, ended);
-                    return;
-                  }
-                  beginNextPass(level);
+                (found, failure) -> {
+                  updateAgainOrKeep(level, index);
                   if (failure == null) {
-                    ended.complete(pass);
+                    result.complete(found);
                   } else {
-                    ended.completeExceptionally(failure);
+                    result.completeExceptionally(failure);
                   }
                 });
   }
 
-  private CompletableFuture<Pass> read(Level level, Pass pass, int rows) {
-    Subject stem = level.stem;
-    var scan = new Scan(stem.key(), stem.scope(), pass.next, rows, BYTES_PER_READ);
-    return gateway.read(scan, stem.replica(), slice -> take(level, pass, slice));
+  private void updateAgainOrKeep(Level level, SpellingIndex index) {
+    NextUpdate next;
+    CompletableFuture<Found> awaited;
+    synchronized (updating) {
+      next = requireNonNull(updating.remove(level));
+      awaited = next.found;
+      if (awaited == null) {
+        keep(level, index);
+        return;
+      }
+      updating.put(level, new NextUpdate());
+    }
+    update(level, index, next.asksAll, awaited);
   }
 
-  private Pass take(Level level, Pass pass, Slice slice) {
-    for (Row row : slice.rows()) {
-      Bytes stored = level.above(row.place());
-      Bytes own = respell(stored, level.stem.scope().length());
-      if (!own.equals(stored)) {
-        pass.othersByOwn.computeIfAbsent(own, _ -> new TreeSet<>()).add(stored);
+  private void keep(Level level, SpellingIndex index) {
+    long bytes = index.bytes();
+    if (index.isWorthKeeping() && bytes <= MAX_KEPT_BYTES) {
+      kept.put(level, new Kept(index, bytes));
+      keptBytes += bytes;
+      while (keptBytes > MAX_KEPT_BYTES) {
+        keptBytes -= kept.pollFirstEntry().getValue().bytes;
       }
     }
-    pass.next = slice.next();
-    return pass;
   }
 }

@@ -16,7 +16,13 @@ import java.util.stream.Stream;
  * @param unseen encoded dots: those expected that the node knows nothing of
  */
 public record Answer(
-    long id, Standing standing, Slice slice, List<Row> traces, Bytes removed, Bytes unseen) {
+    long id,
+    Standing standing,
+    Slice slice,
+    List<Row> traces,
+    Bytes removed,
+    Bytes unseen,
+    Coverage coverage) {
   /** How much an answer is worth, from least to most. */
   public enum Standing {
     /** The node cannot answer now. */
@@ -27,6 +33,12 @@ public record Answer(
     PARTIAL,
     /** It comes from a home that has caught up. */
     CAUGHT_UP
+  }
+
+  /** To anything but a search. */
+  public Answer(
+      long id, Standing standing, Slice slice, List<Row> traces, Bytes removed, Bytes unseen) {
+    this(id, standing, slice, traces, removed, unseen, Coverage.NONE);
   }
 
   /** From a node that cannot answer now. */
@@ -76,12 +88,13 @@ public record Answer(
             (learnsType ? other.slice : slice).otherType()),
         withTraces(other.traces),
         removed.length() > 0 ? removed : other.removed,
-        isDeclined() ? other.unseen : unseenByBoth(other));
+        isDeclined() ? other.unseen : unseenByBoth(other),
+        coverage.and(other.coverage));
   }
 
   /** The same, worth more or less. */
   public Answer withStanding(Standing other) {
-    return new Answer(id, other, slice, traces, removed, unseen);
+    return new Answer(id, other, slice, traces, removed, unseen, coverage);
   }
 
   /** Its traces and some more, each once. */

@@ -5,7 +5,7 @@ import dev.troupe.process.Bytes;
 /**
  * Asks for a slice of the rows within {@code scope}.
  *
- * @param probe encoded dots, to learn which of them are removed
+ * @param probe encoded dots, to learn which of them are removed; or those that a search has covered
  * @param expected encoded dots, to learn which of them have not been seen
  */
 public record Query(
@@ -28,12 +28,21 @@ public record Query(
     /** A write that takes away what it finds, and so needs the traces too. */
     REMOVE,
     /** Like a removal, but it keeps parts of the old values, and so needs those. */
-    REPLACE
+    REPLACE,
+    /** A reader that looks for rows which it has not seen before; see {@link Coverage}. */
+    SEARCH,
+    /** The same for one that asks all whom a write would ask. */
+    SEARCH_ALL
   }
 
   /** Whether a write asks, for which any node's rows are of use. */
   public boolean observing() {
-    return purpose != Purpose.READ;
+    return purpose != Purpose.READ && purpose != Purpose.SEARCH;
+  }
+
+  /** Whether its answer has a {@link Coverage}. */
+  public boolean isSearch() {
+    return purpose == Purpose.SEARCH || purpose == Purpose.SEARCH_ALL;
   }
 
   /** Whether the rows are wanted with their values. */

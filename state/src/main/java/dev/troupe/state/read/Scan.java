@@ -69,6 +69,23 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
     new Walk(this, from(reader, null), purpose, probe, expected, done).start();
   }
 
+  /**
+   * One slice of a search; see {@link dev.troupe.state.message.Coverage}.
+   *
+   * @param asksAll whether it observes as a write does, or asks one home
+   * @param covered the encoded dots that earlier answers have accounted for
+   */
+  public void search(
+      Reader reader,
+      @Nullable String replica,
+      boolean asksAll,
+      Bytes covered,
+      Consumer<Answer> done) {
+    Purpose purpose = asksAll ? Purpose.SEARCH_ALL : Purpose.SEARCH;
+    reader.fetch(
+        new Query(0, key, scope, from, limit, purpose, covered, Bytes.EMPTY), replica, done);
+  }
+
   private static Source from(Reader reader, @Nullable String replica) {
     return (query, answered) -> reader.fetch(query, replica, answered);
   }

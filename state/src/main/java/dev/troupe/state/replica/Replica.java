@@ -142,6 +142,7 @@ public final class Replica {
       decline.run();
       return;
     }
+    String self = peers.self().name();
     queue
         .clients()
         .run(
@@ -150,7 +151,12 @@ public final class Replica {
                 queue
                     .allowance()
                     .read(
-                        query.withId(0), () -> answer(store, shard, query, isRead), Answer::bytes),
+                        query.withId(0),
+                        () ->
+                            query.isSearch()
+                                ? Searches.answer(store, shard, query, isRead ? self : null)
+                                : answer(store, shard, query, isRead),
+                        Answer::bytes),
             found ->
                 found
                     .filter(answer -> backlog.hasRoom(from, answer.bytes()))

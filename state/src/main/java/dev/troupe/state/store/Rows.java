@@ -5,6 +5,7 @@ import static dev.troupe.state.State.RESERVED_PREFIX;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.disk.Table;
 import dev.troupe.state.fact.Baseline;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Share;
@@ -27,6 +28,8 @@ public final class Rows {
 
   /** About as many removals as four nodes can have in flight. */
   private static final int MAX_TRACES = 8192;
+
+  private static final int BYTES_PER_TAKING = 1 << 20;
 
   private final Table table;
   private final Shards shards;
@@ -105,6 +108,27 @@ public final class Rows {
       gather(held, key, scope, from, found);
     }
     return new Slice(found.rows, found.next, "");
+  }
+
+  /**
+   * Takes up to {@code limit} out of some live dots, and returns those of their rows that lie
+   * within a scope, without their values.
+   */
+  public List<Row> take(int shard, Dots live, String key, Bytes scope, int limit) {
+    Shard held = shards.find(shard);
+    var within = new ArrayList<Row>();
+    var taken = new Dots();
+    long room = BYTES_PER_TAKING;
+    for (var dot = live.first(limit).cursor(); held != null && room > 0 && dot.advance(); ) {
+      Row row = held.row(dot.writer(), dot.counter());
+      taken.add(dot.writer(), dot.counter());
+      room -= row.bytes();
+      if (row.key().equals(key) && Places.isWithin(row.place(), scope)) {
+        within.add(row.withoutValue());
+      }
+    }
+    live.removeAll(taken);
+    return within;
   }
 
   /** The rows of a counter's share, as a reader gets them. */

@@ -119,7 +119,7 @@ public final class Admission {
       case Increment(var key, var place, var _) -> order.enter(key, Omissions.leafOf(place), true);
       case Replace(var key, var place, var _, var _, var _) ->
           order.enter(key, Omissions.leafOf(place), false);
-      case Remove(var key, var scope, var _, var isLeaf, var _) ->
+      case Remove(var key, var scope, var _, var isLeaf, var _, var _) ->
           order.enter(key, isLeaf ? scope : null, false);
       // These observe nothing, so among themselves it is enough that they start in order.
       case Track track -> order.enter(track.key(), track.root(), true);

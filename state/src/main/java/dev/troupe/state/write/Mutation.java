@@ -54,7 +54,8 @@ public sealed interface Mutation {
    * Adds a row, and removes those observed within its leaf.
    *
    * @param codec if given, what it does not know in the old values is kept in the new one
-   * @param others if given, the rows at the places that it finds are replaced too
+   * @param others if given, the rows at the places that it finds are replaced too, and the new row
+   *     goes to the last of those that has any, unless its own place has rows and comes later
    */
   record Replace(
       String key, Bytes place, Bytes value, @Nullable Codec codec, @Nullable SpellingSearch others)
@@ -70,12 +71,24 @@ public sealed interface Mutation {
    *
    * @param isLeaf whether there can be no elements or entries below it
    * @param omitted what the elements and keys in the scope have left out
+   * @param others if given, the rows at the places that it finds are removed too
    */
-  record Remove(String key, Bytes scope, OmittedFields omitted, boolean isLeaf, Bytes from)
+  record Remove(
+      String key,
+      Bytes scope,
+      OmittedFields omitted,
+      boolean isLeaf,
+      Bytes from,
+      @Nullable SpellingSearch others)
       implements Mutation {
     /** Removes all the rows observed within a place. */
     public Remove(String key, Bytes scope, OmittedFields omitted, boolean isLeaf) {
-      this(key, scope, omitted, isLeaf, Bytes.EMPTY);
+      this(key, scope, omitted, isLeaf, Bytes.EMPTY, null);
+    }
+
+    /** What remains of it, from a position on. */
+    Remove restFrom(Bytes position) {
+      return new Remove(key, scope, omitted, isLeaf, position, others);
     }
   }
 

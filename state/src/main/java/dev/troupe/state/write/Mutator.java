@@ -27,8 +27,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,14 +148,14 @@ public final class Mutator {
                 WriteOutcome.Why.UNAVAILABLE,
                 "the homes of '%s' have had no room to say what there is to replace. Read or set fewer large values at once"
                     .formatted(replace.key()));
-          } else if (!seen.caughtUp() && mayFenceUnknownParts(replace, attempt)) {
+          } else if (!seen.caughtUp() && mustSeeEarlierRuns(replace, attempt)) {
             attempt.decline(
                 WriteOutcome.Why.UNAVAILABLE,
-                ("no home of '%s' could say whether an earlier run of this process has stored fields"
-                        + " that only another version knows. Try again, or use overwrite")
+                ("no home of '%s' could say whether an earlier run of this process has stored a value"
+                        + " or key with fields that only another version knows. Try again")
                     .formatted(replace.key()));
           } else if (own.isPresent() || seen.hasSeenAll()) {
-            otherSpellings(replace, attempt)
+            otherSpellings(replace, place -> Scan.all(replace.key(), place), Bytes.EMPTY, attempt)
                 .observe(
                     seen.caughtUp() ? replace.others() : null,
                     others ->
@@ -172,20 +174,23 @@ public final class Mutator {
   }
 
   /**
-   * A fence drops what an entity's earlier runs wrote, so a run's first set must have seen that.
+   * A fence drops what an entity's earlier runs wrote, and only at its own place. So a run's first
+   * set must have seen their unknown fields, and their spellings of its key.
    */
-  private boolean mayFenceUnknownParts(Replace replace, Attempt attempt) {
+  private boolean mustSeeEarlierRuns(Replace replace, Attempt attempt) {
     var register = new Spot(replace.key(), replace.place());
-    return replace.codec() != null
+    return (replace.codec() != null || replace.others() != null)
         && attempt.stamp().filter(run -> !ownValues.isLastSetBy(register, run)).isPresent();
   }
 
-  private OtherSpellings otherSpellings(Replace replace, Attempt attempt) {
+  private OtherSpellings otherSpellings(
+      Mutation mutation, Function<Bytes, Scan> scan, Bytes expected, Attempt attempt) {
     return new OtherSpellings(
-        replace.key(),
+        mutation.key(),
         attempt,
         host::execute,
-        (scan, then) -> observe(replace, scan, Bytes.EMPTY, Bytes.EMPTY, attempt, then));
+        (place, then) ->
+            observe(mutation, scan.apply(place), Bytes.EMPTY, expected, attempt, then));
   }
 
   private void replaceObserved(
@@ -206,31 +211,27 @@ public final class Mutator {
     }
     Optional<Stamp> stamp = attempt.stamp();
     long serial = mint.next(shard);
-    Row row = mint.row(replace.key(), replace.place(), serial, value);
-    Bytes leaf = Omissions.leafOf(replace.place());
+    var register = new Spot(replace.key(), replace.place());
+    Bytes lastPlace = ownValues.lastPlace(register);
+    Bytes place = seen.caughtUp() ? OtherSpellings.placeFor(replace, all) : lastPlace;
+    Row row = mint.row(replace.key(), place, serial, value);
+    var replacedAt = new TreeMap<Bytes, Dots>();
+    others.forEach((other, answer) -> replacedAt.put(other, Dots.of(answer.slice().rows())));
+    replacedAt.put(Omissions.leafOf(replace.place()), Dots.of(seen.slice().rows()));
+    replacedAt.computeIfAbsent(Omissions.leafOf(lastPlace), _ -> new Dots()).addAll(own);
     var rows = new ArrayList<>(List.of(stamp.map(row::stamped).orElse(row)));
-    if (stamp.isPresent()) {
-      rows.add(fence(shard, row.key(), leaf, stamp.get(), serial));
-      others
-          .keySet()
-          .forEach(other -> rows.add(fence(shard, row.key(), other, stamp.get(), serial)));
-    }
-    Dots replaced = Dots.of(seen.slice().rows());
-    replaced.addAll(own);
+    stamp.ifPresent(
+        by -> replacedAt.keySet().forEach(at -> rows.add(fence(shard, row.key(), at, by, serial))));
     own.add(row.writer(), row.counter());
-    ownValues.put(
-        shard,
-        new Spot(replace.key(), replace.place()),
-        own,
-        value.equals(replace.value()) ? null : row,
-        stamp.orElse(null));
-    Delta completing = traces.completing(shard, rows, all.traces());
-    for (var other : others.entrySet()) {
-      Dots dots = Dots.of(other.getValue().slice().rows());
-      completing = traces.removing(completing, replace.key(), other.getKey(), dots);
+    ownValues.put(shard, register, own, row, !value.equals(replace.value()), stamp.orElse(null));
+    Delta delta = traces.completing(shard, rows, all.traces());
+    var replaced = new Dots();
+    for (var each : replacedAt.entrySet()) {
+      delta = traces.removing(delta, replace.key(), each.getKey(), each.getValue());
+      replaced.addAll(each.getValue());
     }
     write(
-        traces.removing(completing, replace.key(), leaf, replaced),
+        delta,
         false,
         attempt,
         outcome -> {
@@ -241,35 +242,48 @@ public final class Mutator {
   }
 
   private void remove(int shard, Remove remove, Attempt attempt) {
+    Bytes expected = ownWrites.in(shard);
     observe(
         remove,
-        new Scan(remove.key(), remove.scope(), remove.from(), ROWS_PER_REMOVAL, BYTES_PER_REMOVAL),
+        part(remove, remove.scope(), remove.from()),
         Bytes.EMPTY,
-        ownWrites.in(shard),
+        expected,
         attempt,
         seen -> {
           if (seen.caughtUp() && seen.hasSeenAll()) {
-            removeObserved(shard, remove, seen, attempt);
+            otherSpellings(remove, place -> part(remove, place, Bytes.EMPTY), expected, attempt)
+                .observe(
+                    remove.others(),
+                    others -> removeObserved(shard, remove, seen, others, attempt));
           } else {
             attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen));
           }
         });
   }
 
-  /** Only the last part has a fence, which then has few rows left to look at. */
-  private void removeObserved(int shard, Remove remove, Answer seen, Attempt attempt) {
-    Slice slice = seen.slice();
-    Optional<Stamp> by = slice.hasMore() ? Optional.empty() : attempt.stamp();
-    List<Row> fence =
-        by.isEmpty()
-            ? List.of()
-            : List.of(fence(shard, remove.key(), remove.scope(), by.get(), mint.peek(shard)));
-    Delta completing = traces.completing(shard, fence, seen.traces());
-    Delta delta = traces.removingObserved(completing, remove.key(), remove.scope(), slice.rows());
-    var rest =
-        new Remove(remove.key(), remove.scope(), remove.omitted(), remove.isLeaf(), slice.next());
+  private static Scan part(Remove remove, Bytes scope, Bytes from) {
+    return new Scan(remove.key(), scope, from, ROWS_PER_REMOVAL, BYTES_PER_REMOVAL);
+  }
+
+  /** Only the last part has fences, which then have few rows left to look at. */
+  private void removeObserved(
+      int shard, Remove remove, Answer seen, Map<Bytes, Answer> others, Attempt attempt) {
+    var slices = new TreeMap<>(Map.of(remove.scope(), seen.slice()));
+    others.forEach((other, answer) -> slices.put(other, answer.slice()));
+    boolean hasMore = slices.values().stream().anyMatch(Slice::hasMore);
+    var fences = new ArrayList<Row>(0);
+    if (!hasMore && attempt.stamp().orElse(null) instanceof Stamp by) {
+      long serial = mint.peek(shard);
+      slices.keySet().forEach(at -> fences.add(fence(shard, remove.key(), at, by, serial)));
+    }
+    Answer all = others.values().stream().reduce(seen, Answer::join);
+    Delta delta = traces.completing(shard, fences, all.traces());
+    for (var each : slices.entrySet()) {
+      delta = traces.removingObserved(delta, remove.key(), each.getKey(), each.getValue().rows());
+    }
+    Remove rest = remove.restFrom(seen.slice().hasMore() ? seen.slice().next() : remove.scope());
     writtenBytes += delta.bytes();
-    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> slice.hasMore())), attempt);
+    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore)), attempt);
   }
 
   /** The fence over all that an entity wrote within a scope before this node's {@code serial}. */

@@ -2,8 +2,12 @@ package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Omissions;
+import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
-import dev.troupe.state.read.Scan;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +18,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes what other versions of the application have stored of a register under other bytes.
+ * Observes what other versions of the application have stored of a value under other bytes.
  *
- * <p>Invariant: that is done before the {@code set} is written, whose delta removes it. Otherwise
- * two versions that write at once would each remove the other's new value.
+ * <p>Invariant: that is done before the remove or {@code set} is written, whose delta removes it.
+ * Otherwise two versions that write at once would each remove the other's new value.
  *
  * @param steps runs a step of the protocol
  * @param observer answers only if the attempt may still write
  */
 record OtherSpellings(
-    String key, Attempt attempt, Executor steps, BiConsumer<Scan, Consumer<Answer>> observer) {
+    String key, Attempt attempt, Executor steps, BiConsumer<Bytes, Consumer<Answer>> observer) {
   /**
    * Passes on what is at each place, unless the attempt is finished.
    *
@@ -33,8 +37,30 @@ record OtherSpellings(
     if (search == null) {
       then.accept(Map.of());
     } else {
-      var _ = search.places().whenComplete((found, _) -> steps.execute(() -> onFound(found, then)));
+      var _ =
+          search
+              .places(attempt.author != null)
+              .whenComplete((found, _) -> steps.execute(() -> onFound(found, then)));
     }
+  }
+
+  /**
+   * Where a {@code set} writes: under the last spelling that has rows, or else under its own. So a
+   * value only ever moves to a later place, and a reader that goes through them in order finds it.
+   * The key also keeps the fields that only the other version knows.
+   */
+  static Bytes placeFor(Mutation.Replace replace, Answer seen) {
+    if (replace.others() == null) {
+      return replace.place();
+    }
+    var removed = new Dots();
+    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
+    return seen.slice().rows().stream()
+        .filter(row -> !removed.contains(row.writer(), row.counter()))
+        .map(row -> row.asWritten().place())
+        .max(Comparator.naturalOrder())
+        .filter(last -> !Places.isWithin(last, Omissions.leafOf(replace.place())))
+        .orElse(replace.place());
   }
 
   private void onFound(@Nullable List<Bytes> places, Consumer<Map<Bytes, Answer>> then) {
@@ -53,9 +79,9 @@ record OtherSpellings(
     }
     Bytes place = places.next();
     observer.accept(
-        Scan.all(key, place),
+        place,
         answer -> {
-          if (answer.caughtUp()) {
+          if (answer.caughtUp() && answer.hasSeenAll()) {
             seen.put(place, answer);
             observeEach(places, seen, then);
           } else {

@@ -1,5 +1,6 @@
 package dev.troupe.state.write;
 
+import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class OwnValues {
   private static final int REMEMBERED = 100_000;
 
-  private record Standing(int shard, Dots dots, @Nullable Row carrying, @Nullable Stamp by) {}
+  private record Standing(
+      int shard, Dots dots, Bytes at, @Nullable Row carrying, @Nullable Stamp by) {}
 
   private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
   private final BitSet shardsWithForgotten = new BitSet();
@@ -41,8 +43,15 @@ final class OwnValues {
     return registers.get(register) instanceof Standing standing && run.equals(standing.by);
   }
 
-  void put(int shard, Spot register, Dots dots, @Nullable Row carrying, @Nullable Stamp by) {
-    registers.putLast(register, new Standing(shard, dots, carrying, by));
+  /** Where the latest was written, which may be under another spelling of the register's key. */
+  Bytes lastPlace(Spot register) {
+    return registers.get(register) instanceof Standing standing ? standing.at : register.place();
+  }
+
+  /** {@code carries} tells whether the row has fields that only another version knows. */
+  void put(int shard, Spot register, Dots dots, Row row, boolean carries, @Nullable Stamp by) {
+    Bytes at = row.place().equals(register.place()) ? register.place() : row.place();
+    registers.putLast(register, new Standing(shard, dots, at, carries ? row : null, by));
     if (registers.size() > REMEMBERED) {
       shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
     }

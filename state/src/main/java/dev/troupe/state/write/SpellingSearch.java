@@ -3,26 +3,32 @@ package dev.troupe.state.write;
 import dev.troupe.process.Bytes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The search for the places at which other versions of the application have stored one element or
- * entry, under other bytes. It may take longer than a write has, so retries share it. Thread-safe.
+ * entry, under other bytes. It may take longer than a write has, so retries share it. Only the
+ * protocol's thread uses it, once the write has its turn.
  */
 public final class SpellingSearch {
-  private final Supplier<CompletableFuture<List<Bytes>>> begin;
-  private CompletableFuture<List<Bytes>> places;
+  /** Does the work, and runs the application's constructors on another thread. */
+  public interface Finder {
+    /** With {@code foresees}, it adds the places that an earlier version would write. */
+    CompletableFuture<List<Bytes>> find(boolean foresees);
+  }
 
-  /** Begins to search. */
-  public SpellingSearch(Supplier<CompletableFuture<List<Bytes>>> begin) {
-    this.begin = begin;
-    places = begin.get();
+  private final Finder finder;
+  private @Nullable CompletableFuture<List<Bytes>> places;
+
+  /** It does not begin yet. */
+  public SpellingSearch(Finder finder) {
+    this.finder = finder;
   }
 
   /** What it finds. A search that has failed is begun again. */
-  public synchronized CompletableFuture<List<Bytes>> places() {
-    if (places.isCompletedExceptionally()) {
-      places = begin.get();
+  CompletableFuture<List<Bytes>> places(boolean foresees) {
+    if (places == null || places.isCompletedExceptionally()) {
+      places = finder.find(foresees);
     }
     return places;
   }

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -280,7 +281,7 @@ class ChangedKeysTest {
     simulation.runUntil(Duration.ofMinutes(2), () -> state().metrics().subscribedValues() == 0);
   }
 
-  /** S21. The remove is on three disks, and the cut comes while the set is being read through. */
+  /** S21. The cut comes when the element is gone, and before the remover has heard of that. */
   @Test
   void aRemoveThatHasTakenEffectIsNeverRefused() {
     simulation.start(cluster, 5);
@@ -294,17 +295,18 @@ class ChangedKeysTest {
     Object member = OLD_MEMBERS.apply(0);
     var members = state().set(key, typeOf(member));
     await(members.addAll(IntStream.range(0, 20_000).mapToObj(OLD_MEMBERS).toList()));
+    var isGone = new AtomicBoolean();
+    var elsewhere = otherState().set(key, typeOf(member));
+    elsewhere.subscribe(change -> isGone.set(change.removed().contains(member)));
     awaitRest();
     simulation.network().delay(simulation.machine(0), Duration.ofMillis(30));
-    long acknowledged = state().metrics().writesAcknowledged();
 
     Write remove = members.remove(member).retrying(Duration.ofSeconds(8));
-    simulation.runUntil(
-        Duration.ofSeconds(1), () -> state().metrics().writesAcknowledged() > acknowledged);
+    simulation.runUntil(Duration.ofSeconds(4), isGone::get);
     var cut = simulation.network().isolate(simulation.machine(0));
 
     assertThat(await(remove.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
-    assertThat(await(otherState().set(key, typeOf(member)).contains(member))).isFalse();
+    assertThat(await(elsewhere.contains(member))).isFalse();
     cut.heal();
     awaitRest();
     await(remove.retry());
@@ -506,12 +508,12 @@ class ChangedKeysTest {
     return StateCluster.state(simulation.machine(1).node());
   }
 
-  private static List<?> upgradedAtDefaults() throws ReflectiveOperationException {
+  static List<?> upgradedAtDefaults() throws ReflectiveOperationException {
     Class<?> type = new Upgrade().loadClass(Version1.class.getName());
     return (List<?>) type.getField("AT_DEFAULTS").get(null);
   }
 
-  private static IntFunction<?> upgradedMembers() throws ReflectiveOperationException {
+  static IntFunction<?> upgradedMembers() throws ReflectiveOperationException {
     Class<?> type = new Upgrade().loadClass(Version1.class.getName());
     return (IntFunction<?>) type.getConstructor().newInstance();
   }
@@ -544,7 +546,7 @@ class ChangedKeysTest {
   }
 
   @SuppressWarnings("unchecked") // Only that value is put in.
-  private static Class<Object> typeOf(Object value) {
+  static Class<Object> typeOf(Object value) {
     return (Class<Object>) value.getClass();
   }
 
