@@ -55,6 +55,7 @@ public final class Feeds {
     @Nullable Phase phase;
 
     @Nullable Feed nextOfKey;
+    @Nullable Feed previousOfKey;
 
     Feed(NodeId follower, long id, String key, int shard, Bytes scope) {
       this.shard = shard;
@@ -114,6 +115,9 @@ public final class Feeds {
               lastScope);
       fed.set(feed.shard);
       feed.nextOfKey = other;
+      if (other != null) {
+        other.previousOfKey = feed;
+      }
       byKey.put(feed);
       byFollower.computeIfAbsent(from, _ -> new Index<>(each -> each.id)).put(feed);
       signOfLife.set();
@@ -244,12 +248,11 @@ public final class Feeds {
       byFollower.remove(feed.follower);
     }
     String key = feed.key;
-    Feed before = requireNonNull(byKey.get(key));
-    if (before != feed) {
-      while (before.nextOfKey != feed) {
-        before = requireNonNull(before.nextOfKey);
-      }
-      before.nextOfKey = feed.nextOfKey;
+    if (feed.nextOfKey != null) {
+      feed.nextOfKey.previousOfKey = feed.previousOfKey;
+    }
+    if (feed.previousOfKey != null) {
+      feed.previousOfKey.nextOfKey = feed.nextOfKey;
     } else if (feed.nextOfKey != null) {
       byKey.put(feed.nextOfKey);
     } else {
