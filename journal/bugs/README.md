@@ -66,6 +66,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S34](S34-removes-of-records-run-one-at-a-time.md). Removes of records whose constructor fills in a field run one at a time
 - [S35](S35-a-set-without-homes-leaves-the-earlier-value.md). A kept process's `set` without homes leaves its earlier value under another spelling
 - [S36](S36-a-large-change-ends-subscriptions-to-one-entry.md). A change of over 100,000 entries ends the subscriptions to any other entry of that map
+- [S37](S37-closing-many-subscriptions-stalls-a-home.md). When many subscriptions to the entries of one map end, a home stalls
+- [S38](S38-removes-of-two-versions-take-each-others-adds.md). Two versions that remove and add at once remove each other's add
 - [S19](S19-a-crowd-that-publishes-blocks-shared-state.md). A crowd that publishes to a group blocks the thread of shared state
 - [S20](S20-two-queues-count-messages-and-not-bytes.md). What waits for a group's members or for a slow subscription is counted in messages, and not in bytes
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside

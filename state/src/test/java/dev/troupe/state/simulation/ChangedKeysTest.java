@@ -23,9 +23,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -60,6 +60,10 @@ class ChangedKeysTest {
 
     record Room(String name) {}
 
+    record Tag(String text) {}
+
+    public static final Object TAG = new Tag("Java");
+
     public static final List<Object> AT_DEFAULTS =
         List.of(new Seat(0), new Room("lobby"), new Desk(7));
 
@@ -83,6 +87,14 @@ class ChangedKeysTest {
     record Seat(String row) {}
 
     record Desk(int number, String label) {}
+
+    record Tag(String text) {
+      Tag {
+        text = text.toLowerCase(Locale.ROOT);
+      }
+    }
+
+    public static final Object TAG = new Tag("Java");
 
     record Room(String name, String kind) {
       Room {
@@ -281,7 +293,7 @@ class ChangedKeysTest {
     simulation.runUntil(Duration.ofMinutes(2), () -> state().metrics().subscribedValues() == 0);
   }
 
-  /** S21. The cut comes when the element is gone, and before the remover has heard of that. */
+  /** S21. The cut comes while the homes sync the remove, so that its retries find no node. */
   @Test
   void aRemoveThatHasTakenEffectIsNeverRefused() {
     simulation.start(cluster, 5);
@@ -295,18 +307,17 @@ class ChangedKeysTest {
     Object member = OLD_MEMBERS.apply(0);
     var members = state().set(key, typeOf(member));
     await(members.addAll(IntStream.range(0, 20_000).mapToObj(OLD_MEMBERS).toList()));
-    var isGone = new AtomicBoolean();
-    var elsewhere = otherState().set(key, typeOf(member));
-    elsewhere.subscribe(change -> isGone.set(change.removed().contains(member)));
     awaitRest();
-    simulation.network().delay(simulation.machine(0), Duration.ofMillis(30));
+    var slowSync = new TimedCluster.Costs(Duration.ZERO, Duration.ofSeconds(1), Duration.ZERO);
+    simulation.machines().forEach(machine -> cluster.costs.put(machine.name(), slowSync));
 
     Write remove = members.remove(member).retrying(Duration.ofSeconds(8));
-    simulation.runUntil(Duration.ofSeconds(4), isGone::get);
+    simulation.runFor(Duration.ofMillis(500));
+    cluster.costs.clear();
     var cut = simulation.network().isolate(simulation.machine(0));
 
     assertThat(await(remove.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
-    assertThat(await(elsewhere.contains(member))).isFalse();
+    assertThat(await(otherState().set(key, typeOf(member)).contains(member))).isFalse();
     cut.heal();
     awaitRest();
     await(remove.retry());
@@ -355,9 +366,16 @@ class ChangedKeysTest {
 
   /** S25. The remover cannot guess the nick. */
   @Test
-  @KnownBug("S25")
   void andOfOneThatHadAFieldMore() throws Exception {
     addLateAndRemove(OLD_MEMBERS.apply(7), upgradedMembers().apply(7));
+  }
+
+  /** S25. */
+  @Test
+  @KnownBug("S25")
+  void andOfOneThatOnlyAConstructorMakesEqual() throws Exception {
+    Class<?> upgraded = new Upgrade().loadClass(Version1.class.getName());
+    addLateAndRemove(Version1.TAG, upgraded.getField("TAG").get(null));
   }
 
   private void addLateAndRemove(Object added, Object removed) {

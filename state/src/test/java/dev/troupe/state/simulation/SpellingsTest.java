@@ -45,6 +45,8 @@ class SpellingsTest {
         }
       };
 
+  private String membersKey = "members";
+
   SpellingsTest() throws ReflectiveOperationException {}
 
   record Counted(int number) {
@@ -226,6 +228,95 @@ class SpellingsTest {
     assertThat(await(title(1, key, newRoom).readAgreed()).value()).containsOnly("C");
   }
 
+  /** S38. */
+  @Test
+  void twoVersionsThatRemoveAndAddAtOnceKeepTheElement() {
+    cluster.start(3);
+    var old = state(1).set("rooms", typeOf(oldRoom));
+    var rooms = state(0).set("rooms", typeOf(newRoom));
+
+    for (int round = 0; round < 10; round++) {
+      List.of(old.add(oldRoom), rooms.add(newRoom)).forEach(this::await);
+      List.of(old.remove(oldRoom), old.add(oldRoom), rooms.remove(newRoom), rooms.add(newRoom))
+          .forEach(this::await);
+
+      assertThat(await(rooms.readAgreed()).value()).containsOnly(newRoom);
+    }
+  }
+
+  /** S25. The entity has many fences, and only its own late add of that member is covered. */
+  @Test
+  void aFenceCoversOnlyWhatItsWriterWouldHaveReadAsEqual() {
+    cluster.start(5);
+    var members = members(0, newMembers);
+    Runnable heal = addLate(7, 8);
+    cluster.author = new User(2);
+    for (int number : List.of(7, 9, 10, 11, 12, 13, 14, 15, 16, 17)) {
+      await(members.remove(newMembers.apply(number)));
+    }
+    cluster.author = null;
+    await(members(2, OLD_MEMBERS).add(OLD_MEMBERS.apply(9)));
+
+    heal.run();
+
+    assertThat(await(members.readAgreed()).value())
+        .containsOnly(newMembers.apply(8), newMembers.apply(9));
+  }
+
+  /** S25. The add gets to the homes after the remove has searched, and before its fence. */
+  @Test
+  void aLateAddThatOvertakesTheFenceIsRemovedToo() {
+    cluster.start(7);
+    membersKey = keyWithHomes(false, 0, 1);
+    var members = members(0, newMembers);
+    Runnable heal = addLate(7);
+    cluster.author = new User(2);
+    var held = new ArrayList<Runnable>();
+    cluster.heldTasks.put(simulation.machine(0).name(), held);
+    Write remove = members.remove(newMembers.apply(7));
+    simulation.runUntil(Duration.ofSeconds(1), () -> !held.isEmpty());
+
+    heal.run();
+    cluster.heldTasks.clear();
+    held.forEach(Runnable::run);
+    await(remove);
+
+    assertThat(await(members.readAgreed()).value()).isEmpty();
+  }
+
+  /** S25. */
+  @Test
+  void anEntitysSetHoldsAgainstItsLateSetUnderAKeyWithAFieldMore() {
+    cluster.start(7);
+    String key = keyWithHomes(false, 0, 1, 2);
+    cluster.author = new User(1);
+    var late = title(1, key, OLD_MEMBERS.apply(7));
+    await(late.set("first"));
+    await(late.clear());
+    Runnable heal = cutOff(0, 1, 2);
+    await(late.set("late"));
+    cluster.author = new User(2);
+
+    var title = title(3, key, newMembers.apply(7));
+    await(title.set("last"));
+    heal.run();
+
+    assertThat(await(title.readAgreed()).value()).containsOnly("last");
+  }
+
+  /** The first run adds members on a node that has just been cut off. Returns what heals that. */
+  private Runnable addLate(int... numbers) {
+    var cut = simulation.network().isolate(simulation.machine(1));
+    cluster.author = new User(1);
+    Write late =
+        members(1, OLD_MEMBERS).addAll(IntStream.of(numbers).mapToObj(OLD_MEMBERS).toList());
+    assertThat(await(late.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    return () -> {
+      cut.heal();
+      simulation.runFor(Duration.ofSeconds(3));
+    };
+  }
+
   /** S36. They come faster than a worker takes them. */
   @Test
   void aSubscriberOfOneEntryOutlastsAChangeOfVeryManyOthers() {
@@ -320,7 +411,7 @@ class SpellingsTest {
   }
 
   private SharedSet<Object> members(int machine, IntFunction<?> version) {
-    return state(machine).set("members", typeOf(version.apply(0)));
+    return state(machine).set(membersKey, typeOf(version.apply(0)));
   }
 
   private State state(int machine) {
