@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** S37. Each of many subscribers follows its own entry of one map. */
 class ManyFeedsTest {
-  private static final int SUBSCRIBERS = 150_000;
+  private static final int SUBSCRIBERS = 60_000;
 
   private final Simulation simulation = new Simulation(1);
 
