@@ -8,12 +8,12 @@ import dev.troupe.process.Pid;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Tells a session that its client holds up from one that a busy node leaves waiting. Neither can
- * answer its user, so another process of its node looks whether it is inside a call of its client.
- * Thread-safe.
+ * answer its user, so another process of its node looks whether it stays inside calls of its
+ * client. Thread-safe.
  */
 final class Blockages {
   /** The user is sent {@link UserMessage.Blocked} if the session's client holds it up. */
@@ -24,8 +24,17 @@ final class Blockages {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final int FIRST_SWEEP = 1024;
 
+  /** They span a second. One stall of the whole node can mislead only one of them. */
+  private static final int LOOKS = 5;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+  private static final int MOST_CALLS_OF_A_SLOW_CLIENT = 100;
+
   private final Node node;
-  private final Map<Pid<?>, AtomicBoolean> isInClient = new ConcurrentHashMap<>();
+
+  /** See {@link WatchedClient#edges}. */
+  private final Map<Pid<?>, AtomicInteger> edgesOf = new ConcurrentHashMap<>();
+
   private volatile int nextSweep = FIRST_SWEEP;
 
   Blockages(Node node) {
@@ -37,17 +46,17 @@ final class Blockages {
   }
 
   /** A session that is killed cannot remove itself, so the dead are swept out now and then. */
-  void add(Pid<SessionMessage> session, AtomicBoolean flag) {
-    isInClient.put(session, flag);
-    if (isInClient.size() >= nextSweep) {
+  void add(Pid<SessionMessage> session, AtomicInteger edges) {
+    edgesOf.put(session, edges);
+    if (edgesOf.size() >= nextSweep) {
       nextSweep = Integer.MAX_VALUE;
-      isInClient.keySet().removeIf(each -> !node.isAlive(each));
-      nextSweep = FIRST_SWEEP + 2 * isInClient.size();
+      edgesOf.keySet().removeIf(each -> !node.isAlive(each));
+      nextSweep = FIRST_SWEEP + 2 * edgesOf.size();
     }
   }
 
   void remove(Pid<SessionMessage> session) {
-    isInClient.remove(session);
+    edgesOf.remove(session);
   }
 
   /** The question may be lost, so ask again for as long as the session is behind. */
@@ -56,18 +65,35 @@ final class Blockages {
         node.cluster().launch(session.node().name(), LOOK, new Inquiry(session, user), PATIENCE);
   }
 
-  private record Look(Blockages here, Inquiry inquiry) implements Behavior<Boolean> {
+  /** A quick client that is catching up is nearly always in a call too, but it gets on. */
+  private static final class Look implements Behavior<Boolean> {
+    private final Inquiry inquiry;
+    private final AtomicInteger edges;
+    private final int atFirst;
+    private int looks;
+
+    Look(Blockages here, Inquiry inquiry) {
+      this.inquiry = inquiry;
+      edges = here.edgesOf.getOrDefault(inquiry.session(), new AtomicInteger());
+      atFirst = edges.get();
+    }
+
     @Override
     public void onStart(Context<Boolean> self) {
       self.pid().send(true);
     }
 
     @Override
-    public void onMessage(Context<Boolean> self, Boolean start) {
-      if (here.isInClient.get(inquiry.session()) instanceof AtomicBoolean flag && flag.get()) {
+    public void onMessage(Context<Boolean> self, Boolean look) {
+      int now = edges.get();
+      if (now % 2 == 0 || (now - atFirst) / 2 > MOST_CALLS_OF_A_SLOW_CLIENT) {
+        self.stop();
+      } else if (++looks < LOOKS) {
+        self.sendAfter(BETWEEN_LOOKS, true);
+      } else {
         inquiry.user().send(new UserMessage.Blocked(inquiry.session()));
+        self.stop();
       }
-      self.stop();
     }
   }
 }

@@ -31,7 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -111,14 +111,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   Session(Chat chat, Client client) {
     this.chat = chat;
-    this.client = new WatchedClient(client, new AtomicBoolean());
+    this.client = new WatchedClient(client, new AtomicInteger());
   }
 
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
     heldUpUntil = self.processes().nanoTime() - Long.MAX_VALUE / 2;
-    chat.blockages().add(self.pid(), client.isInCall());
+    chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
     findUser(self);

@@ -6,29 +6,33 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** A client that shows to the {@link Blockages} whether its session is waiting for it. */
-record WatchedClient(Client client, AtomicBoolean isInCall) implements Client {
+/**
+ * A client that shows to the {@link Blockages} whether its session is waiting for it.
+ *
+ * @param edges how often a call has begun or ended, so it is odd during one
+ */
+record WatchedClient(Client client, AtomicInteger edges) implements Client {
   @Override
   public void onEvent(Event<Post> event) throws Exception {
-    isInCall.setRelease(true);
+    countEdge();
     client.onEvent(event);
-    isInCall.setRelease(false);
+    countEdge();
   }
 
   @Override
   public void onNotice(Notice notice) throws Exception {
-    isInCall.setRelease(true);
+    countEdge();
     client.onNotice(notice);
-    isInCall.setRelease(false);
+    countEdge();
   }
 
   @Override
   public void awaitCapacity() {
-    isInCall.setRelease(true);
+    countEdge();
     client.awaitCapacity();
-    isInCall.setRelease(false);
+    countEdge();
   }
 
   @Override
@@ -64,5 +68,10 @@ record WatchedClient(Client client, AtomicBoolean isInCall) implements Client {
   @Override
   public void onFailure(Reason reason, boolean restarting) {
     client.onFailure(reason, restarting);
+  }
+
+  /** Only the session writes it. */
+  private void countEdge() {
+    edges.setRelease(edges.getPlain() + 1);
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class AudienceTest {
     var blockages = new Blockages(node);
     blockages.serve();
     Pid<SessionMessage> mute = session(ofMute, false);
-    blockages.add(mute, new AtomicBoolean(true));
+    blockages.add(mute, new AtomicInteger(1));
     var audience = new Audience(blockages, node.cluster()::isCongested);
     audience.add(session(ofQuick, true));
     audience.add(mute);
