@@ -126,6 +126,15 @@ final class Audience {
     send(self, session, new Held(message, self.processes().nanoTime()));
   }
 
+  /** The answer must not overtake older lists of rooms, or the session would judge by those. */
+  void answer(Context<UserMessage> self, UserMessage.Save save, Notice.Answer answer) {
+    if (lines.get(save.session()) instanceof Line line && !line.held.isEmpty()) {
+      send(self, save.session(), new FromUser.Saved(answer, save.reply()));
+    } else {
+      save.reply().send(answer);
+    }
+  }
+
   /** The spell of {@link Abridgement} is over. */
   void tellHeads() {
     if (abridgement != null) {

@@ -98,7 +98,7 @@ final class Change {
     if (present != null && stage == Stage.SAVING) {
       self.<UserMessage, Answer>ask(
           present,
-          reply -> new Propose(self.pid(), new Save(tag, room, head, reply)),
+          reply -> new Propose(new Save(self.pid(), tag, room, head, reply)),
           ANSWER_WITHIN,
           this::onSaved);
     }

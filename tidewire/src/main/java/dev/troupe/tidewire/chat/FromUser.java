@@ -20,6 +20,9 @@ sealed interface FromUser extends SessionMessage {
   /** Asks whether the session still waits for this {@link UserMessage.Save} to be made. */
   record IsOpen(String room, @Nullable Position head, Pid<Boolean> reply) implements FromUser {}
 
+  /** The answer to a save, which has had to wait behind older news. The session passes it on. */
+  record Saved(Notice.Answer answer, Pid<Notice.Answer> reply) implements FromUser {}
+
   /** Asks for an answer once the session has taken up all that came before. */
   record Mark(Pid<Boolean> reply) implements FromUser {}
 }

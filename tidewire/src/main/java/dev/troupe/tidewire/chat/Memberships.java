@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,9 +150,9 @@ final class Memberships {
 
   /**
    * Writes even what seems to hold already, since that cancels earlier writes that are in doubt.
-   * {@code then} runs when the write has ended, before it is answered.
+   * {@code then} is given the answer to send when the write has ended.
    */
-  void save(Context<UserMessage> self, Save save, Runnable then) {
+  void save(Context<UserMessage> self, Save save, Consumer<Answer> then) {
     String room = save.room();
     Position head = save.head();
     boolean isMember = heard().containsKey(room);
@@ -179,7 +180,7 @@ final class Memberships {
   }
 
   /** An acknowledged leave that may not outlast a cut is doubted like somebody else's. */
-  private void awaitHomes(Context<UserMessage> self, Save leave, Runnable then) {
+  private void awaitHomes(Context<UserMessage> self, Save leave, Consumer<Answer> then) {
     var done = new Notice.Done(leave.tag());
     self.onComplete(
         chat.outlastsACut(user, leave.room()),
@@ -192,10 +193,9 @@ final class Memberships {
         _ -> end(leave, done, then));
   }
 
-  private void end(Save save, Answer answer, Runnable then) {
+  private void end(Save save, Answer answer, Consumer<Answer> then) {
     open.remove(save);
-    then.run();
-    save.reply().send(answer);
+    then.accept(answer);
   }
 
   /** The replica that was read may still have a join that the user knows to be gone. */

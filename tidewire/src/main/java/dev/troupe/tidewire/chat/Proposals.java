@@ -26,7 +26,7 @@ final class Proposals {
     Save save = proposal.save();
     asked.add(proposal);
     self.<SessionMessage, Boolean>ask(
-        proposal.session(),
+        save.session(),
         reply -> new FromUser.IsOpen(save.room(), save.head(), reply),
         Change.ANSWER_WITHIN,
         outcome -> {

@@ -141,6 +141,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen(var room, var head, var reply) ->
           reply.send(changes.get(room) instanceof Change change && change.awaitsSave(head));
+      case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(true);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);

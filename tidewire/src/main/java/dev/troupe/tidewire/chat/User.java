@@ -73,7 +73,7 @@ final class User implements Behavior<UserMessage> {
       case Local.Admit _ when memberships.isInDoubt() -> self.postpone();
       case Local.Admit(var session) -> admit(self, session);
       case Propose proposal -> proposals.consider(self, proposal);
-      case Save save -> memberships.save(self, save, () -> follow(self));
+      case Save save -> memberships.save(self, save, answer -> onSaved(self, save, answer));
       case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
       case Local.TellHeads _ -> sessions.tellHeads();
       case Stored news -> onStored(self, news);
@@ -106,6 +106,11 @@ final class User implements Behavior<UserMessage> {
     }
     sessions.send(self, session, new Rooms(feeds.limits()));
     feeds.repeatHeads();
+  }
+
+  private void onSaved(Context<UserMessage> self, Save save, Notice.Answer answer) {
+    follow(self);
+    sessions.answer(self, save, answer);
   }
 
   private void onStored(Context<UserMessage> self, Stored news) {

@@ -25,10 +25,15 @@ sealed interface UserMessage
   record Open(Pid<SessionMessage> session, @Nullable Set<String> expected) implements UserMessage {}
 
   /** Asks for a save, which is made if the session's change proves to be still open. */
-  record Propose(Pid<SessionMessage> session, Save save) implements UserMessage {}
+  record Propose(Save save) implements UserMessage {}
 
   /** Stores a join at the room's position {@code head}, or a leave if that is null. */
-  record Save(long tag, String room, @Nullable Position head, Pid<Answer> reply)
+  record Save(
+      Pid<SessionMessage> session,
+      long tag,
+      String room,
+      @Nullable Position head,
+      Pid<Answer> reply)
       implements UserMessage {
     boolean undoes(Save other) {
       return room.equals(other.room) && (head == null) != (other.head == null);

@@ -299,8 +299,11 @@ class ChatTest {
     Pid<UserMessage> user = chat.users().get("tom").reach().join();
 
     // The user gets the join before shared state has shown it the leave.
-    var _ = user.<Answer>ask(reply -> new UserMessage.Save(1, "yard", null, reply), PATIENCE);
-    user.<Answer>ask(reply -> new UserMessage.Save(2, "yard", head, reply), PATIENCE).join();
+    var _ =
+        user.<Answer>ask(
+            reply -> new UserMessage.Save(tom.session(), 1, "yard", null, reply), PATIENCE);
+    user.<Answer>ask(reply -> new UserMessage.Save(tom.session(), 2, "yard", head, reply), PATIENCE)
+        .join();
 
     assertThat(chat.roomsOf("tom").at("yard").read().join()).containsExactly(head);
   }

@@ -107,7 +107,8 @@ class LateLeaveTest {
 
   private CompletableFuture<Answer> joinAgain() {
     CompletableFuture<Answer> answer =
-        user.ask(reply -> new UserMessage.Save(1, ROOM, joinedAgainAt, reply), PATIENCE);
+        user.ask(
+            reply -> new UserMessage.Save(ada.session(), 1, ROOM, joinedAgainAt, reply), PATIENCE);
     await().until(joinsMade::tryAcquire);
     return answer;
   }
