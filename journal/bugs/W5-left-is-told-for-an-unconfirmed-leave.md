@@ -19,9 +19,11 @@ Now, among six nodes or more, the user believes its own leave only when each hom
 Among six nodes or more a leave now costs a read of each home (not measured). For about 8 s after a home fails, or 5 s after any other loss while one is away, it can be `unconfirmed`, and take effect 5 s later.
 
 **A home that returns beyond a new cut.** A home that had long been away could still bring the room back, if it returned on the other side of a new cut before it had been handed the leave. No care at the leave can prevent that, so the reading side takes care.
-If all of a user's homes in reach have been away, and another was lost less than 8 s after their return, a session withholds the rooms that its client has no position in (`Losses.mayAllBeBehind`). It takes them up once that is over, and the user has compared them with the homes.
+If only one of a user's homes is in reach, it has been away, and another was lost less than 8 s after its return, a session withholds the rooms that its client has no position in (`Losses.mayAllBeBehind`). It takes them up once that is over, and the user has compared them with the homes.
 `UnconfirmedLeaveTest#noPostComesTwiceIfAHomeThatWasLongAwayReturnsBeyondANewCut` was expected to fail, and now passes. Another story shows that a true member's room comes after the heal.
 
-In that state a room that the user has joined on another device is withheld too, until the heal or the repair. A client that brings no positions at all is given the room from now, and so gets no post twice.
+In that state a room that the user has joined on another device is withheld too, until the heal or the repair. The client is told that it is out of reach ([W19](W19-a-pause-hides-rooms.md)). A client that brings no positions at all is given the room from now, and so gets no post twice.
 A node that has just started cannot know who has been away, so it does not trust a lone home that it has not seen together with the others for 8 s (`LossesTest`).
-By reading, it would still trust two homes that had both been away, and have both come back beyond a cut from the third. That takes four faults at once, and has no test.
+
+**What is left.** Two homes are trusted, even if both had been away and have come back beyond a cut from the third. `UnconfirmedLeaveTest#noPostComesTwiceIfTwoSuchHomesReturn` has that story, and is expected to fail.
+To distrust them was tried. A node cannot tell their absence from a pause of its own, so it hid rooms after two ordinary faults (W19).

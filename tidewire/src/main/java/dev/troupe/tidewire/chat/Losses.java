@@ -55,18 +55,16 @@ final class Losses {
   }
 
   /**
-   * Whether those of these replicas that are in reach have all been away, and another was lost
-   * before they could catch up with it. They may then lack what was acknowledged meanwhile.
+   * Whether only one of these replicas is in reach, and another was lost before it could catch up
+   * with that. It may then lack what was acknowledged meanwhile. Two are trusted: after a pause of
+   * its own, this node takes every replica for one that has been away.
    */
   boolean mayAllBeBehind(List<String> replicas) {
     List<String> present = replicas.stream().filter(this::reaches).toList();
-    // A lone replica may have been away before this node started.
-    if (present.isEmpty() || (present.size() > 1 && !returnedAt.keySet().containsAll(present))) {
-      return false;
-    }
-    return replicas.stream()
-        .filter(replica -> !present.contains(replica))
-        .anyMatch(away -> present.stream().noneMatch(each -> hasCaughtUp(each, away)));
+    return present.size() == 1
+        && replicas.stream()
+            .filter(replica -> !present.contains(replica))
+            .anyMatch(away -> !hasCaughtUp(present.getFirst(), away));
   }
 
   private boolean hasCaughtUp(String replica, String with) {
