@@ -171,6 +171,10 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms (*open*)
 - [W16](W16-lists-of-members-end-streams.md). Requests for a large room's members end streams
 - [W17](W17-forwarded-posts-end-a-stream.md). Posts that users forward to other nodes end a stream
+- [W18](W18-a-quick-client-is-taken-for-a-blocked-one.md). A quick client that catches up is taken for one that blocks
+- [W19](W19-a-pause-hides-rooms.md). While a node is away, a pause of another makes that one hide rooms
+- [W20](W20-done-overtakes-an-older-left.md). A join is answered `done`, and then an older leave is told
+- [W21](W21-a-sign-in-goes-on-without-a-refused-part.md). A sign-in in parts goes on without a part that was refused
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

@@ -26,6 +26,11 @@ final class Allowance {
     countedAt = now;
   }
 
+  /** Gives back what a frame of this size has just cost. */
+  void refund(int bytes) {
+    balance += 1 + bytes / BYTES_PER_FRAME;
+  }
+
   boolean isOverdrawn() {
     return balance < 0;
   }

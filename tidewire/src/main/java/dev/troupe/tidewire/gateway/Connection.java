@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
 final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
+  /** The positions of a user's 1,000 rooms fit, however their names are spelled in JSON. */
+  private static final int FREE_BYTES_OF_PARTS = 1 << 20;
+
   private final Service service;
   private final Outbox outbox;
   private final Allowance allowance;
@@ -31,6 +34,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** The positions of many rooms take several messages. */
   private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
+
+  private long bytesOfParts;
 
   Connection(Service service, Outbox outbox, Allowance allowance) {
     this.service = service;
@@ -47,11 +52,13 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       return;
     }
     OptionalLong id = OptionalLong.empty();
+    boolean mayBeAPart = positionsSoFar.isPresent();
     try {
       Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
       id = message.id();
       if (client == null) {
-        signIn(context.channel(), message);
+        mayBeAPart = message.hasMore();
+        signIn(context.channel(), message, frame.content().readableBytes());
       } else if (allowance.isOverdrawn()) {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
       } else if (!client.pass(message.request(service.node().nanoTime()))) {
@@ -59,6 +66,9 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       }
     } catch (Inbound.Invalid mistake) {
       outbox.send(Outbound.error(id, "invalid", String.valueOf(mistake.getMessage())));
+      if (mayBeAPart) { // The rest is on its way, and would sign in without this part's positions.
+        outbox.close(Farewell.NOT_SIGNED_IN);
+      }
     }
   }
 
@@ -83,7 +93,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     context.close();
   }
 
-  private void signIn(Channel channel, Inbound message) throws Inbound.Invalid {
+  private void signIn(Channel channel, Inbound message, int bytes) throws Inbound.Invalid {
     String user = service.tokens().userOf(message.token()).orElse(null);
     Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
     positionsSoFar = Optional.empty();
@@ -91,6 +101,10 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       outbox.close(Farewell.BAD_TOKEN);
     } else if (message.hasMore()) {
       positionsSoFar = positions;
+      bytesOfParts += bytes;
+      if (bytesOfParts <= FREE_BYTES_OF_PARTS) {
+        allowance.refund(bytes);
+      }
     } else if (!service.chat().takesClients()) {
       outbox.close(Farewell.TRY_ELSEWHERE);
     } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
