@@ -102,6 +102,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N32](N32-offers-overflow-a-mailbox.md). Offers overflow a mailbox, behind a send by name or by their weight
 - [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
 - [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
+- [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -2,6 +2,7 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.LastWords;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,10 +13,20 @@ import java.util.Set;
  * room, since its mailbox is overdrawn for them. If that is refused they stay, and it asks again.
  *
  * <p>Those of all dead senders go together, or a kept process's could overtake its predecessor's.
+ * So one fetch serves all signals of its watcher, and the others that come meanwhile are ignored.
+ * Each would list the whole lobby, and have room made for the same messages again.
  */
 record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
+  /** A request that is refused, or whose stream ends, has no answer. */
+  private static final long FOR_AN_ANSWER = Duration.ofSeconds(1).toNanos();
+
+  private static final long BETWEEN_FETCHES = Duration.ofMillis(100).toNanos();
+
   void start() {
     if (!fetch.stays() && lobby.bindingTo(fetch.watcher()) == null) {
+      return;
+    }
+    if (!lobby.admitsFetch(fetch.watcher(), FOR_AN_ANSWER)) {
       return;
     }
     List<SendByName> sends =
@@ -24,7 +35,9 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
             .map(SendByName.class::cast)
             .filter(send -> send.sender().hasEnded())
             .toList();
-    if (!sends.isEmpty()) {
+    if (sends.isEmpty()) {
+      lobby.pauseFetches(fetch.watcher(), BETWEEN_FETCHES);
+    } else {
       long bytes = sends.stream().mapToLong(SendByName::bytes).sum();
       Runnable handOver = () -> handOver(new HashSet<>(sends));
       holder().overdraw(sends.size(), bytes, () -> route.engine().execute(handOver));
@@ -40,6 +53,7 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
       lobby.hand(unlisted, sends::contains);
       unlisted.recall(() -> {});
     }
+    lobby.pauseFetches(fetch.watcher(), BETWEEN_FETCHES);
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.

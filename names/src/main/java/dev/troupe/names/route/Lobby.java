@@ -86,6 +86,9 @@ final class Lobby extends Gated implements Slot {
 
   private long recalledAt;
 
+  /** Until when each watcher's fetches are ignored. Null until the first. */
+  private @Nullable Map<Pid<?>, Long> fetchesPausedUntil;
+
   Lobby(Routes routes, String id) {
     this.routes = routes;
     this.router = routes.router;
@@ -379,6 +382,26 @@ final class Lobby extends Gated implements Slot {
         binding.leave();
       }
     }
+  }
+
+  /** Whether that watcher may fetch now. If so, it may not again for this long. */
+  synchronized boolean admitsFetch(Pid<?> watcher, long nanos) {
+    if (fetchesPausedUntil != null) {
+      long now = router.engine.nanoTime();
+      fetchesPausedUntil.values().removeIf(until -> until - now <= 0);
+      if (fetchesPausedUntil.containsKey(watcher)) {
+        return false;
+      }
+    }
+    pauseFetches(watcher, nanos);
+    return true;
+  }
+
+  synchronized void pauseFetches(Pid<?> watcher, long nanos) {
+    if (fetchesPausedUntil == null) {
+      fetchesPausedUntil = new HashMap<>(2);
+    }
+    fetchesPausedUntil.put(watcher, router.engine.nanoTime() + nanos);
   }
 
   /** Null unless parcels are being handed to this very process. */

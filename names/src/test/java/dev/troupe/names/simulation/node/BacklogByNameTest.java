@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,26 @@ class BacklogByNameTest {
     assertThat(heard.subList(0, rows)).map(Integer.class::cast).isSorted();
   }
 
+  /** N35. If each signal had room made for all rows, none would be left for the last job's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void manyJobsThatEndTogetherShareOneFetch(int node) {
+    int jobs = 300;
+    perRow = ofMillis(1);
+    Pid<Object> archive = startArchive(node, Context::monitor);
+    for (int job = 0; job < jobs; job++) {
+      startJob(0, archive, 15, _ -> "x".repeat(500));
+    }
+    cluster.simulation().runFor(ofMillis(2_500));
+    startJob(
+        2, cluster.await(name(2, "alias").whereIs()).orElseThrow(), 4_000, _ -> "x".repeat(500));
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard.stream().filter(Reason.class::isInstance))
+        .hasSize(jobs + 1)
+        .containsOnly(Reason.NORMAL);
+  }
+
   /** The signal waits for the rows, whose share of the mailbox's room is small. */
   @Test
   void aQuickArchiveThatAnotherSenderKeepsHalfFullIsToldWithinFiveSeconds() {
@@ -121,15 +142,19 @@ class BacklogByNameTest {
   }
 
   private void startJob(Pid<Object> archive) {
+    startJob(0, archive, rows, row -> row);
+  }
+
+  private void startJob(int node, Pid<Object> archive, int count, IntFunction<Object> content) {
     Script<Object> job =
         self -> {
           archive.send(new Job(self.pid()));
           self.processes().sleep(ofSeconds(1));
-          for (int row = 0; row < rows; row++) {
-            name(0, "archive").send(row);
+          for (int row = 0; row < count; row++) {
+            name(node, "archive").send(content.apply(row));
           }
         };
-    cluster.node(0).processes().spawn(job);
+    cluster.node(node).processes().spawn(job);
   }
 
   /** Returns its pid as n0 sees it. */
