@@ -103,6 +103,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N33](N33-offers-to-many-processes-fill-a-node.md). Offers to many slow processes of another node fill its budget
 - [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
 - [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
+- [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -118,6 +118,11 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return actWith(Void.class, _ -> effect.get());
   }
 
+  /** Throws what a send would throw if the calling thread's process is dead. */
+  public static void requireLiveCaller() {
+    Turn.ofCaller().act(() -> {});
+  }
+
   /**
    * False if a process, on any node, was certainly not spawned with an attachment of this {@link
    * Labelled#label}. For other labels than its own, it is false 31 times in 32.

@@ -111,9 +111,7 @@ public final class Gateway {
   /** Starts a write, unless too many are in flight. */
   public Write write(Mutation mutation) {
     // A presence entry belongs to its process, so no successor writes the same one.
-    return mutation.isPresence()
-        ? write(mutation, (Author) null)
-        : processes.asCaller(by -> write(mutation, by));
+    return processes.asCaller(by -> write(mutation, mutation.isPresence() ? null : by));
   }
 
   PendingWrite write(Mutation mutation, @Nullable Author author) {

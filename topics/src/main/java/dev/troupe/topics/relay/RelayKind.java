@@ -100,9 +100,10 @@ public final class RelayKind {
     table.remove(relay.slot);
   }
 
-  /** Returns {@code process} if it can be sent updates. */
+  /** Returns {@code process} if it can be sent updates, and the caller is not dead. */
   @SuppressWarnings("unchecked") // The subscriber's function makes a message of its type.
   private AnyPid<Object> local(Pid<?> process) {
+    Engine.requireLiveCaller();
     if (!engine.hasMailbox(process)) {
       throw new IllegalArgumentException(
           "%s is not a process of node %s. A process subscribes through its own node"

@@ -3,6 +3,7 @@ package dev.troupe.topics.relay;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Fit;
 import dev.troupe.process.runtime.Watch;
 import dev.troupe.topics.Event;
@@ -172,6 +173,7 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   @Override
   public final void cancel() {
+    Engine.requireLiveCaller();
     cancelled = true;
     if (relay instanceof Relay joined) {
       joined.execute(this::leave);

@@ -10,11 +10,10 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Script;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** N31. A process has been killed, but its handler runs on, and asks for something. */
+/** N31 and N36. A process has been killed, but its handler runs on, and asks for something. */
 class DeadCallerTest {
   enum Request {
     START,
@@ -24,7 +23,11 @@ class DeadCallerTest {
     REGISTER,
     UNREGISTER,
     LAUNCH,
-    PUBLISH
+    PUBLISH,
+    JOIN,
+    LEAVE,
+    TRACK,
+    UNTRACK
   }
 
   private static final Factory<String, String> JOB =
@@ -47,7 +50,7 @@ class DeadCallerTest {
     Script<String> zombie =
         self -> {
           var _ = catchThrowable(() -> self.processes().sleep(ofSeconds(10)));
-          refusals.add(catchThrowable(() -> make(request, other).isDone()));
+          refusals.add(catchThrowable(() -> make(request, other)));
         };
     Pid<String> pid = cluster.node(0).processes().spawn(zombie);
     cluster.simulation().runFor(ofSeconds(1));
@@ -57,7 +60,7 @@ class DeadCallerTest {
     assertThat(refusals).singleElement().isInstanceOf(KilledError.class);
   }
 
-  private CompletableFuture<?> make(Request request, Pid<String> other) {
+  private Object make(Request request, Pid<String> other) {
     WholeNode node = cluster.node(0);
     return switch (request) {
       case START -> node.kept("room", "a").start();
@@ -68,6 +71,10 @@ class DeadCallerTest {
       case UNREGISTER -> node.names().name("desk", String.class).unregister(other);
       case LAUNCH -> node.cluster().launch("n1", JOB, "", ofSeconds(5));
       case PUBLISH -> node.state().group("all", String.class).publish("hello");
+      case JOIN -> node.state().group("all", String.class).join(other);
+      case LEAVE -> node.state().group("all", String.class).leave(other);
+      case TRACK -> node.state().presence("here", String.class).track(other, "busy");
+      case UNTRACK -> node.state().presence("here", String.class).untrack(other);
     };
   }
 }
