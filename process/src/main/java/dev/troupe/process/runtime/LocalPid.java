@@ -82,7 +82,8 @@ abstract class LocalPid<M> extends AnyPid<M> {
   public final boolean admit(int bytes) {
     boolean fits =
         !(this instanceof Mailbox<?> mailbox)
-            || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
+            || (mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes()
+                && (MailboxBudget.ignores(bytes) || !engine.budget.isNearlyFull()));
     return fits && admitShare(bytes);
   }
 

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.process.Behavior;
@@ -20,9 +21,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The receivers are on n0, and get nothing but offers. Nothing fails. */
 class OffersDoNotOverflowTest {
+  private static final int BUSY = 300;
+  private static final int HEAVY = 1_000_000;
+
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, _ -> {});
   private final List<Reason> deaths = new ArrayList<>();
   private int accepted;
@@ -87,6 +92,48 @@ class OffersDoNotOverflowTest {
 
     assertThat(deaths).isEmpty();
     assertThat(accepted * 20_000L).as("bytes accepted").isBetween(100L << 20, 160L << 20);
+  }
+
+  /** N37. No mailbox holds anything yet, but together they would hold more than the budget. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void ifEachOfManyBusyProcessesGetsOne(int node) {
+    List<Pid<Object>> receivers = startBusyReceivers(node);
+    offerOneToEach(node, receivers);
+
+    assertThat(deaths).isEmpty();
+    assertThat((long) accepted * HEAVY).as("bytes accepted").isGreaterThan(128L << 20);
+  }
+
+  @Test
+  @KnownBug("N37")
+  void norIfItIsOfferedToANameThatIsNotCached() {
+    var _ = startBusyReceivers(0);
+    offerOneToEach(1, IntStream.range(0, BUSY).mapToObj(it -> name(1, "slow" + it)).toList());
+
+    assertThat(deaths).isEmpty();
+  }
+
+  private List<Pid<Object>> startBusyReceivers(int seenFrom) {
+    List<Pid<Object>> receivers =
+        IntStream.range(0, BUSY)
+            .mapToObj(it -> start("slow" + it, MailboxLimit.DEFAULT, ofSeconds(60), seenFrom))
+            .toList();
+    cluster.run(seenFrom, _ -> receivers.forEach(receiver -> receiver.send("work")));
+    cluster.simulation().runFor(ofSeconds(1));
+    return receivers;
+  }
+
+  private void offerOneToEach(int node, List<? extends Recipient<Object>> receivers) {
+    cluster.run(
+        node,
+        self -> {
+          for (Recipient<Object> receiver : receivers) {
+            offer(receiver, HEAVY, ofMillis(2));
+            self.processes().sleep(ofMillis(5));
+          }
+        });
+    cluster.simulation().runFor(ofSeconds(2));
   }
 
   private void offer(Recipient<Object> receiver, int bytes, Duration patience) {
