@@ -135,22 +135,23 @@ final class Bookkeeper {
    * ends, and one unanswered question takes 5 s. So a slow read is made once more, beside the
    * first.
    */
-  void read(String name, Consumer<Optional<History>> then) {
+  void read(String name, Set<String> away, Consumer<Optional<History>> then) {
     var history = new CompletableFuture<Optional<History>>();
     var _ = history.thenAccept(found -> site.soon(() -> then.accept(found)));
-    readOnce(name, history::complete);
+    readOnce(name, away, history::complete);
     site.afterAbout(
         BEFORE_READING_AGAIN,
         () -> {
           if (!history.isDone()) {
-            readOnce(name, found -> found.ifPresent(_ -> history.complete(found)));
+            readOnce(name, away, found -> found.ifPresent(_ -> history.complete(found)));
           }
         });
   }
 
-  private void readOnce(String name, Consumer<Optional<History>> then) {
+  private void readOnce(String name, Set<String> away, Consumer<Optional<History>> then) {
     int shard = shardOf(name);
-    await(lastStart(shard, name).thenCombine(ledger.lastStop(shard, name), History::new), then);
+    await(
+        lastStart(shard, name).thenCombine(ledger.lastStop(shard, name, away), History::new), then);
   }
 
   /** The cheaper half of {@link #read}, for a process that is known not to have been stopped. */

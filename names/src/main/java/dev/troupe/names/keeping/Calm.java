@@ -81,6 +81,11 @@ final class Calm {
         && site.peers().stream().allMatch(site.view()::holds);
   }
 
+  /** The name of the member that is missed, if the ledger is believed without it. */
+  Set<String> dispensable() {
+    return !prevails() && prevailsButForOne() ? Set.of(missed.getFirst().name()) : Set.of();
+  }
+
   void onView(View view) {
     Set<NodeId> next = members().collect(Collectors.toSet());
     if (!next.equals(starts) && view.number() != FOUNDING_VIEW) {

@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.directory.Resident;
 import dev.troupe.names.keeping.Bookkeeper.History;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -132,7 +133,7 @@ abstract class Enrolment extends Resident {
     if (proven) {
       keeper.bookkeeper.readStart(name(), reader);
     } else {
-      keeper.bookkeeper.read(name(), reader);
+      keeper.bookkeeper.read(name(), Set.of(), reader);
     }
     return true;
   }

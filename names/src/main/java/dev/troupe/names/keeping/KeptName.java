@@ -205,6 +205,7 @@ abstract class KeptName extends Enrolment {
     }
     keeper.bookkeeper.read(
         name(),
+        keeper.calm.dispensable(),
         history -> {
           onConsulted(history, calm);
           then.run();

@@ -1,6 +1,7 @@
 package dev.troupe.names.keeping;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 
 /**
@@ -23,8 +24,10 @@ public interface Ledger {
   /** The stamps of a name's starts. A recent one may be missing, and a removed one be there. */
   CompletionStage<List<Long>> starts(int shard, String name);
 
-  /** The stamp of a name's newest stop, or 0. */
-  CompletionStage<Long> lastStop(int shard, String name);
+  /**
+   * The stamp of a name's newest stop, or 0. It does not wait for the nodes that are {@code away}.
+   */
+  CompletionStage<Long> lastStop(int shard, String name, Set<String> away);
 
   /** The names that have a start. */
   CompletionStage<List<String>> list(int shard);

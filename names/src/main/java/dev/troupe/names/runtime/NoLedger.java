@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.troupe.names.keeping.Ledger;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionStage;
 
 /** For a node with no cluster and no data folder, after which there is nothing to start again. */
@@ -29,7 +30,7 @@ final class NoLedger implements Ledger {
   }
 
   @Override
-  public CompletionStage<Long> lastStop(int shard, String name) {
+  public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
     return completedFuture(0L);
   }
 

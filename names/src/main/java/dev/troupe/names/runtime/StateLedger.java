@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,7 +66,8 @@ public final class StateLedger implements Ledger {
     return stops
         .add(element(name, stamp))
         .retrying(PATIENCE)
-        .thenCompose(_ -> fromHomes(stopsKey(shard), name, found -> found.contains(stamp), false))
+        .thenCompose(
+            _ -> fromHomes(stopsKey(shard), name, found -> found.contains(stamp), _ -> false))
         .thenAccept(
             stamps ->
                 stamps.stream()
@@ -80,13 +82,13 @@ public final class StateLedger implements Ledger {
         .thenCompose(
             found ->
                 found.isEmpty()
-                    ? fromHomes(startsKey(shard), name, _ -> true, false)
+                    ? fromHomes(startsKey(shard), name, _ -> true, _ -> false)
                     : completedFuture(found));
   }
 
   @Override
-  public CompletionStage<Long> lastStop(int shard, String name) {
-    return fromHomes(stopsKey(shard), name, _ -> true, true)
+  public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
+    return fromHomes(stopsKey(shard), name, _ -> true, home -> !away.contains(home))
         .thenApply(stamps -> stamps.stream().reduce(0L, Math::max));
   }
 
@@ -102,15 +104,16 @@ public final class StateLedger implements Ledger {
   }
 
   /**
-   * The stamps that the homes have, if most give an answer that is {@code acceptable}. Only a
-   * {@code thorough} read waits for the rest.
+   * The stamps that the homes have, if most give an answer that is {@code acceptable}. Beyond that
+   * it waits only for those that are {@code needed}, until they answer or fail.
    */
   private CompletableFuture<List<Long>> fromHomes(
-      String key, String name, Predicate<List<Long>> acceptable, boolean thorough) {
+      String key, String name, Predicate<List<Long>> acceptable, Predicate<String> needed) {
     List<String> homes = state.homes(key);
     var verdict = new CompletableFuture<List<Long>>();
     List<List<Long>> answers = new CopyOnWriteArrayList<>();
     var awaited = new AtomicInteger(homes.size());
+    var stillNeeded = new AtomicInteger((int) homes.stream().filter(needed).count());
     for (String home : homes) {
       stamps(set(state.replica(home), key), name, 0, new ArrayList<>())
           .whenComplete(
@@ -118,8 +121,11 @@ public final class StateLedger implements Ledger {
                 if (stamps != null && acceptable.test(stamps)) {
                   answers.add(stamps);
                 }
+                if (needed.test(home)) {
+                  stillNeeded.decrementAndGet();
+                }
                 boolean last = awaited.decrementAndGet() == 0;
-                if (answers.size() > homes.size() / 2 && (last || !thorough)) {
+                if (stillNeeded.get() == 0 && answers.size() > homes.size() / 2) {
                   verdict.complete(answers.stream().flatMap(List::stream).distinct().toList());
                 } else if (last) {
                   verdict.completeExceptionally(new IllegalStateException("Too few of " + homes));

@@ -49,6 +49,18 @@ class StartedDuringACutTest {
     assertThat(starts).isEqualTo(2 * ROOMS);
   }
 
+  /** N38. The dead node is a home of most of their shards, and a read of it takes 5 s to fail. */
+  @Test
+  void theyDoNotWaitForTheDeadNodesCopyOfTheLedger() {
+    Damage cut = cutOffTwoNodes();
+    startRooms();
+    cluster.machine(0).kill();
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(7));
+
+    assertThat(starts).isEqualTo(2 * ROOMS);
+  }
+
   @Test
   void thoseThatWereStoppedOrHaveEndedDuringItDoNot() {
     startRooms();

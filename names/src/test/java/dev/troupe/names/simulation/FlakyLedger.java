@@ -46,7 +46,7 @@ public final class FlakyLedger implements Ledger {
   }
 
   @Override
-  public CompletionStage<Long> lastStop(int shard, String name) {
+  public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
     return attempt(() -> stops.getOrDefault(name, 0L));
   }
 

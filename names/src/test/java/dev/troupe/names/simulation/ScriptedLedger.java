@@ -50,7 +50,7 @@ final class ScriptedLedger implements Ledger {
   }
 
   @Override
-  public CompletionStage<Long> lastStop(int shard, String name) {
+  public CompletionStage<Long> lastStop(int shard, String name, Set<String> away) {
     return outcome(
         answersReads, showsStops ? stamps(stops, name).stream().reduce(0L, Math::max) : 0);
   }
