@@ -10,7 +10,7 @@ So time and heap grew with signals times messages, and the repeated grants used 
 
 **Fix.** A lobby admits one fetch at a time for each watcher (`Fetching`, `Lobby.admitsFetch`). That one serves all its signals. The next may begin 0.1 s after it has ended, or after 1 s without an answer.
 
-**Test.** `BacklogByNameTest#manyJobsThatEndTogetherShareOneFetch`. With the archive on another node, it failed without the fix.
+**Test.** `BacklogByNameTest#manyJobsThatEndTogetherShareOneFetch`. With the archive on another node, it failed without the fix. The tester's runs on real nodes now give `NORMAL` for all 20,000 jobs (one run), and for the job on the third node (4 of 4).
 
 **What failed on the way.** Nothing.
 

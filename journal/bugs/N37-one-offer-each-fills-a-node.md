@@ -11,7 +11,7 @@
 **What is left.** An offer to a name whose holder is not cached is accepted before anything is known of that node, and is then delivered like a send. One such offer to each of many names can still fill it.
 A cure would keep the message in its lobby while the holder's node is nearly full. That would also hold up plain sends by name, and has not been tried.
 
-**Test.** `OffersDoNotOverflowTest#ifEachOfManyBusyProcessesGetsOne`, local and remote. Both failed without the fix. `#norIfItIsOfferedToANameThatIsNotCached` shows what is left, and is expected to fail.
+**Test.** `OffersDoNotOverflowTest#ifEachOfManyBusyProcessesGetsOne`, local and remote. Both failed without the fix. In the tester's runs on real nodes nobody dies any more. `#norIfItIsOfferedToANameThatIsNotCached` shows what is left, and is expected to fail.
 
 **What failed on the way.** Nothing.
 

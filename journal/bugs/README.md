@@ -106,6 +106,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
 - [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
+- [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete (*open*)
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.resource.Resources;
@@ -62,6 +63,36 @@ class ListingInARecoveryTest {
     cluster.processes(2).kill(runs.getLast().pid());
 
     assertThatNoCompleteListLacksIt();
+  }
+
+  @Test
+  @KnownBug("N39")
+  void butItIsOnceNoNodeHostsTheKindOfAnOrphan() {
+    restartWithoutTheOrphansKind();
+
+    assertThat(list().complete()).isTrue();
+  }
+
+  @Test
+  void control_itIsOnceThatKindIsHostedAgain() {
+    restartWithoutTheOrphansKind();
+    hostReports();
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(list().complete()).isTrue();
+  }
+
+  private void restartWithoutTheOrphansKind() {
+    hostReports();
+    cluster.runFor(ofSeconds(1));
+    cluster.nodes.await(cluster.node(4).kept("report", "daily").start(Placement.NEAR_CALLER));
+    cluster.nodes.machine(4).kill();
+    cluster.nodes.machine(4).start();
+    cluster.runFor(ofSeconds(60));
+  }
+
+  private void hostReports() {
+    cluster.node(4).names().keepAlive("report", _ -> (_, _) -> {});
   }
 
   private void assertThatNoCompleteListLacksIt() {
