@@ -8,7 +8,7 @@ With 2,500 jobs, the signal of one more job on a third node did so.
 **Cause.** Each waiting signal fetched for itself, four times a second. Each fetch listed all that dead senders had in the lobby, kept that list until its answer, and asked for an overdraft for all of it.
 So time and heap grew with signals times messages, and the repeated grants used up the mailbox's overdraft.
 
-**Fix.** A lobby admits one fetch at a time for each watcher (`Fetching`, `Lobby.admitsFetch`). That one serves all its signals. The next may begin 0.1 s after it has ended, or after 1 s without an answer.
+**Fix.** A lobby admits one fetch at a time for each watcher (`Fetching`, `FetchPauses`). That one serves all its signals. The next may begin 0.1 s after it has ended, or after 1 s without an answer.
 
 **Test.** `BacklogByNameTest#manyJobsThatEndTogetherShareOneFetch`. With the archive on another node, it failed without the fix. The tester's runs on real nodes now give `NORMAL` for all 20,000 jobs (one run), and for the job on the third node (4 of 4).
 

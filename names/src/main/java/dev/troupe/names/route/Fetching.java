@@ -26,7 +26,7 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
     if (!fetch.stays() && lobby.bindingTo(fetch.watcher()) == null) {
       return;
     }
-    if (!lobby.admitsFetch(fetch.watcher(), FOR_AN_ANSWER)) {
+    if (!lobby.fetches.admits(fetch.watcher(), route.engine().nanoTime(), FOR_AN_ANSWER)) {
       return;
     }
     List<SendByName> sends =
@@ -36,7 +36,7 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
             .filter(send -> send.sender().hasEnded())
             .toList();
     if (sends.isEmpty()) {
-      lobby.pauseFetches(fetch.watcher(), BETWEEN_FETCHES);
+      lobby.fetches.pause(fetch.watcher(), route.engine().nanoTime(), BETWEEN_FETCHES);
     } else {
       long bytes = sends.stream().mapToLong(SendByName::bytes).sum();
       Runnable handOver = () -> handOver(new HashSet<>(sends));
@@ -53,7 +53,7 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
       lobby.hand(unlisted, sends::contains);
       unlisted.recall(() -> {});
     }
-    lobby.pauseFetches(fetch.watcher(), BETWEEN_FETCHES);
+    lobby.fetches.pause(fetch.watcher(), route.engine().nanoTime(), BETWEEN_FETCHES);
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.

@@ -45,12 +45,11 @@ final class Lobby extends Gated implements Slot {
   /** Long enough for the next reprieve to come, or for a successor to start. */
   private static final long REPRIEVE = Duration.ofSeconds(5).toNanos();
 
-  /**
-   * The senders on other nodes wait while a holder that has been recalled is still being served.
-   */
+  /** Senders on other nodes wait while a holder that has been recalled is still being served. */
   private static final long AFTER_A_RECALL = Duration.ofSeconds(1).toNanos();
 
   final long openedAt;
+  final FetchPauses fetches = new FetchPauses();
 
   private final Routes routes;
   private final Router router;
@@ -85,9 +84,6 @@ final class Lobby extends Gated implements Slot {
   private final List<Runnable> recalls = new ArrayList<>(0);
 
   private long recalledAt;
-
-  /** Until when each watcher's fetches are ignored. Null until the first. */
-  private @Nullable Map<Pid<?>, Long> fetchesPausedUntil;
 
   Lobby(Routes routes, String id) {
     this.routes = routes;
@@ -382,26 +378,6 @@ final class Lobby extends Gated implements Slot {
         binding.leave();
       }
     }
-  }
-
-  /** Whether that watcher may fetch now. If so, it may not again for this long. */
-  synchronized boolean admitsFetch(Pid<?> watcher, long nanos) {
-    if (fetchesPausedUntil != null) {
-      long now = router.engine.nanoTime();
-      fetchesPausedUntil.values().removeIf(until -> until - now <= 0);
-      if (fetchesPausedUntil.containsKey(watcher)) {
-        return false;
-      }
-    }
-    pauseFetches(watcher, nanos);
-    return true;
-  }
-
-  synchronized void pauseFetches(Pid<?> watcher, long nanos) {
-    if (fetchesPausedUntil == null) {
-      fetchesPausedUntil = new HashMap<>(2);
-    }
-    fetchesPausedUntil.put(watcher, router.engine.nanoTime() + nanos);
   }
 
   /** Null unless parcels are being handed to this very process. */

@@ -118,11 +118,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return actWith(Void.class, _ -> effect.get());
   }
 
-  /** Throws what a send would throw if the calling thread's process is dead. */
-  public static void requireLiveCaller() {
-    Turn.ofCaller().act(() -> {});
-  }
-
   /**
    * False if a process, on any node, was certainly not spawned with an attachment of this {@link
    * Labelled#label}. For other labels than its own, it is false 31 times in 32.
@@ -201,9 +196,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
         local instanceof Process<?> ? (M) new LazyMessage(message, message) : message.get(), bytes);
   }
 
-  /**
-   * Whether a pid is that of a process of this node, as opposed to one that takes a single reply.
-   */
+  /** Whether a pid is a process of this node, as opposed to one that takes a single reply. */
   public boolean hasMailbox(Pid<?> pid) {
     return pid instanceof Process<?> process && process.engine == this;
   }

@@ -103,8 +103,7 @@ public final class RelayKind {
   /** Returns {@code process} if it can be sent updates, and the caller is not dead. */
   @SuppressWarnings("unchecked") // The subscriber's function makes a message of its type.
   private AnyPid<Object> local(Pid<?> process) {
-    Engine.requireLiveCaller();
-    if (!engine.hasMailbox(process)) {
+    if (!Engine.act(() -> engine.hasMailbox(process))) {
       throw new IllegalArgumentException(
           "%s is not a process of node %s. A process subscribes through its own node"
               .formatted(process, engine.id()));

@@ -173,8 +173,7 @@ abstract sealed class Subscriber extends Watch implements Feed
 
   @Override
   public final void cancel() {
-    Engine.requireLiveCaller();
-    cancelled = true;
+    cancelled = Engine.act(() -> true); // This throws in a dead caller.
     if (relay instanceof Relay joined) {
       joined.execute(this::leave);
     }
