@@ -56,6 +56,7 @@ final class Ward extends KeptName {
         || phase == Simple.VERIFYING
         || phase instanceof Phase.Preparing
         || phase instanceof Restart
+        || (worker == null && phase instanceof Departure departure && departure.isMove())
         || (worker != null && !worker.hasStarted());
   }
 
@@ -173,6 +174,7 @@ final class Ward extends KeptName {
     dropWorker();
     boolean ended = reason.isOrderly() && !loss;
     if (phase instanceof Departure departure) {
+      keeper.latecomers.expect(this); // If it moves, its writes may hold up its successor.
       departure.onDeath(ended && !reason.equals(Kept.MOVED));
       return;
     }
@@ -198,6 +200,7 @@ final class Ward extends KeptName {
     if (phase instanceof Departure departure) {
       departure.abort();
     }
+    keeper.latecomers.expect(this);
     close(Duration.ZERO);
   }
 

@@ -15,30 +15,50 @@ import java.util.List;
 final class Absentees {
   static final long REMEMBERED_FOR = Duration.ofSeconds(2).toNanos();
 
-  private record Absentee(String name, long since) {}
+  /**
+   * The node that a subscriber moves to tells the others within about a second if it is late. But
+   * that node may first stall for up to 4 s, and still be taken to be in reach.
+   */
+  private static final long MISSED_FOR = Duration.ofSeconds(6).toNanos();
+
+  private record Absentee(String name, boolean hasMoved, long since) {}
 
   /** Oldest first. */
   private final Deque<Absentee> all = new ArrayDeque<>();
+
+  /** Those that have moved, and are no longer stood in for. Oldest first. */
+  private final Deque<Absentee> overdue = new ArrayDeque<>();
 
   /** Whether a process that ended so is likely to be started again under its name. */
   static boolean willReturn(Reason reason) {
     return reason.equals(Kept.MOVED) || !reason.isOrderly();
   }
 
-  void add(String name, long now) {
-    all.add(new Absentee(name, now));
+  void add(String name, Reason reason, long now) {
+    all.add(new Absentee(name, reason.equals(Kept.MOVED), now));
   }
 
   /** Returns whether any is left. */
   boolean expire(long now) {
     while (!all.isEmpty() && now - all.getFirst().since() >= REMEMBERED_FOR) {
-      all.removeFirst();
+      Absentee oldest = all.removeFirst();
+      if (oldest.hasMoved()) {
+        overdue.add(oldest);
+      }
     }
-    return !all.isEmpty();
+    while (!overdue.isEmpty() && now - overdue.getFirst().since() >= MISSED_FOR) {
+      overdue.removeFirst();
+    }
+    return !all.isEmpty() || !overdue.isEmpty();
   }
 
   /** The newest first. */
   List<String> names(int limit) {
     return all.reversed().stream().limit(limit).map(Absentee::name).toList();
+  }
+
+  /** Those that a complete list must have found elsewhere, the newest first. */
+  List<String> overdue(int limit) {
+    return overdue.reversed().stream().limit(limit).map(Absentee::name).toList();
   }
 }

@@ -139,12 +139,12 @@ final class Relay extends Upstream {
     laggards.add(subscriber);
   }
 
-  void onAbsent(String name) {
+  void onAbsent(String name, Reason reason) {
     if (absentees == null) {
       absentees = new Absentees();
       after(Absentees.REMEMBERED_FOR, this::expireAbsentees);
     }
-    absentees.add(name, kind.engine.nanoTime());
+    absentees.add(name, reason, kind.engine.nanoTime());
   }
 
   Answer.Listed listSubscribers(Question.ListSubscribers question) {
@@ -154,12 +154,14 @@ final class Relay extends Upstream {
       names = names.limit(question.limit());
     }
     List<String> read = names.toList();
-    boolean anyAbsent = absentees != null && absentees.expire(kind.engine.nanoTime());
+    Absentees away =
+        absentees != null && absentees.expire(kind.engine.nanoTime()) ? absentees : null;
     return new Answer.Listed(
         size,
         read.stream().limit(question.limit()).toList(),
         read.stream().filter(question.sought()::contains).toList(),
-        anyAbsent ? Objects.requireNonNull(absentees).names(MOST_ABSENTEES_LISTED) : List.of(),
+        away != null ? away.names(MOST_ABSENTEES_LISTED) : List.of(),
+        away != null ? away.overdue(MOST_ABSENTEES_LISTED) : List.of(),
         kind.links.areSettled());
   }
 

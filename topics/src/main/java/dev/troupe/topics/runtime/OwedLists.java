@@ -50,7 +50,7 @@ final class OwedLists {
   private static int bytesOf(Answer answer) {
     return switch (answer) {
       case Answer.Listed listed ->
-          Stream.of(listed.names(), listed.found(), listed.absent())
+          Stream.of(listed.names(), listed.found(), listed.absent(), listed.overdue())
               .flatMap(List::stream)
               .mapToInt(name -> 1 + name.length())
               .sum();

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * one, since the node may be gone for good, but it is not called complete.
  *
  * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
- * as absent, and it is counted unless a second round finds that it has arrived somewhere.
+ * as absent, and it is counted unless a second round finds that it has arrived somewhere. One that
+ * moved over 2 s ago is not counted, but for a while the list is complete only if it is found.
  */
 record Survey(Engine engine, Links links, TopicName topic, int limit) {
   private static final int MOST_NAMES = 10_000;
@@ -60,10 +61,12 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     return askAll(nodes, Set.of())
         .thenCompose(
             first -> {
-              Set<String> absent = Set.copyOf(all(first, Answer.Listed::absent));
-              return absent.isEmpty()
+              var sought = new LinkedHashSet<>(all(first, Answer.Listed::overdue));
+              all(first, Answer.Listed::names).forEach(sought::remove);
+              sought.addAll(all(first, Answer.Listed::absent));
+              return sought.isEmpty()
                   ? CompletableFuture.completedFuture(first)
-                  : askAll(nodes, absent);
+                  : askAll(nodes, Set.copyOf(sought));
             })
         .thenApply(this::merge);
   }
@@ -104,11 +107,17 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
     var absent = new LinkedHashSet<>(all(answers, Answer.Listed::absent));
     names.forEach(absent::remove);
     all(answers, Answer.Listed::found).forEach(absent::remove);
+    var missing = new LinkedHashSet<>(all(answers, Answer.Listed::overdue));
+    names.forEach(missing::remove);
+    all(answers, Answer.Listed::found).forEach(missing::remove);
+    missing.removeAll(absent);
     int total = absent.size() + answers.stream().mapToInt(Answer.Listed::total).sum();
     return new Subscribers(
         total,
         Stream.concat(names.stream(), absent.stream()).limit(limit).toList(),
-        links.areSettled() && answers.stream().allMatch(Answer.Listed::settled));
+        missing.isEmpty()
+            && links.areSettled()
+            && answers.stream().allMatch(Answer.Listed::settled));
   }
 
   private static List<String> all(

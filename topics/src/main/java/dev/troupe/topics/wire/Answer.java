@@ -33,13 +33,19 @@ public sealed interface Answer {
    *
    * @param found those of them that were sought
    * @param absent those that have just moved or crashed, and are not counted
+   * @param overdue those that moved a little earlier, and should have arrived by now
    * @param settled see {@link Links#areSettled}
    */
   record Listed(
-      int total, List<String> names, List<String> found, List<String> absent, boolean settled)
+      int total,
+      List<String> names,
+      List<String> found,
+      List<String> absent,
+      List<String> overdue,
+      boolean settled)
       implements Answer {
     public static Listed nobody(boolean settled) {
-      return new Listed(0, List.of(), List.of(), List.of(), settled);
+      return new Listed(0, List.of(), List.of(), List.of(), List.of(), settled);
     }
   }
 }

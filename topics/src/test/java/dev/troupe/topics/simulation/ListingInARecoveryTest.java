@@ -11,12 +11,16 @@ import dev.troupe.names.resource.Resources;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.supervision.Backoff;
+import dev.troupe.state.author.Author;
 import dev.troupe.topics.From;
 import dev.troupe.topics.Subscribers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +34,8 @@ class ListingInARecoveryTest {
   private final BareTopics cluster = new BareTopics(1, 5, _ -> TopicCluster.AMPLE, this::declare);
   private final List<Context<Object>> runs = new ArrayList<>();
   private Duration toStart = Duration.ZERO;
+  private Runnable atNextStart = () -> {};
+  private @Nullable Author lastAuthor;
 
   /** After so long the owner no longer has all nodes asked. */
   @BeforeEach
@@ -56,6 +62,27 @@ class ListingInARecoveryTest {
     var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
 
     assertThatNoCompleteListLacksIt();
+  }
+
+  /** T25. */
+  @Test
+  void whileAnOpenWriteHoldsUpItsMove() {
+    Author author = Objects.requireNonNull(lastAuthor);
+    assertThat(author.beginWrite()).isTrue();
+    cluster.simulation().after(ofSeconds(9), author::endWrite);
+    var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
+
+    assertThatNoCompleteListLacksIt();
+  }
+
+  /** T26. The stall is too short for anybody to take that node for out of reach. */
+  @Test
+  void whileTheNodeThatItMovesToStalls() {
+    toStart = ofMillis(50);
+    atNextStart = () -> cluster.nodes.machine(3).node().pause(ofMillis(2500));
+    var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
+
+    assertThatNoCompleteListLacksIt(3); // The stall costs it its name, so it starts once more.
   }
 
   @Test
@@ -96,11 +123,15 @@ class ListingInARecoveryTest {
   }
 
   private void assertThatNoCompleteListLacksIt() {
+    assertThatNoCompleteListLacksIt(2);
+  }
+
+  private void assertThatNoCompleteListLacksIt(int starts) {
     for (int look = 0; look < 250; look++) {
       cluster.runFor(ofMillis(200));
       assertThat(list()).matches(it -> it.total() == 2 || !it.complete(), "whole, or not complete");
     }
-    assertThat(runs).hasSize(2);
+    assertThat(runs).hasSize(starts);
     assertThat(list().complete()).isTrue();
   }
 
@@ -125,6 +156,9 @@ class ListingInARecoveryTest {
     @Override
     public void onStart(Context<Object> self) {
       runs.add(self);
+      atNextStart.run();
+      atNextStart = () -> {};
+      lastAuthor = Engine.actWith(Author.class, author -> Objects.requireNonNull(author));
       var _ = self.receive(toStart);
       cluster.topic(machine, "lobby").subscribe(self.pid(), From.now(), event -> event);
     }
