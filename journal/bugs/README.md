@@ -129,6 +129,12 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T18](T18-a-page-in-line-is-not-told.md). A subscriber whose page stood in line was not told
 - [T19](T19-many-logs-evict-an-heirs-recent-messages.md). Many lighter logs evicted a full heir's recent messages
 - [T21](T21-an-old-owner-strips-new-fields.md). A plain topic on a node of an old version strips new fields
+- [T22](T22-a-slow-reader-loses-the-rest-of-its-page.md). A slow reader loses the rest of its page
+- [T23](T23-stuck-readers-slow-the-replays-of-others.md). Stuck readers slow the replays of others (*open*)
+- [T24](T24-a-deep-message-crashes-its-readers.md). A deeply nested message crashes the readers that replay it
+- [T25](T25-a-complete-list-lacks-a-subscriber-with-open-writes.md). A complete list lacks a subscriber that moves with open writes
+- [T26](T26-a-complete-list-lacks-a-subscriber-whose-new-node-stalls.md). A complete list lacks a subscriber whose new node stalls
+- [T27](T27-after-a-heal-a-live-topic-waits-behind-all-pages.md). After a heal, a live topic waits behind a page of every other
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

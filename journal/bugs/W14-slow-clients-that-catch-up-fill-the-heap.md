@@ -13,5 +13,5 @@ Mail beyond a quarter of the budget counts too. A fetch now says how many bytes 
 
 **What failed on the way.** Nothing. To drop the rest of a page and fetch it again was not built, since each slow client would be sent the same posts many times.
 
-**Cost.** While slow readers hold much, or mailboxes are full, all readers of that node catch up in more round trips. Each page is weighed once more. Speed was not measured.
+**Cost.** While slow readers hold much, or mailboxes are full, each `Reader` of that node catches up in more round trips ([T23](T23-stuck-readers-slow-the-replays-of-others.md)). Speed was not measured.
 A slow reader still costs a thread and its smallest page.

@@ -6,7 +6,7 @@
 
 **Cause.** A session went through each page at its client's pace, and had up to eight pages of 512 KiB in its mailbox, ahead of all other news.
 
-**Fix.** A reader spends 0.2 s on a page at most, and leaves the rest for another fetch. It then asks for pages of about the size that it got through, and for a quarter more after each that it finishes in time.
+**Fix.** A reader spends 0.2 s on a page at most, and puts the rest behind its other mail. At first it fetched the rest again, which lost posts ([T22](T22-a-slow-reader-loses-the-rest-of-its-page.md)).
 
 **Test.** `SlowReplayTest` failed before.
 
@@ -15,5 +15,5 @@ We have not traced where those waited. There is no test of this rest.
 
 **What failed on the way.** To pass over the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
 
-**Cost.** The rest of such a page is sent twice, and a slow reader needs more round trips. A reader looks at the clock for each replayed message. Speed was not measured.
+**Cost.** A reader looks at the clock for each replayed message. Speed was not measured.
 A single post that the client takes long to read still holds up all behind it.

@@ -52,6 +52,7 @@ public sealed interface Update<E>
    * @param head the offset of the owner's newest message, or {@link Long#MAX_VALUE} if that is not
    *     known
    * @param messages each is {@link Event.Published} or {@link Unreadable}
+   * @param weight about how many bytes it counts for in a mailbox
    */
   record Page<E>(
       String topic,
@@ -59,7 +60,8 @@ public sealed interface Update<E>
       int generation,
       Position after,
       long head,
-      List<Update<E>> messages)
+      List<Update<E>> messages,
+      int weight)
       implements Update<E> {}
 
   /**

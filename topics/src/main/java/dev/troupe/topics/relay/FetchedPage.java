@@ -114,6 +114,6 @@ final class FetchedPage {
     for (Entry entry : entries) {
       messages.add(kind.open(topic, entry));
     }
-    return new Update.Page<>(topic, asked, generation, after, head, List.copyOf(messages));
+    return new Update.Page<>(topic, asked, generation, after, head, List.copyOf(messages), weight);
   }
 }

@@ -5,13 +5,13 @@ import dev.troupe.topics.log.TopicLog;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Says how large this node's pages may be. A reader that goes at a slow client's pace holds its
- * page for long, and no mailbox counts that. The more is held, the smaller the next pages are, so a
- * crowd of such readers costs a few kilobytes each. Thread-safe.
+ * Says how large the pages of this node's readers may be. A reader that goes at a slow client's
+ * pace holds its page for long, and no mailbox counts that. The more is held, the smaller the next
+ * pages are, so a crowd of such readers costs a few kilobytes each. Thread-safe.
  */
 final class PageBudget {
   /** A page also has one message at least, however large that is. */
-  static final int SMALLEST = 4 << 10;
+  private static final int SMALLEST = 4 << 10;
 
   /** Pages are halved for each such share of the mailboxes' budget that is held, but the first. */
   private static final int SHARES = 16;

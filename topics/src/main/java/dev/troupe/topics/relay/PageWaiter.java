@@ -12,7 +12,7 @@ interface PageWaiter {
   /** Whether it wants no page any more. */
   boolean isGone();
 
-  /** A larger page would be wasted on it. */
+  /** It should not be given a larger page. */
   default int enoughBytes() {
     return Integer.MAX_VALUE;
   }

@@ -2,7 +2,6 @@ package dev.troupe.topics.relay;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Reason;
-import dev.troupe.process.message.Messages;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Fit;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +37,17 @@ final class ProcessReader extends Cursors implements Reader<Object> {
 
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
+  private static final AtomicIntegerFieldUpdater<ProcessReader> WAITING_PAGES =
+      AtomicIntegerFieldUpdater.newUpdater(ProcessReader.class, "waitingPages");
+
   private final RelayKind kind;
   private final AnyPid<Object> process;
   private final Function<Update<Object>, ?> toMessage;
   private int openFetches;
   private @Nullable LeftTopics left;
 
-  /** How large a page it has lately got through in time. Relays read it. */
-  private volatile int appetite = TopicLog.LARGEST_PAGE;
+  /** The pages in its mailbox that hold a message. */
+  private volatile int waitingPages;
 
   /** That of new cursors. It rises when one is removed whose page is on its way. */
   private int generation;
@@ -131,6 +134,9 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   @Override
   public void onUpdate(Update<Object> update, Context.Callback<Event<Object>> then)
       throws Exception {
+    if (update instanceof Update.Page<Object> page && !page.messages().isEmpty()) {
+      WAITING_PAGES.updateAndGet(this, count -> Math.max(0, count - 1));
+    }
     // Nearly every update is the next message of a live topic.
     if (update instanceof Event.Published<Object> published
         && cursorAt(published.topic(), published.position()) instanceof Cursor live
@@ -206,35 +212,55 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         // A page that was asked for under an earlier limit may be of an epoch before this one's.
         if (page.generation() == cursor.generation()
             && cursor.onPage(page.asked(), page.after(), page.head())) {
-          deliver(cursor, page, then);
-          cursor.onPageEnd(page.head());
+          int taken = deliver(cursor, page, then);
+          if (taken == page.messages().size() || !isRead(cursor) || !putBack(page, taken)) {
+            cursor.onPageEnd(page.head());
+          }
         }
       }
     }
   }
 
-  /** If that takes long, it leaves the rest for another fetch, so that other mail gets its turn. */
-  private void deliver(
-      Cursor cursor, Update.Page<Object> page, Context.Callback<Event<Object>> then)
+  /** Returns how many messages it has got through. It stops early if they take long. */
+  private int deliver(Cursor cursor, Update.Page<Object> page, Context.Callback<Event<Object>> then)
       throws Exception {
-    int weight = Messages.weigh(page);
-    kind.table.pages.hold(weight);
+    kind.table.pages.hold(page.weight());
     try {
       tellEvents(cursor, then);
       long began = kind.engine.nanoTime();
       int taken = 0;
-      while (taken < page.messages().size() && kind.engine.nanoTime() - began < LONGEST_ON_A_PAGE) {
+      while (taken < page.messages().size()
+          && (taken == 0 || kind.engine.nanoTime() - began < LONGEST_ON_A_PAGE)) {
         deliverIfNext(cursor, page.messages().get(taken++), then);
       }
-      if (kind.engine.nanoTime() - began >= LONGEST_ON_A_PAGE && taken > 0) {
-        long bytes = (long) weight * taken / page.messages().size();
-        appetite = Math.clamp(bytes, PageBudget.SMALLEST, TopicLog.LARGEST_PAGE);
-      } else if (weight >= appetite / 2) {
-        appetite = Math.min(TopicLog.LARGEST_PAGE, appetite + appetite / 4);
-      }
+      return taken;
     } finally {
-      kind.table.pages.release(weight);
+      kind.table.pages.release(page.weight());
     }
+  }
+
+  /**
+   * Puts the rest of a page behind the other mail, since the owner may have evicted it by the time
+   * of another fetch. Returns false if the mailbox has no room for it.
+   */
+  private boolean putBack(Update.Page<Object> page, int taken) {
+    Mailboxes mailboxes = kind.table.mailboxes;
+    int weight = page.weight();
+    if (mailboxes.claim(process, weight) != Fit.NOW) {
+      return false;
+    }
+    Position after = positionOf(page.messages().get(taken - 1));
+    List<Update<Object>> messages =
+        List.copyOf(page.messages().subList(taken, page.messages().size()));
+    Update<Object> rest =
+        new Update.Page<>(
+            page.topic(), after, page.generation(), after, page.head(), messages, weight);
+    WAITING_PAGES.incrementAndGet(this);
+    var delivery = new Delivery(kind.engine);
+    delivery.send(process, rest, weight, () -> rest, toMessage);
+    delivery.finish();
+    mailboxes.release(weight);
+    return true;
   }
 
   private void fetchForAll() {
@@ -305,6 +331,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   /** One fetch. Its cursor may have been replaced by the time that its page is taken. */
   private final class Fetch implements PageWaiter {
     private final int generation;
+    private volatile boolean isDelayed;
 
     Fetch(int generation) {
       this.generation = generation;
@@ -313,28 +340,44 @@ final class ProcessReader extends Cursors implements Reader<Object> {
     @Override
     public void onPage(FetchedPage fetched, Delivery delivery) {
       // Delayed fetches do not count as open, so after a heal any number of pages may come at once.
-      FetchedPage fitting = fetched.within(kind.engine.roomIn(process).bytes());
+      // Live topics would wait behind them all, so most of them are fetched again in their turn.
+      if (isDelayed && waitingPages >= MOST_OPEN_FETCHES) {
+        sendWhenItFits(fetched.with(List.of()).open(generation), delivery);
+        return;
+      }
+      // The page may have been fetched for a plain subscriber, which takes any size.
+      int enough = enoughBytes();
+      long room = kind.engine.roomIn(process).bytes();
+      FetchedPage fitting =
+          fetched.within(enough < TopicLog.LARGEST_PAGE ? Math.min(room, enough) : room);
       // Readers that are sent the same object share one message, and so one generation.
       FetchedPage page = generation == 0 ? fitting : fitting.with(fitting.entries());
       Mailboxes mailboxes = kind.table.mailboxes;
       switch (mailboxes.claim(process, page.weight())) {
         case NOW -> {
+          if (!page.entries().isEmpty()) {
+            WAITING_PAGES.incrementAndGet(ProcessReader.this);
+          }
           delivery.send(process, page, page.weight(), () -> page.open(generation), toMessage);
           mailboxes.release(page.weight());
         }
         // The reader asks again when it has got as far as the empty page.
         case LATER -> sendWhenItFits(page.with(List.of()).open(generation), delivery);
-        case NEVER -> sendWhenItFits(page.withoutItsFirstFor(process).open(generation), delivery);
+        case NEVER -> {
+          WAITING_PAGES.incrementAndGet(ProcessReader.this);
+          sendWhenItFits(page.withoutItsFirstFor(process).open(generation), delivery);
+        }
       }
     }
 
     @Override
     public int enoughBytes() {
-      return appetite;
+      return kind.table.pages.largestPage();
     }
 
     @Override
     public void onDelayed(Update.Delayed<Object> delayed, Delivery delivery) {
+      isDelayed = true;
       sendWhenItFits(delayed, delivery);
     }
 

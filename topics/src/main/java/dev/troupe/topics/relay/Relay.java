@@ -316,7 +316,7 @@ final class Relay extends Upstream {
     } else if (fetches != null
         && isAttached()
         && fetches.openNext() instanceof Fetches.Group next) {
-      int bytes = Math.min(next.enoughBytes(), kind.table.pages.largestPage());
+      int bytes = next.enoughBytes();
       Objects.requireNonNull(link())
           .send(new TopicMessage.Fetch(name(), attachment(), next.after, next.isUrgent, bytes));
       lookAtWaitersLater(fetches);
