@@ -8,7 +8,7 @@
 
 **Fix.** Only a `Reader` holds pages, so only its pages shrink. If it shares a fetch with a plain subscriber, its part is cut to size.
 
-**Test.** `SlowReplaysTest#stuckReadersDoNotSlowAPlainSubscriberOfAnotherTopic` failed before.
+**Test.** `SlowReplaysTest#stuckReadersDoNotSlowAPlainSubscriberOfAnotherTopic` failed before. On real nodes that subscriber was live after 2.8 and 1.2 s.
 
 **What is left.** **Partly fixed.** A quick `Reader` on that node still gets small pages, and can fall behind a very busy topic until it is told of a gap. `SlowReplaysTest#norAQuickReader` is expected to fail.
 The fix of W14 stays, since the node ran out of memory without it.

@@ -8,7 +8,7 @@
 
 **Fix.** A process that has ended in order to run elsewhere counts as starting until its name has been let go.
 
-**Test.** `ListingInARecoveryTest#whileAnOpenWriteHoldsUpItsMove` failed before.
+**Test.** `ListingInARecoveryTest#whileAnOpenWriteHoldsUpItsMove` failed before. On real nodes each list was now whole or said that it was incomplete.
 
 **What failed on the way.** Nothing.
 

@@ -8,7 +8,7 @@
 
 **Fix.** From 2 to 6 s after a move the old node reports the subscriber as overdue. It is not counted, but the list is complete only if it is found on some node.
 
-**Test.** `ListingInARecoveryTest#whileTheNodeThatItMovesToStalls` failed before.
+**Test.** `ListingInARecoveryTest#whileTheNodeThatItMovesToStalls` failed before. The story on real nodes was not run again.
 
 **What failed on the way.** Nothing. To stand in for it for 6 s was not built, since a subscriber that has left the topic meanwhile would be listed.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A delayed fetch gets an empty page if eight are in the reader's mailbox already. The reader then asks again in its turn.
 
-**Test.** `SlowReplaysTest#aLiveTopicDoesNotWaitBehindAPageOfEveryOtherAfterAHeal` failed before.
+**Test.** `SlowReplaysTest#aLiveTopicDoesNotWaitBehindAPageOfEveryOtherAfterAHeal` failed before. On real nodes the `gap` came after 4.8 s, in one run.
 
 **What failed on the way.** Nothing.
 

@@ -10,7 +10,7 @@
 
 **Test.** `SlowReplayTest` failed before.
 
-**What is left.** **Partly fixed.** In the tester's story the `gap` now comes after 7.6 s, where 5 are promised. The client had read 950 KB meanwhile.
+**What is left.** **Partly fixed.** In the tester's story the `gap` now comes after 6.7 to 7.6 s, where 5 are promised. The client had read 830 to 950 KB meanwhile.
 We have not traced where those waited. There is no test of this rest.
 
 **What failed on the way.** To pass over the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
