@@ -8,7 +8,7 @@
 
 **Fix.** While the ledger is believed without one member (`Calm.dispensable`), that read does not wait for that member. It still needs most homes, and waits for all others. So it decides on the same answers as it did 5 s later.
 
-**Test.** `StartedDuringACutTest#theyDoNotWaitForTheDeadNodesCopyOfTheLedger`, which failed without the fix.
+**Test.** `StartedDuringACutTest#theyDoNotWaitForTheDeadNodesCopyOfTheLedger`, which failed without the fix. In the tester's run on real nodes all 50 now ran again within 5.4 s (one run).
 
 **What failed on the way.** Nothing.
 
