@@ -103,8 +103,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   /** Whether rooms that are new to the client are left out, until a {@link Local.LookAtHomes}. */
   private boolean isWithholding;
 
-  /** The rooms that are left out, of which the client has been told that they are out of reach. */
-  private Set<String> withheld = Set.of();
+  private Withheld withheld = Withheld.NONE;
 
   /** When the client last held this process up. What has waited for that is no sign of load. */
   private long heldUpUntil;
@@ -143,7 +142,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case FromUser.Rooms(var joinedAt) -> {
         boolean wasSignedIn = isSignedIn();
         onRooms(self, credible(self, joinedAt));
-        tellWithheld(joinedAt.keySet(), wasSignedIn);
+        if (isWithholding || withheld != Withheld.NONE) {
+          withheld = withheld.tellChanges(client, joinedAt.keySet(), reader, wasSignedIn);
+        }
       }
       case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen(var room, var head, var reply) ->
@@ -322,25 +323,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
     }
     return rooms;
-  }
-
-  /** A room that is left out is suspended, until it turns live or proves to have been left. */
-  private void tellWithheld(Set<String> rooms, boolean wasSignedIn) throws Exception {
-    if (!isWithholding && withheld.isEmpty()) {
-      return;
-    }
-    Set<String> told = withheld;
-    withheld = Set.copyOf(rooms.stream().filter(room -> !reader.contains(room)).toList());
-    for (String room : told) {
-      if (!rooms.contains(room)) {
-        client.onNotice(new Notice.Left(room));
-      }
-    }
-    for (String room : withheld) {
-      if (!wasSignedIn || !told.contains(room)) {
-        client.onEvent(new Event.Suspended<>(room, Reason.NO_CONNECTION));
-      }
-    }
   }
 
   /** The user compares its rooms with the homes before it answers. */
