@@ -6,19 +6,19 @@
 
 **Cause.** A fence covers one place. The other [spellings](S11-changed-records-as-elements-and-keys.md) got one only if a row was found there, and the late add was beyond the cut.
 
-**Fix.** It has three parts.
+**Fix.** A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`). Each gets its fence, whether or not a row is there.
 
-- A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`).
-- Beside its fences it stores a `Lens`, which lists the fields that its version knows. When a row of an earlier run arrives, a home takes the other fields out of its place, and looks for a fence there. That needs no classes.
-- A fence cannot look for such rows that came before it. So once it is on three disks the writer searches again, and fences each spelling that has turned up, before the write is acknowledged.
+**Test.** `ChangedKeysTest#anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField`, which was seen to fail without the fix.
 
-**Test.** `ChangedKeysTest#anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField` and `andOfOneThatHadAFieldMore`, and the three tests of `SpellingsTest` that name S25. Each was seen to fail without the fix.
+**Still open.** The remover cannot guess a spelling with a value in a field that it does not know: one that has been removed, or a new one if the successor runs on the older version. The same holds for a `set` under such a key.
+`ChangedKeysTest#andOfOneThatHadAFieldMore` and the three tests of `SpellingsTest` that name S25 are expected to fail.
 
-**What failed on the way.** The first part alone cannot guess a value in a field that the remover does not know, and it caused [S34](S34-removes-of-records-run-one-at-a-time.md).
-
-**Still open.** A home cannot run the remover's constructor. So the late add survives if the two are equal only because that changes a value which was written, as by putting it in lower case.
-`ChangedKeysTest#andOfOneThatOnlyAConstructorMakesEqual` is expected to fail. No node of the earlier version can tell that these two are one, and none of the later may be left when the add arrives.
+Nor can it guess a value that its constructor changes, as by putting it in lower case. `ChangedKeysTest#andOfOneThatOnlyAConstructorMakesEqual` is expected to fail.
 By reading, the same holds beyond 15 foreseen spellings, and for filled-in fields of records inside collections.
 
-**Cost.** Format: one more hidden row for each run and collection, which goes with the fences. A kept process's remove under a record, and its first `set` there, take one more round trip, and end as `Unknown` if no home answers that.
-They decode the record once more for each of its fields, so its constructor sees defaults there. Speed was not measured.
+**What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
+
+A cure for the unknown fields was built and undone. Beside its fences a run stored a *lens*, a list of the fields that it knew. When a row of an earlier run arrived, a home took the other fields out of its place and looked for a fence there. The writer then searched once more, for rows that had come before the fence.
+The four tests of unknown fields passed. But it removed acknowledged entries with only one version running, which is worse: [S40](S40-a-lens-removes-what-nobody-removed.md). That page says what is left to try.
+
+**Cost.** A kept process's remove or `set` under a record decodes it once more for each of its fields, so its constructor sees defaults there. Each spelling that is foreseen costs one more observation and one more fence. Speed was not measured.

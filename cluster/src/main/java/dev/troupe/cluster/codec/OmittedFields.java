@@ -51,7 +51,7 @@ public record OmittedFields(Bytes encoded) {
             });
   }
 
-  LongStream fields() {
+  private LongStream fields() {
     ByteBuffer all = encoded.asBuffer();
     return IntStream.range(0, encoded.length() / Long.BYTES)
         .mapToLong(index -> all.getLong(index * Long.BYTES));

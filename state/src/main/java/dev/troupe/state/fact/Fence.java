@@ -82,11 +82,6 @@ public record Fence(int shard, String key, Bytes scope, long entity, Point befor
         keyFor(entity, key), Trace.place(scope, serial), serial, Bytes.copyOf(value.array()));
   }
 
-  /** The same fence over another scope. */
-  public Fence over(Bytes other) {
-    return new Fence(shard, key, other, entity, before);
-  }
-
   /** Whether it removes a row of its key. */
   public boolean covers(Row row) {
     return row.isStamped()

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A place is the name of a key's type, a NUL, and then one segment for each map key or set element
@@ -47,17 +45,6 @@ public final class Places {
     byte[] segment = new byte[Varints.read(in)];
     in.get(segment);
     return segment;
-  }
-
-  /** All segments of a place other than the empty one. */
-  public static List<byte[]> segments(Bytes place) {
-    var segments = new ArrayList<byte[]>();
-    for (int end = rootLength(place);
-        end < place.length();
-        end = childToward(place, end).length()) {
-      segments.add(segment(place, end));
-    }
-    return segments;
   }
 
   /** The child, of a parent of the given length, within which {@code place} lies. */

@@ -5,9 +5,7 @@ import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Ledger;
-import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Mint;
-import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
@@ -20,10 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Works out which rows the {@linkplain Fence fences} in a store remove, whichever arrives first.
@@ -178,7 +173,7 @@ final class Fences {
       }
     }
     if (!covered.isEmpty()) {
-      removals.add(removal(fence.shard(), fence.key(), fence.scope(), covered));
+      removals.add(removal(fence, covered));
     }
     if (slice.hasMore()) {
       unfinished.add(new Sweep(fence, sweep.row, slice.next()));
@@ -188,41 +183,19 @@ final class Fences {
   private void check(int shard, Row row, List<Delta> removals) {
     String key = Fence.keyFor(Stamp.of(row).entity(), row.key());
     Slice few = rows.stored(shard, key, Bytes.EMPTY, Bytes.EMPTY, FEW, true);
-    Function<Bytes, Stream<Fence>> around =
-        place ->
-            (few.hasMore()
-                    ? Trace.around(place).stream().flatMap(at -> all(shard, key, at).stream())
-                    : few.rows().stream())
-                .map(Fence::of);
-    around
-        .apply(row.place())
-        .filter(fence -> fence.covers(row))
-        .findFirst()
-        .map(Fence::scope)
-        .or(() -> coveredThroughLens(row, around))
-        .ifPresent(scope -> removals.add(removal(shard, row.key(), scope, List.of(row))));
-  }
-
-  /**
-   * The leaf of a row, if a later run has fenced it under other bytes. A fence cannot look for such
-   * rows without reading its whole collection, so its writer finds those that came before it.
-   */
-  private static Optional<Bytes> coveredThroughLens(
-      Row row, Function<Bytes, Stream<Fence>> around) {
-    long token = Stamp.of(row).token();
-    boolean isCovered =
-        around
-            .apply(Lens.ROOT)
-            .filter(fence -> Lens.is(fence) && fence.before().token() > token)
-            .map(Lens::of)
-            .anyMatch(
-                lens -> {
-                  Row seen = lens.seen(row);
-                  return around
-                      .apply(seen.place())
-                      .anyMatch(it -> it.before().token() == lens.token() && it.covers(seen));
-                });
-    return isCovered ? Optional.of(Omissions.leafOf(row.place())) : Optional.empty();
+    List<Row> candidates =
+        few.hasMore()
+            ? Trace.around(row.place()).stream()
+                .flatMap(at -> all(shard, key, at).stream())
+                .toList()
+            : few.rows();
+    for (Row candidate : candidates) {
+      Fence fence = Fence.of(candidate);
+      if (fence.covers(row)) {
+        removals.add(removal(fence, List.of(row)));
+        return;
+      }
+    }
   }
 
   /** One fence for each scope is enough, however often an entity sets a register. */
@@ -240,9 +213,10 @@ final class Fences {
   }
 
   /** Like every removal it leaves a trace, since the fence may be on this disk alone. */
-  private Delta removal(int shard, String key, Bytes scope, List<Row> covered) {
+  private Delta removal(Fence fence, List<Row> covered) {
+    int shard = fence.shard();
     Dots dots = Dots.of(covered);
-    Row trace = Trace.of(mint, shard, key, scope, dots, List.of());
+    Row trace = Trace.of(mint, shard, fence.key(), fence.scope(), dots, List.of());
     return new Delta(shard, List.of(trace), dots.encode());
   }
 }

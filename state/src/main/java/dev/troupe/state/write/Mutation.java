@@ -110,11 +110,8 @@ public sealed interface Mutation {
    * Sends the delta of a write with an unknown outcome again.
    *
    * @param rest what remains to be done after that
-   * @param lateSpellings if given, it is made again once the delta's fences are on three disks
    */
-  record Resend(
-      String key, Delta delta, Optional<Remove> rest, @Nullable SpellingSearch lateSpellings)
-      implements Mutation {
+  record Resend(String key, Delta delta, Optional<Remove> rest) implements Mutation {
     @Override
     public int weight() {
       return delta.weight();

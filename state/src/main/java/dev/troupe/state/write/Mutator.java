@@ -9,7 +9,6 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
@@ -187,6 +186,7 @@ public final class Mutator {
   private OtherSpellings otherSpellings(
       Mutation mutation, Function<Bytes, Scan> scan, Bytes expected, Attempt attempt) {
     return new OtherSpellings(
+        mutation.key(),
         attempt,
         host::execute,
         (place, then) ->
@@ -222,12 +222,6 @@ public final class Mutator {
     var rows = new ArrayList<>(List.of(stamp.map(row::stamped).orElse(row)));
     stamp.ifPresent(
         by -> replacedAt.keySet().forEach(at -> rows.add(fence(shard, row.key(), at, by, serial))));
-    SpellingSearch late = mustSeeEarlierRuns(replace, attempt) ? replace.others() : null;
-    if (late != null) {
-      Bytes leaf = Omissions.leafOf(replace.place());
-      Bytes lens = Lens.of(stamp.orElseThrow(), leaf, Omissions.at(replace.place())).scope();
-      rows.add(1, fence(shard, row.key(), lens, stamp.orElseThrow(), serial));
-    }
     own.add(row.writer(), row.counter());
     ownValues.put(shard, register, own, row, !value.equals(replace.value()), stamp.orElse(null));
     Delta delta = traces.completing(shard, rows, all.traces());
@@ -236,16 +230,14 @@ public final class Mutator {
       delta = traces.removing(delta, replace.key(), each.getKey(), each.getValue());
       replaced.addAll(each.getValue());
     }
-    writtenBytes += delta.bytes();
-    deliver(
-        new Resend(replace.key(), delta, Optional.empty(), late),
+    write(
+        delta,
         false,
         attempt,
         outcome -> {
           if (outcome instanceof WriteOutcome.Acknowledged) {
             own.removeAll(replaced);
           }
-          attempt.finish(outcome);
         });
   }
 
@@ -282,10 +274,6 @@ public final class Mutator {
     var fences = new ArrayList<Row>(0);
     if (!hasMore && attempt.stamp().orElse(null) instanceof Stamp by) {
       long serial = mint.peek(shard);
-      if (remove.others() != null) {
-        Bytes lens = Lens.of(by, remove.scope(), remove.omitted()).scope();
-        fences.add(fence(shard, remove.key(), lens, by, serial));
-      }
       slices.keySet().forEach(at -> fences.add(fence(shard, remove.key(), at, by, serial)));
     }
     Answer all = others.values().stream().reduce(seen, Answer::join);
@@ -295,8 +283,7 @@ public final class Mutator {
     }
     Remove rest = remove.restFrom(seen.slice().hasMore() ? seen.slice().next() : remove.scope());
     writtenBytes += delta.bytes();
-    SpellingSearch late = fences.isEmpty() ? null : remove.others();
-    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore), late), attempt);
+    send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore)), attempt);
   }
 
   /** The fence over all that an entity wrote within a scope before this node's {@code serial}. */
@@ -406,7 +393,7 @@ public final class Mutator {
   private void write(Delta delta, boolean checked, Attempt attempt, Consumer<WriteOutcome> ended) {
     writtenBytes += delta.bytes();
     deliver(
-        new Resend(attempt.mutation.key(), delta, Optional.empty(), null),
+        new Resend(attempt.mutation.key(), delta, Optional.empty()),
         checked,
         attempt,
         outcome -> {
@@ -446,14 +433,9 @@ public final class Mutator {
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
-            fenceLateSpellings(sent, attempt, done);
+            done.accept(outcome);
           } else {
-            var more =
-                new Resend(
-                    sent.key(),
-                    withoutDisplaced(delta, displaced),
-                    sent.rest(),
-                    sent.lateSpellings());
+            var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());
             deliver(more, false, attempt, done);
           }
         };
@@ -461,24 +443,6 @@ public final class Mutator {
       writer.writeUnhurried(delta, checked, ended);
     } else {
       writer.write(delta, checked, attempt.deadline(), ended);
-    }
-  }
-
-  private void fenceLateSpellings(Resend stored, Attempt attempt, Consumer<WriteOutcome> done) {
-    Consumer<List<Fence>> send =
-        fences -> {
-          if (fences.isEmpty()) {
-            done.accept(Ending.ACKNOWLEDGED.outcome());
-          } else {
-            List<Row> rows = fences.stream().map(fence -> fence.toRow(mint)).toList();
-            var delta = new Delta(stored.delta().shard(), rows, Bytes.EMPTY);
-            deliver(new Resend(stored.key(), delta, Optional.empty(), null), false, attempt, done);
-          }
-        };
-    if (stored.lateSpellings() instanceof SpellingSearch search) {
-      OtherSpellings.findLate(search, stored.delta(), attempt, host::execute, send);
-    } else {
-      done.accept(Ending.ACKNOWLEDGED.outcome());
     }
   }
 

@@ -2,10 +2,7 @@ package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
-import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
-import dev.troupe.state.fact.Fence;
-import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Trace;
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param observer answers only if the attempt may still write
  */
 record OtherSpellings(
-    Attempt attempt, Executor steps, BiConsumer<Bytes, Consumer<Answer>> observer) {
+    String key, Attempt attempt, Executor steps, BiConsumer<Bytes, Consumer<Answer>> observer) {
   /**
    * Passes on what is at each place, unless the attempt is finished.
    *
@@ -66,38 +63,9 @@ record OtherSpellings(
         .orElse(replace.place());
   }
 
-  /**
-   * Passes on the fences that a delta lacks, for the spellings that have turned up since it was
-   * made; unless the attempt is finished. Rows that come even later meet its {@link Lens}.
-   */
-  static void findLate(
-      SpellingSearch search,
-      Delta stored,
-      Attempt attempt,
-      Executor steps,
-      Consumer<List<Fence>> then) {
-    List<Fence> fences = stored.rows().stream().filter(Fence::is).map(Fence::of).toList();
-    Consumer<@Nullable List<Bytes>> onFound =
-        places -> {
-          if (places == null) {
-            decline(attempt);
-            return;
-          }
-          List<Fence> lacking =
-              places.stream()
-                  .filter(place -> fences.stream().noneMatch(it -> it.scope().equals(place)))
-                  .map(fences.getFirst()::over)
-                  .toList();
-          if (lacking.isEmpty() || attempt.mayWrite()) {
-            then.accept(lacking);
-          }
-        };
-    var _ = search.afresh().whenComplete((found, _) -> steps.execute(() -> onFound.accept(found)));
-  }
-
   private void onFound(@Nullable List<Bytes> places, Consumer<Map<Bytes, Answer>> then) {
     if (places == null) {
-      decline(attempt);
+      decline();
     } else if (attempt.mayWrite()) {
       observeEach(places.iterator(), new TreeMap<>(), then);
     }
@@ -117,15 +85,15 @@ record OtherSpellings(
             seen.put(place, answer);
             observeEach(places, seen, then);
           } else {
-            decline(attempt);
+            decline();
           }
         });
   }
 
-  private static void decline(Attempt attempt) {
+  private void decline() {
     attempt.decline(
         WriteOutcome.Why.UNAVAILABLE,
         "no home of '%s' could say what another version of the application has stored there"
-            .formatted(attempt.mutation.key()));
+            .formatted(key));
   }
 }

@@ -25,11 +25,6 @@ public final class SpellingSearch {
     this.finder = finder;
   }
 
-  /** What a search finds that begins now. */
-  CompletableFuture<List<Bytes>> afresh() {
-    return finder.find(false);
-  }
-
   /** What it finds. A search that has failed is begun again. */
   CompletableFuture<List<Bytes>> places(boolean foresees) {
     if (places == null || places.isCompletedExceptionally()) {

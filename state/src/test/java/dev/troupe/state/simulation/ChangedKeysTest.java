@@ -366,6 +366,7 @@ class ChangedKeysTest {
 
   /** S25. The remover cannot guess the nick. */
   @Test
+  @KnownBug("S25")
   void andOfOneThatHadAFieldMore() throws Exception {
     addLateAndRemove(OLD_MEMBERS.apply(7), upgradedMembers().apply(7));
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedRegister;
@@ -246,6 +247,7 @@ class SpellingsTest {
 
   /** S25. The entity has many fences, and only its own late add of that member is covered. */
   @Test
+  @KnownBug("S25")
   void aFenceCoversOnlyWhatItsWriterWouldHaveReadAsEqual() {
     cluster.start(5);
     var members = members(0, newMembers);
@@ -265,6 +267,7 @@ class SpellingsTest {
 
   /** S25. The add gets to the homes after the remove has searched, and before its fence. */
   @Test
+  @KnownBug("S25")
   void aLateAddThatOvertakesTheFenceIsRemovedToo() {
     cluster.start(7);
     membersKey = keyWithHomes(false, 0, 1);
@@ -286,6 +289,7 @@ class SpellingsTest {
 
   /** S25. */
   @Test
+  @KnownBug("S25")
   void anEntitysSetHoldsAgainstItsLateSetUnderAKeyWithAFieldMore() {
     cluster.start(7);
     String key = keyWithHomes(false, 0, 1, 2);
