@@ -6,7 +6,7 @@
 
 **Cause.** Every certificate in the file counted. TLS takes the root from `tls.authority`, and ignores the copy.
 
-**Fix.** Self-issued certificates after the first are left out.
+**Fix.** Self-signed certificates after the first are left out. At first it went by their names, which was [D27](D27-a-link-certificate-ends-unannounced.md).
 
 **Test.** `AilmentsTest.butNotWithAnOldCopyOfItsRoot` failed without the fix. The test of D18 made its chain of two roots, and now uses two issued certificates.
 

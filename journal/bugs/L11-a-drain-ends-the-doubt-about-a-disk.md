@@ -12,7 +12,7 @@
 
 **What failed on the way.** Nothing.
 
-**What is left.** The check is made once, before the drain. By the code the doubt is still lost if the store is set aside during the drain, or if a node in doubt is removed for its silence and then hands over. That matters only while both other nodes of a write are away. `HiddenWritesTest.norIsItOnceThatStandInHasLeft` shows it below that check, and is expected to fail.
+**What is left.** The check is made once, before the drain. The doubt is still lost if the store is set aside during the drain, or if a node in doubt is removed for its silence and then hands over. A tester of the fix showed the second on real nodes: four keys of four were read without their adds. That matters only while both other nodes of a write are away. `HiddenWritesTest.norIsItOnceThatStandInHasLeft` shows it below that check, and is expected to fail.
 The cure would be to list a node that goes while in doubt as not having handed over. That was not built.
 
 **Cost.** After a crash, a node may not be drained until the absent ones are back, excused or given up.

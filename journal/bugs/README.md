@@ -164,6 +164,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D24](D24-a-volume-that-is-attached-anew-stays-listed.md). The guide does not say that a volume which is attached anew after a crash counts as another disk
 - [D25](D25-down-overlooks-a-disk-in-doubt.md). `down` says that nothing is at stake, although the third copy of a write was on a damaged store
 - [D26](D26-an-old-root-in-a-chain-is-a-false-alarm.md). An expired copy of the root in a chain is a lasting problem to `status`
+- [D27](D27-a-link-certificate-ends-unannounced.md). A certificate that links an authority's keys ends unannounced
+- [D28](D28-a-replaced-store-is-put-back-unnoticed.md). A store that had been replaced is put back unnoticed
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -26,7 +26,9 @@ import dev.troupe.topics.runtime.TopicsService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -193,13 +195,20 @@ final class Assembly {
   static Instant expiry(Path chain) throws IOException {
     var certificates = Pem.readCertificates(chain);
     return certificates.stream()
-        .filter(
-            it ->
-                it.equals(certificates.getFirst())
-                    || !it.getIssuerX500Principal().equals(it.getSubjectX500Principal()))
+        .filter(it -> it.equals(certificates.getFirst()) || !isRoot(it))
         .map(it -> it.getNotAfter().toInstant())
         .min(Instant::compareTo)
         .orElseThrow();
+  }
+
+  /** Its names do not tell, since a link to an authority's new key has the same. */
+  private static boolean isRoot(X509Certificate certificate) {
+    try {
+      certificate.verify(certificate.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private CompletableFuture<?> whenServing() {

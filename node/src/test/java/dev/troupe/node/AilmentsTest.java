@@ -70,6 +70,16 @@ class AilmentsTest {
         .isEqualTo(endOf(later));
   }
 
+  /** D27. A link gives an authority's new key under its old name, and TLS needs it. */
+  @Test
+  void thoughItDoesWithALinkThatHasTheNameOfItsRoot() throws IOException {
+    var _ = newCertificate("earlier");
+    Path own = folder.resolve("earlier");
+    Path link = CertificateAuthority.open(own).issue("Troupe cluster earlier", own).certificate();
+
+    assertThat(Assembly.expiry(chainOf(newCertificate("later"), link))).isEqualTo(endOf(link));
+  }
+
   /** It ends with its authority, and before any that is made later. */
   private Path newCertificate(String name) throws IOException {
     Path own = folder.resolve(name);

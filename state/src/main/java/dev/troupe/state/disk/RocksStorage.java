@@ -32,6 +32,9 @@ import org.rocksdb.WriteOptions;
 public final class RocksStorage implements Storage, Table {
   private static final long MIB = 1 << 20;
 
+  /** The file in which RocksDB keeps the random id that it gives each new database. */
+  private static final String IDENTITY = "IDENTITY";
+
   private final Path directory;
   private final @Nullable Path outsideMark;
   private @Nullable RocksDB database;
@@ -70,7 +73,31 @@ public final class RocksStorage implements Storage, Table {
 
   /** Whether a closed store was emptied, or replaced by an older one, since it was last open. */
   public static boolean isBehindItsMark(Path directory) {
-    return progressOf(directory) < Watermark.read(outsideMarkOf(directory));
+    String noted = readIdentity(notedIdentityOf(directory));
+    String present = readIdentity(directory.resolve(IDENTITY));
+    // Each new store counts its commits from the beginning, so another's count says nothing.
+    boolean isAnother = !noted.isEmpty() && !present.isEmpty() && !noted.equals(present);
+    return isAnother || progressOf(directory) < Watermark.read(outsideMarkOf(directory));
+  }
+
+  private static Path notedIdentityOf(Path directory) {
+    return directory.resolveSibling(directory.getFileName() + ".identity");
+  }
+
+  /** It is empty if the file is missing or cannot be read. */
+  private static String readIdentity(Path file) {
+    try {
+      return Files.readString(file).trim();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  private void noteIdentity() throws IOException {
+    String present = readIdentity(directory.resolve(IDENTITY));
+    if (!present.equals(readIdentity(notedIdentityOf(directory)))) {
+      Files.writeString(notedIdentityOf(directory), present);
+    }
   }
 
   @Override
@@ -87,7 +114,10 @@ public final class RocksStorage implements Storage, Table {
         throw damaged("it was emptied, or replaced by an older one, while its node was running");
       }
       database = openDatabase(synced.get());
-      syncedOutside = outsideMark == null ? null : Watermark.copyIn(outsideMark);
+      if (outsideMark != null) {
+        noteIdentity();
+        syncedOutside = Watermark.copyIn(outsideMark);
+      }
       // A commit that was never confirmed may have been recovered, and is relied on from now on.
       mark(database.getLatestSequenceNumber());
       milestones = new Milestones(database);

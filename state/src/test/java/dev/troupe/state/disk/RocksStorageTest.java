@@ -73,6 +73,30 @@ class RocksStorageTest {
     storage.close();
   }
 
+  /** D28. A new store counts its commits from the beginning, so the former one seems ahead. */
+  @Test
+  void theStoreThatANewOneHasReplacedIsBehindIt() throws IOException {
+    Path state = folder.resolve("state");
+    commitAndClose(state, 300);
+    Files.move(state, folder.resolve("backup"));
+    commitAndClose(state, 3);
+    assertThat(RocksStorage.isBehindItsMark(state)).isFalse();
+
+    Files.move(state, folder.resolve("newer"));
+    Files.move(folder.resolve("backup"), state);
+
+    assertThat(RocksStorage.isBehindItsMark(state)).isTrue();
+    commitAndClose(state, 1);
+    commitAndClose(state, 1);
+    assertThat(RocksStorage.isBehindItsMark(state)).isFalse();
+  }
+
+  private static void commitAndClose(Path state, int count) {
+    var storage = RocksStorage.markedOutside(state);
+    storage.open().commit(entries(count));
+    storage.close();
+  }
+
   @Test
   void aFolderThatCannotBeMadeIsAFailureButNoDamage() throws IOException {
     Files.createFile(folder.resolve("state"));
