@@ -1,6 +1,6 @@
 package dev.troupe.state.simulation;
 
-import static dev.troupe.state.simulation.ChangedKeysTest.typeOf;
+import static dev.troupe.state.simulation.ChangedRecords.typeOf;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +16,7 @@ import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.author.Author;
-import dev.troupe.state.simulation.ChangedKeysTest.Version1;
+import dev.troupe.state.simulation.ChangedRecords.Version1;
 import dev.troupe.state.simulation.HiddenWritesTest.User;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,8 +35,8 @@ class SpellingsTest {
   private static final IntFunction<Object> OLD_MEMBERS = new Version1();
 
   private final Object oldRoom = Version1.AT_DEFAULTS.get(1);
-  private final Object newRoom = ChangedKeysTest.upgradedAtDefaults().get(1);
-  private final IntFunction<?> newMembers = ChangedKeysTest.upgradedMembers();
+  private final Object newRoom = ChangedRecords.upgradedAtDefaults().get(1);
+  private final IntFunction<?> newMembers = ChangedRecords.upgradedMembers();
   private final Simulation simulation = new Simulation(1);
   private final TimedCluster cluster =
       new TimedCluster(simulation, 64) {
@@ -306,6 +306,45 @@ class SpellingsTest {
     heal.run();
 
     assertThat(await(title.readAgreed()).value()).containsOnly("last");
+  }
+
+  /** S25. The third run's fence has the same scope as the second's, but its version differs. */
+  @Test
+  @KnownBug("S25")
+  void aFenceOfTheOtherVersionDoesNotLiftAnEarlierOne() {
+    cluster.start(5);
+    var members = members(0, newMembers);
+    Runnable heal = addLate(7);
+    cluster.author = new User(2);
+    await(members.remove(newMembers.apply(7)));
+    cluster.author = new User(3);
+    await(members(2, OLD_MEMBERS).remove(new Version1.Member(7, "")));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    heal.run();
+
+    assertThat(await(members.readAgreed()).value()).isEmpty();
+  }
+
+  /** S25. Only the third home has the fence before the add, and it is away. */
+  @Test
+  @KnownBug("S25")
+  void homesThatHadTheLateAddFirstDropItToo() {
+    cluster.start(5);
+    membersKey = keyWithHomes(true, 1, 2, 3);
+    simulation.runFor(Duration.ofSeconds(1));
+    var cut = simulation.network().isolate(simulation.machine(1), simulation.machine(2));
+    cluster.author = new User(1);
+    await(members(1, OLD_MEMBERS).add(OLD_MEMBERS.apply(7)).outcome());
+    cluster.author = new User(2);
+    var members = members(0, newMembers);
+    await(members.remove(newMembers.apply(7)));
+
+    var _ = simulation.network().isolate(simulation.machine(3));
+    cut.heal();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(await(members.readAgreed()).value()).isEmpty();
   }
 
   /** The first run adds members on a node that has just been cut off. Returns what heals that. */

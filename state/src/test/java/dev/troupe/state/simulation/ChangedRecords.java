@@ -1,0 +1,136 @@
+package dev.troupe.state.simulation;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** Records that serve as elements and keys, in two versions of an application. */
+final class ChangedRecords {
+  private ChangedRecords() {}
+
+  /** Before the deploy. */
+  public static final class Version1 implements Supplier<Object>, IntFunction<Object> {
+    record UserId(int number) {}
+
+    record Member(int number, String nick) {}
+
+    record Seat(int row) {}
+
+    record Desk(int number) {}
+
+    record Room(String name) {}
+
+    record Tag(String text) {}
+
+    public static final Object TAG = new Tag("Java");
+
+    public static final List<Object> AT_DEFAULTS =
+        List.of(new Seat(0), new Room("lobby"), new Desk(7));
+
+    @Override
+    public Object apply(int number) {
+      return new Member(number, "ada");
+    }
+
+    @Override
+    public Object get() {
+      return new UserId(7);
+    }
+  }
+
+  /** After it. These classes are loaded under the names of the others. */
+  public static final class Version2 implements Supplier<Object>, IntFunction<Object> {
+    record UserId(long number) {}
+
+    record Member(int number) {}
+
+    record Seat(String row) {}
+
+    record Desk(int number, String label) {}
+
+    record Tag(String text) {
+      Tag {
+        text = text.toLowerCase(Locale.ROOT);
+      }
+    }
+
+    public static final Object TAG = new Tag("Java");
+
+    record Room(String name, String kind) {
+      Room {
+        kind = kind.isEmpty() ? "public" : kind;
+      }
+    }
+
+    public static final List<Object> AT_DEFAULTS =
+        List.of(new Seat(""), new Room("lobby", ""), new Desk(7, ""));
+
+    @Override
+    public Object apply(int number) {
+      return new Member(number);
+    }
+
+    @Override
+    public Object get() {
+      return new UserId(7);
+    }
+  }
+
+  static List<?> upgradedAtDefaults() throws ReflectiveOperationException {
+    Class<?> type = new Upgrade().loadClass(Version1.class.getName());
+    return (List<?>) type.getField("AT_DEFAULTS").get(null);
+  }
+
+  static IntFunction<?> upgradedMembers() throws ReflectiveOperationException {
+    Class<?> type = new Upgrade().loadClass(Version1.class.getName());
+    return (IntFunction<?>) type.getConstructor().newInstance();
+  }
+
+  static Object upgradedTag() throws ReflectiveOperationException {
+    return new Upgrade().loadClass(Version1.class.getName()).getField("TAG").get(null);
+  }
+
+  @SuppressWarnings("unchecked") // Only that value is put in.
+  static Class<Object> typeOf(Object value) {
+    return (Class<Object>) value.getClass();
+  }
+
+  static Object upgraded() throws ReflectiveOperationException {
+    Class<?> type = new Upgrade().loadClass(Version1.class.getName());
+    return requireNonNull(((Supplier<?>) type.getConstructor().newInstance()).get());
+  }
+
+  /** As in {@link Release}. */
+  private static final class Upgrade extends ClassLoader {
+    Upgrade() {
+      super(ChangedRecords.class.getClassLoader());
+    }
+
+    @Override
+    protected synchronized Class<?> loadClass(String name, boolean resolve)
+        throws ClassNotFoundException {
+      if (!name.startsWith(Version1.class.getName())) {
+        return super.loadClass(name, resolve);
+      }
+      Class<?> loaded = findLoadedClass(name);
+      if (loaded != null) {
+        return loaded;
+      }
+      String file = name.replace("Version1", "Version2").replace('.', '/') + ".class";
+      try (InputStream in = requireNonNull(getResourceAsStream(file))) {
+        String text = new String(in.readAllBytes(), ISO_8859_1);
+        byte[] code = text.replace("Version2", "Version1").getBytes(ISO_8859_1);
+        return defineClass(name, code, 0, code.length);
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+  }
+}
