@@ -46,7 +46,9 @@ record LocalRun(
 
   private JavaCommand node(LocalNode node, Path settings) {
     var arguments = new ArrayList<>(List.of(settings.toString(), "--listen", gateway(node)));
-    if (faults.contains(Fault.SLOW_DISK) || faults.contains(Fault.HUNG_DISK)) {
+    if (faults.contains(Fault.SLOW_DISK)
+        || faults.contains(Fault.HUNG_DISK)
+        || faults.contains(Fault.RESTART_BESIDE_HUNG_DISK)) {
       arguments.add("--sync-delays=" + Disks.delaysOf(node));
     }
     return part("node", arguments)

@@ -53,19 +53,20 @@ public final class Disks {
    * Some hangs outlast the 20 s after which a store counts as failing. Meanwhile the node may be
    * restarted, and so may another, which must become ready without it.
    */
-  void hang(Machine machine, Machine other) {
+  void hang(Fault fault, Machine machine, Machine other) {
     Duration duration = Duration.ofSeconds(random.nextInt(4, 30));
     boolean restarts = random.nextInt(3) == 0;
-    boolean otherRestarts = random.nextBoolean();
+    boolean awaitsOther = fault == Fault.RESTART_BESIDE_HUNG_DISK;
+    boolean otherRestarts = random.nextBoolean() || awaitsOther;
     recorder.record(
         new Fact.Struck(
-            Fault.HUNG_DISK.name(),
+            fault.name(),
             "%s for %s%s%s"
                 .formatted(
                     machine,
                     duration,
                     restarts ? ", and it restarts" : "",
-                    otherRestarts ? ", and until " + other + " has restarted" : "")));
+                    otherRestarts ? ", and " + other + " restarts" : "")));
     delaySyncs(
         machine,
         FOR_EVER,
@@ -76,6 +77,8 @@ public final class Disks {
           }
           if (otherRestarts) {
             restart(other);
+          }
+          if (awaitsOther) {
             awaitReady(other);
           }
           Waiting.sleep(duration.dividedBy(2));

@@ -53,16 +53,21 @@ public enum Fault {
   /** Each sync takes up to 200 ms longer, and the node restarts. */
   SLOW_DISK,
   /** No sync returns. */
-  HUNG_DISK;
+  HUNG_DISK,
+  /** No sync of one node returns until another has restarted, which must become ready meanwhile. */
+  RESTART_BESIDE_HUNG_DISK;
 
   /** What a mild run draws from. A seed keeps its meaning only while this list stays the same. */
   public static List<Fault> mild() {
     return List.copyOf(EnumSet.range(KILL, LONG_CUT));
   }
 
-  /** Other faults know machines by name, so they would miss the second machine of a name. */
+  /**
+   * Other faults know machines by name, so they would miss the second machine of a name. And if
+   * they stop most voters, no node becomes ready until a hung one is back.
+   */
   boolean comesAlone() {
-    return this == NAMESAKE || this == RESTARTED_NAMESAKE;
+    return this == NAMESAKE || this == RESTARTED_NAMESAKE || this == RESTART_BESIDE_HUNG_DISK;
   }
 
   /** The promises cover the loss of two disks at once, and no more. */

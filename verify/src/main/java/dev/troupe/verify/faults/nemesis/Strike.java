@@ -94,7 +94,8 @@ final class Strike {
       case LONG_CUT -> cut(sides(half), true, Duration.ofSeconds(30));
       case HOMES_CUT -> cutOffHomes();
       case SLOW_DISK -> new Disks(recorder, random).slowDown(founder(0));
-      case HUNG_DISK -> new Disks(recorder, random).hang(founder(0), founder(1));
+      case HUNG_DISK, RESTART_BESIDE_HUNG_DISK ->
+          new Disks(recorder, random).hang(fault, founder(0), founder(1));
     }
   }
 
