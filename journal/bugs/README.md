@@ -108,6 +108,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
 - [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete (*open*)
+- [N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md). A pipeline deadlocks when a nearly full node refuses offers to idle processes
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread
@@ -136,6 +137,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T25](T25-a-complete-list-lacks-a-subscriber-with-open-writes.md). A complete list lacks a subscriber that moves with open writes
 - [T26](T26-a-complete-list-lacks-a-subscriber-whose-new-node-stalls.md). A complete list lacks a subscriber whose new node stalls
 - [T27](T27-after-a-heal-a-live-topic-waits-behind-all-pages.md). After a heal, a live topic waits behind a page of every other
+- [T28](T28-a-stall-after-a-crash-hides-a-subscriber.md). A complete list lacks a subscriber whose node stalls just after its crash
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

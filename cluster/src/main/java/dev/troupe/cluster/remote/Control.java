@@ -73,11 +73,9 @@ sealed interface Control {
 
   /**
    * How much may follow the {@link AskRoom} that this answers: for that process, and as {@code
-   * nodeBytes} for all processes of its node together. A node that is nearly full takes only light
-   * offers.
+   * nodeBytes} for all processes of its node together.
    */
-  record Room(long from, long messages, long bytes, long nodeBytes, boolean nodeIsNearlyFull)
-      implements Control {}
+  record Room(long from, long messages, long bytes, long nodeBytes) implements Control {}
 
   /** Precedes messages that have had to wait. If its id is 0, it wants no answer. */
   record AskOverdraft(long to, int messages, long bytes, long id) implements Control {}

@@ -18,16 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The same holds for all receivers together, and the room in their node's budget, which comes
  * with every answer. Only what a node has granted while it had none is not counted against that.
- * Such grants and the offers on trust could still fill it, so once it says that it is nearly full,
- * only light offers go.
  *
  * <p>Any number of processes may poll this, and the network's thread brings the answers. So offers
  * take the lock in turn, and one to a receiver that is known to be full takes none.
  */
 final class Credits {
-  /** A mailbox that holds less counts for nothing in its node's budget. */
-  static final int UNBUDGETED_BYTES = 1 << 10;
-
   private static final long REVIEW_NANOS = 250_000_000;
 
   /** How long a question may stay unanswered before offers stop waiting for it. */
@@ -45,7 +40,7 @@ final class Credits {
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
     long bytes = 1;
-    volatile Control.Room granted = new Control.Room(0, 2, 2, 0, false);
+    volatile Control.Room granted = new Control.Room(0, 2, 2, 0);
     long messagesSinceAsking;
     long bytesSinceAsking;
     long spentOnNodeAtAsking;
@@ -66,7 +61,6 @@ final class Credits {
     boolean isLow() {
       return messages <= granted.messages() / 2
           || bytes <= granted.bytes() / 2
-          || nodeIsNearlyFull
           || !nodeHasOver(lastNodeBytes / 2);
     }
 
@@ -117,7 +111,6 @@ final class Credits {
 
   private long mostOnNode;
   private long lastNodeBytes;
-  private boolean nodeIsNearlyFull;
 
   Credits(Consumer<Control> out, Later later, Executor workers) {
     this.workers = workers;
@@ -168,7 +161,6 @@ final class Credits {
             account.bytes = room.bytes() - account.bytesSinceAsking;
             mostOnNode = account.spentOnNodeAtAsking + room.nodeBytes();
             lastNodeBytes = room.nodeBytes();
-            nodeIsNearlyFull = room.nodeIsNearlyFull();
             account.asking = false;
             account.overdue = false;
             account.wake(workers);
@@ -187,8 +179,7 @@ final class Credits {
 
   private Attempt attempt(long receiver, int weight, boolean mayWait) {
     Account account = open(receiver);
-    boolean fitsNode = weight < UNBUDGETED_BYTES || !nodeIsNearlyFull;
-    if (closed || (fitsNode && account.spend(weight))) {
+    if (closed || account.spend(weight)) {
       return new Attempt.Decided(true);
     }
     if (account.isFull() || account.overdue || !mayWait) {

@@ -34,6 +34,8 @@ final class Session implements Receiver, HeldFrames.Owner {
   /** The network's thread decodes a message of this size in well under a millisecond. */
   private static final int DECODED_AT_ONCE_BYTES = 32 << 10;
 
+  private static final int UNBUDGETED_BYTES = 1 << 10;
+
   final Peer peer;
   final NodeId node;
   final long openedAt;
@@ -244,12 +246,7 @@ final class Session implements Receiver, HeldFrames.Owner {
               () ->
                   send(
                       held.isStuck(it.to())
-                          ? new Control.Room(
-                              it.to(),
-                              0,
-                              0,
-                              shareOf(peers.engine.roomInBudget()),
-                              peers.engine.isBudgetNearlyFull())
+                          ? new Control.Room(it.to(), 0, 0, shareOf(peers.engine.roomInBudget()))
                           : shareOfRoom(it.to())));
       // A watch that comes early misses nothing.
       case Control.Watch _,
@@ -383,9 +380,8 @@ final class Session implements Receiver, HeldFrames.Owner {
     MailboxRoom room = peers.engine.roomIn(peers.local(number));
     long nodeBytes = shareOf(peers.engine.roomInBudget());
     long bytes =
-        Math.min(shareOf(room.bytes()), nodeBytes == 0 ? Credits.UNBUDGETED_BYTES : Long.MAX_VALUE);
-    return new Control.Room(
-        number, shareOf(room.messages()), bytes, nodeBytes, peers.engine.isBudgetNearlyFull());
+        Math.min(shareOf(room.bytes()), nodeBytes == 0 ? UNBUDGETED_BYTES : Long.MAX_VALUE);
+    return new Control.Room(number, shareOf(room.messages()), bytes, nodeBytes);
   }
 
   /** Every node may be asking, so each gets a share. */

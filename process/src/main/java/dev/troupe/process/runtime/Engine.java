@@ -221,11 +221,6 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return budget.usedBytes();
   }
 
-  /** Whether even an empty mailbox is refused an offer of 1 KiB or more. */
-  public boolean isBudgetNearlyFull() {
-    return budget.isNearlyFull();
-  }
-
   /** What a local process has room for. A dead one takes anything. */
   public MailboxRoom roomIn(Pid<?> local) {
     Process<?> process = process(local);

@@ -82,8 +82,7 @@ abstract class LocalPid<M> extends AnyPid<M> {
   public final boolean admit(int bytes) {
     boolean fits =
         !(this instanceof Mailbox<?> mailbox)
-            || (mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes()
-                && (MailboxBudget.ignores(bytes) || !engine.budget.isNearlyFull()));
+            || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
     return fits && admitShare(bytes);
   }
 

@@ -90,11 +90,6 @@ final class MailboxBudget {
     return !ignores(mailboxBytes) && usedBytes() >> GRAIN_BITS > limitGrains / 2;
   }
 
-  /** Whether it is past three quarters. No offer that would count is then taken. */
-  boolean isNearlyFull() {
-    return usedBytes() >> GRAIN_BITS > limitGrains - limitGrains / 4;
-  }
-
   /** A mailbox that held {@code bytesBefore} has got one more letter. */
   void add(Letter letter, long bytesBefore) {
     long bytesAfter = bytesBefore + letter.bytes;

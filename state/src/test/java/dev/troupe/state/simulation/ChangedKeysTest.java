@@ -224,6 +224,32 @@ class ChangedKeysTest {
     simulation.runUntil(Duration.ofMinutes(2), () -> state().metrics().subscribedValues() == 0);
   }
 
+  /** S21. The cut comes as soon as the remove is on three disks. */
+  @Test
+  void aRemoveThatIsOnThreeDisksIsNeverRefused() {
+    simulation.start(cluster, 5);
+    awaitRest();
+    String key =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "members/" + number)
+            .filter(each -> !state().homes(each).contains(simulation.machine(0).name()))
+            .findFirst()
+            .orElseThrow();
+    Object member = OLD_MEMBERS.apply(0);
+    var members = state().set(key, typeOf(member));
+    await(members.addAll(IntStream.range(0, 20_000).mapToObj(OLD_MEMBERS).toList()));
+    awaitRest();
+    simulation.network().delay(simulation.machine(0), Duration.ofMillis(30));
+    long acknowledged = state().metrics().writesAcknowledged();
+
+    Write remove = members.remove(member).retrying(Duration.ofSeconds(8));
+    simulation.runUntil(
+        Duration.ofSeconds(5), () -> state().metrics().writesAcknowledged() > acknowledged);
+    var _ = simulation.network().isolate(simulation.machine(0));
+
+    assertThat(await(remove.outcome())).isNotInstanceOf(WriteOutcome.Refused.class);
+  }
+
   /** S21. The cut comes while the homes sync the remove, so that its retries find no node. */
   @Test
   void aRemoveThatHasTakenEffectIsNeverRefused() {

@@ -16,17 +16,17 @@ final class Absentees {
   static final long REMEMBERED_FOR = Duration.ofSeconds(2).toNanos();
 
   /**
-   * The node that a subscriber moves to tells the others within about a second if it is late. But
-   * that node may first stall for up to 4 s, and still be taken to be in reach.
+   * The node that starts a subscriber again tells the others within about a second if it is late.
+   * But that node may first stall for up to 4 s, and still be taken to be in reach.
    */
   private static final long MISSED_FOR = Duration.ofSeconds(6).toNanos();
 
-  private record Absentee(String name, boolean hasMoved, long since) {}
+  private record Absentee(String name, long since) {}
 
   /** Oldest first. */
   private final Deque<Absentee> all = new ArrayDeque<>();
 
-  /** Those that have moved, and are no longer stood in for. Oldest first. */
+  /** Those that are no longer stood in for. Oldest first. */
   private final Deque<Absentee> overdue = new ArrayDeque<>();
 
   /** Whether a process that ended so is likely to be started again under its name. */
@@ -34,17 +34,14 @@ final class Absentees {
     return reason.equals(Kept.MOVED) || !reason.isOrderly();
   }
 
-  void add(String name, Reason reason, long now) {
-    all.add(new Absentee(name, reason.equals(Kept.MOVED), now));
+  void add(String name, long now) {
+    all.add(new Absentee(name, now));
   }
 
   /** Returns whether any is left. */
   boolean expire(long now) {
     while (!all.isEmpty() && now - all.getFirst().since() >= REMEMBERED_FOR) {
-      Absentee oldest = all.removeFirst();
-      if (oldest.hasMoved()) {
-        overdue.add(oldest);
-      }
+      overdue.add(all.removeFirst());
     }
     while (!overdue.isEmpty() && now - overdue.getFirst().since() >= MISSED_FOR) {
       overdue.removeFirst();

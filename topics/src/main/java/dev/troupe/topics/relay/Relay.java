@@ -139,12 +139,12 @@ final class Relay extends Upstream {
     laggards.add(subscriber);
   }
 
-  void onAbsent(String name, Reason reason) {
+  void onAbsent(String name) {
     if (absentees == null) {
       absentees = new Absentees();
       after(Absentees.REMEMBERED_FOR, this::expireAbsentees);
     }
-    absentees.add(name, reason, kind.engine.nanoTime());
+    absentees.add(name, kind.engine.nanoTime());
   }
 
   Answer.Listed listSubscribers(Question.ListSubscribers question) {

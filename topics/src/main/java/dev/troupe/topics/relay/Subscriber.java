@@ -185,7 +185,7 @@ abstract sealed class Subscriber extends Watch implements Feed
     joined.execute(
         () -> {
           if (!cancelled && name != null && Absentees.willReturn(reason)) {
-            joined.onAbsent(name, reason);
+            joined.onAbsent(name);
           }
           leave();
         });

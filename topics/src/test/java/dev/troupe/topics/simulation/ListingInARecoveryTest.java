@@ -92,6 +92,26 @@ class ListingInARecoveryTest {
     assertThatNoCompleteListLacksIt();
   }
 
+  /** T28. */
+  @Test
+  void whileItsNodeStallsAfterItsCrash() {
+    cluster.nodes.await(cluster.node(2).kept("quick", "bob").start(Placement.NEAR_CALLER));
+    cluster.runFor(ofSeconds(10));
+    toStart = ofMillis(300);
+    cluster.processes(2).kill(runs.getLast().pid());
+    cluster.runFor(ofMillis(100));
+    cluster.nodes.machine(2).node().pause(ofMillis(2300));
+
+    var lists = new ArrayList<Subscribers>();
+    for (int look = 0; look < 400; look++) {
+      var _ = cluster.topic(0, "lobby").subscribers(10).thenAccept(lists::add);
+      cluster.runFor(ofMillis(50));
+    }
+
+    assertThat(lists).allMatch(it -> it.total() == 3 || !it.complete(), "whole, or not complete");
+    assertThat(list().complete()).isTrue();
+  }
+
   @Test
   @KnownBug("N39")
   void butItIsOnceNoNodeHostsTheKindOfAnOrphan() {
@@ -143,6 +163,8 @@ class ListingInARecoveryTest {
   private Resources declare(WholeNode node) {
     var options = KeepAliveOptions.DEFAULT.withBackoff(new Backoff(LONG, LONG, 0));
     node.names().keepAlive("listener", _ -> new Listener(node), options.withoutRebalancing());
+    node.names()
+        .keepAlive("quick", _ -> new Listener(node), KeepAliveOptions.DEFAULT.withoutRebalancing());
     return node.resources();
   }
 

@@ -97,6 +97,7 @@ class OffersDoNotOverflowTest {
   /** N37. No mailbox holds anything yet, but together they would hold more than the budget. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
+  @KnownBug("N37")
   void ifEachOfManyBusyProcessesGetsOne(int node) {
     List<Pid<Object>> receivers = startBusyReceivers(node);
     offerOneToEach(node, receivers);

@@ -1,0 +1,15 @@
+# N40. A pipeline deadlocks when a nearly full node refuses offers to idle processes
+
+**Found by** a tester of the cure of [N37](N37-one-offer-each-fills-a-node.md), on real nodes with no fault. That cure brought it in.
+
+**How it showed.** 1,000 busy workers had ten shared messages of 21 KB waiting, and offered their results to an idle sink. None of 11,000 results passed in 10 s. Before the cure all passed in under 0.4 s.
+
+**Cause.** Past three quarters of the budget even an empty mailbox refused. The workers held the mail, and could shed it only by offering. The estimate also counts a shared message in every mailbox.
+
+**Fix.** The cure of N37 was undone, so N37 is open again.
+
+**Test.** `OffersDoNotDeadlockTest`, which the tester wrote against the cure.
+
+**What failed on the way.** Nothing.
+
+**Cost.** N37.
