@@ -138,6 +138,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T26](T26-a-complete-list-lacks-a-subscriber-whose-new-node-stalls.md). A complete list lacks a subscriber whose new node stalls
 - [T27](T27-after-a-heal-a-live-topic-waits-behind-all-pages.md). After a heal, a live topic waits behind a page of every other
 - [T28](T28-a-stall-after-a-crash-hides-a-subscriber.md). A complete list lacks a subscriber whose node stalls just after its crash
+- [T29](T29-a-slow-reader-is-live-without-a-post.md). A slow reader is told `Live` while it lacks a message
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

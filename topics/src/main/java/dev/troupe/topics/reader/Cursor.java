@@ -43,6 +43,7 @@ public final class Cursor {
   private boolean needsFetch;
   private boolean fetching;
   private boolean delayed;
+  private boolean isPagePutBack;
   private boolean toldLive;
   private boolean toldSuspended;
   private Event.@Nullable Cause untoldGap;
@@ -196,8 +197,14 @@ public final class Cursor {
    */
   public void onPageEnd(long head) {
     fetching = false;
-    caughtUp = offset >= head;
+    caughtUp = offset >= head && !(isPagePutBack && needsFetch);
+    isPagePutBack = false;
     needsFetch |= !caughtUp;
+  }
+
+  /** The rest of the page now waits behind news of the feed that may be newer than its head. */
+  public void onPagePutBack() {
+    isPagePutBack = true;
   }
 
   /** The feed has lost the owner. Returns whether the reader has yet to be told. */

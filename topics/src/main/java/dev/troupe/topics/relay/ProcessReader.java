@@ -215,6 +215,8 @@ final class ProcessReader extends Cursors implements Reader<Object> {
           int taken = deliver(cursor, page, then);
           if (taken == page.messages().size() || !isRead(cursor) || !putBack(page, taken)) {
             cursor.onPageEnd(page.head());
+          } else {
+            cursor.onPagePutBack();
           }
         }
       }
