@@ -1,5 +1,7 @@
 # C1. A move loses messages that a worker is still decoding
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** Of 40 large messages by name, each followed by `moveTo`, at most 7 were handled, and the process ended with `MOVED` every time. A passivation lost them too.
 
 **Cause.** The answer to a recall was taken as proof that all which that node had sent was in the mailbox. It comes on the protocols' channel, and so overtakes what waits in `HeldFrames`.

@@ -1,5 +1,7 @@
 # C10. Many processes that each send once overflow a healthy stream
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** 800 senders put 164 MB on a congested stream, whose budget is 128 MiB. On real nodes such a stream ended with `OVERFLOW`, and every link and monitor across it fired.
 
 **Cause.** A sender was held back only after its send, so each added a message whatever the backlog. And a message counted for at most 256 KiB towards the 32 MiB at which all wait.

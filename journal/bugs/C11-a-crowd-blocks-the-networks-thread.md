@@ -1,5 +1,7 @@
 # C11. A crowd that offers or links to a process on another node blocks the network's thread
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** 30,000 processes offered to one slow process on another node, or kept linking to it. The network's thread was `BLOCKED` for seconds, and the node lost its streams to all nodes.
 
 **Cause.** That thread shared monitors with the crowd. A monitor wakes its waiters one by one, and each virtual thread among them must first be scheduled.

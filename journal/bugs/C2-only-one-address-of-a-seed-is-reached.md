@@ -1,5 +1,7 @@
 # C2. Of a seed's DNS addresses only one is reached
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** A node whose seed named itself and three running members was still waiting for a cluster after 45 s, since its own address connects first.
 
 **Cause.** When an attempt connected, `Dialer` closed all unconnected attempts to that seed, also those of the same dial to its other addresses.

@@ -1,5 +1,7 @@
 # C3. One node of another cluster can make healthy nodes exit as "replaced"
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** Two clusters had one name and like names of nodes, and the address of a stopped member went to a node of the other. Healthy members exited within 30 ms of each other.
 
 **Cause.** A refusal carries the number of a view with the receiver's namesake. That was compared with the receiver's own number, although it could be from another history.

@@ -1,5 +1,7 @@
 # C4. The successor of a moved process overtakes its last messages by name
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** A user sent "leave" to a room and was moved, and its successor sent "join". With a stall of 1 s on the old node's link, the room got "join" first, and nobody got a signal.
 
 **Cause.** `LastSends` waited until the messages had left their lobbies. Nothing waited for them to arrive, and a send to a cached holder was not waited for at all.

@@ -1,5 +1,7 @@
 # C6. After a restart of all nodes, one cut link keeps most kept processes down
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** With five nodes and n3 cut from n4, 28 of 100 kept processes had returned after 300 s.
 
 **Cause.** There were two. A node believed the ledger only if every member answered that very node. And a home of shared state that had asked another home before this had caught up never asked again, so with a seat out of its reach it never answered reads.

@@ -1,5 +1,7 @@
 # C8. A changed type of a field gives a wrong value
 
+**Found by** the search for bugs at `fd9fed19`, in the cluster and its codec.
+
 **How it showed.** An `int` 0 was read as a null `Integer`, a null `Integer` as 0, an `int` 0 as an empty `String`, and an `int` 65 as the `char` A.
 
 **Cause.** A default was not written, and the reader filled in its own. And a character passed for a whole number.

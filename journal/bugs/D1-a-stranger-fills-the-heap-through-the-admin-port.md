@@ -1,5 +1,7 @@
 # D1. One connection without a token fills a node's heap through the admin port
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 A client that sent requests and read no reply held 52 to 220 MiB of heap within 7 s. Three hundred requests in one write logged an error with a stack trace.
 

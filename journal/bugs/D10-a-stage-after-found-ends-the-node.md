@@ -1,5 +1,7 @@
 # D10. A stage after `found()` runs on the thread of membership
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 `node.found(3).thenRun(...)` with 15 s of work stalled that thread, and the node failed.
 

@@ -1,5 +1,7 @@
 # D11. `--json` prints the control characters of a stored value
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 U+009B, which a terminal may obey, came out as it was. The plain output replaced it.
 

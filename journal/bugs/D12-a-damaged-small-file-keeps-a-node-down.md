@@ -1,5 +1,7 @@
 # D12. A damaged `id` or `stopped`, or a missing manifest, keeps a node down
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 The first two stopped the start. With the third the store was not set aside, and the node never became ready.
 

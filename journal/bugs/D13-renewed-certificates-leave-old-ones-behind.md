@@ -1,5 +1,7 @@
 # D13. Renewing certificates leaves the old ones in the nodes' folders under `init`'s
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 By reading only: "Copy its folder from `init`" would then give a replacement that is turned away.
 

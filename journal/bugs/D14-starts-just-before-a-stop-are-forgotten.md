@@ -1,5 +1,7 @@
 # D14. Kept processes that started just before a stop of all nodes are forgotten
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 Of 1,000 kept processes that messages had just started on three nodes, 431 came back after all nodes were closed and started again.
 

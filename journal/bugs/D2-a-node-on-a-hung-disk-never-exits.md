@@ -1,5 +1,7 @@
 # D2. A node that fails while its disk hangs never exits
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 A node whose `fsync` hung logged "It is stopping", and was still running 150 s later. It answered pings with all its protocols stopped, so other nodes could not become ready.
 

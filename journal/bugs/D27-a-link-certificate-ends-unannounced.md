@@ -8,7 +8,7 @@
 
 **Fix.** It is a root only if its own key has signed it.
 
-**Test.** `AilmentsTest.thoughItDoesWithALinkThatHasTheNameOfItsRoot` failed without the fix.
+**Test.** `AilmentsTest.thoughItDoesWithALinkThatHasTheNameOfItsRoot` failed without the fix. In the tester's story on real nodes, `status` now warns before the end.
 
 **What failed on the way.** Nothing.
 

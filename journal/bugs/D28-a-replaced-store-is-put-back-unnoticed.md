@@ -8,7 +8,7 @@
 
 **Fix.** The data folder also notes the store's identity, in `state.identity`. A store with another counts as another disk.
 
-**Test.** `RocksStorageTest.theStoreThatANewOneHasReplacedIsBehindIt` failed without the fix.
+**Test.** `RocksStorageTest.theStoreThatANewOneHasReplacedIsBehindIt` failed without the fix. In the tester's story on real nodes, `status` now warns and the read is not `byAllHomes`.
 
 **What failed on the way.** Nothing.
 

@@ -1,5 +1,7 @@
 # D4. When the log blocks, the watchdog blocks too
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 A node whose standard error nobody read stayed "ready" and "live" after the cluster had removed it, and ignored SIGTERM.
 

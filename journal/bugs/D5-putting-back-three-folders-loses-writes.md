@@ -1,5 +1,7 @@
 # D5. The guide called it harmless to put back some folders, and three lose writes
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 With three folders of five put back from a backup, 46 of 200 writes that were acknowledged after it were gone, and `status` said "All is well".
 

@@ -1,5 +1,7 @@
 # D6. `bin/troupe down` takes a home with an empty disk for a copy
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 With two homes of a key off and the third on an empty disk, `down` printed "Each of those has another home in reach". Afterwards an acknowledged write read as absent.
 

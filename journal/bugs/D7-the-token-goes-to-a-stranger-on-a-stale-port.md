@@ -1,5 +1,7 @@
 # D7. After a node is killed, `bin/troupe` sends the token to whoever has its port
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 After SIGKILL, a plain socket on the old admin port received the admin token from `bin/troupe status`.
 

@@ -1,5 +1,7 @@
 # D8. A drain that would leave fewer than three nodes is not refused
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 Of two nodes of four that left at once, or one while another was down, a node handed over its processes and then waited for ever, neither ready nor gone.
 

@@ -1,5 +1,7 @@
 # D9. `leave()` and `declareDown()` never complete if the node stops
 
+**Found by** the search for bugs at `fd9fed19`, in the node and its operation.
+
 ## How it showed
 A thread in `leave().join()` waited for ever after `close()`.
 

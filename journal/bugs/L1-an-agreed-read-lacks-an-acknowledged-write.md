@@ -1,5 +1,7 @@
 # L1. Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **How it showed.** A join was acknowledged on a side that had no home of its key. For up to a second after the heal all three homes agreed that it was not there.
 
 **Cause.** An acknowledged write can be on no home, and the read asked only the homes.

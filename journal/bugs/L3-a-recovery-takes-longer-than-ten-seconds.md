@@ -1,5 +1,7 @@
 # L3. A recovery takes longer than the 10 s that the audit allows
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **Not fixed**, but for the false signal to plain subscribers while all members are in reach.
 
 **How it showed.** At full size `zone-loss` recovered in 20.6 and 25.2 s, and `two-deaths` and `partition` sometimes took over 10 s, so their audits failed. Clients that were signing in were also told `NO_CONNECTION` of healthy rooms, 1,400 and 8,500 times.

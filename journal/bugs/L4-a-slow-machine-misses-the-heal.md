@@ -1,5 +1,7 @@
 # L4. On a machine that is a third slower, replicas take 5 s to agree after a heal (not shown to be fixed)
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **How it showed.** In one of three runs of `partition.json`, subscribers lacked writes for up to 5 s after the heal, while the nodes were short of CPU and the chat was recovering.
 
 **Cause.** Not traced. One part of it is that `State.isRepairing` ended after 3 s whether or not repair had, so the recovery stopped giving way just when repair was late.

@@ -1,5 +1,7 @@
 # L5. A pause of 1.4 s interrupts the users that are moving
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **How it showed.** `shapes/faults-during-moves` failed every time with `No event or overload explains the signal MOVED`. Those clients were live again 65 to 262 ms after the pause.
 
 **Cause.** A session's grace was 1.5 s, as long as a stall that must pass unseen. That left a move no time for its own work.

@@ -1,5 +1,7 @@
 # L6. A little noise makes the audit excuse every overflow and every refused post of a run
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **How it showed.** `above_capacity_in_calm` was true in runs with 45% to 63% of the cores busy, and one of them passed with three overflows.
 
 **Cause.** A node that used one whole core with a p99 over 10 ms counted as above capacity, however many cores it had.

@@ -1,5 +1,7 @@
 # L7. After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
 
+**Found by** the search for bugs at `fd9fed19`, under the benchmark's load.
+
 **How it showed.** With one client that had about a hundred thousand open posts at the kill, no client came to a survivor, and the audit reported broken promises.
 
 **Cause.** Reading the log searched all of a client's open posts for each one that was concluded. And nothing reported that the thread which reads it had never finished.

@@ -17,6 +17,8 @@ On the way we saw that a cursor whose limit had moved it on counted as being the
 
 **Test.** `LateJoinTest#aClientKeepsItsPositionIfAnUnconfirmedJoinIsLostAndMadeAgain` and `#orIfARepeatedJoinIsTidiedUpByAReplicaThatIsBehind`, and a story in `CursorTest`. All failed before.
 
+At `1cc6ff05`, `two-deaths` passed three runs of three. So did `83554cf6`, so that does not show that the fix helped.
+
 **What failed on the way.** Nothing.
 
 **Cost.** A cursor takes 4 more bytes, and a user about 20, by count. If the user is restarted between a lost join and the next, a client still gets the gap, and rightly: that join had no effect.

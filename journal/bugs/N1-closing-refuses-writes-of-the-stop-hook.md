@@ -1,5 +1,7 @@
 # N1. Closing a node refuses what kept processes write in `onStop`
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** Twenty processes saved themselves in `onStop`. After `close()` and a restart, none of the twenty writes was there.
 
 **Cause.** A process that died on a closing node gave up its name at once, and a write is refused once its author's name is gone.

@@ -1,5 +1,7 @@
 # N11. A last send to an unreachable name keeps a kept process down, and its own mail is dropped
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** In a partition, a call that came during a passivation failed with `NO_CONNECTION`, with caller, process and group all on the larger side.
 
 **Cause.** A successor waits for its predecessor's last sends, for up to 10 s. Only a move or a stop cut that short, so after a passivation or a crash the waiting messages expired first.

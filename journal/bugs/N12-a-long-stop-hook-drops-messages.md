@@ -1,5 +1,7 @@
 # N12. A stop hook of over 10 s makes a move drop messages
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** With a hook of 12 s, 210 of 400 messages were handled across a move.
 
 **Cause.** A process in its stop hook can let nobody in, and the waiting messages expired after their 10 s.

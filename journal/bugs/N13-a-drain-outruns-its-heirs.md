@@ -1,5 +1,7 @@
 # N13. A drain stops processes faster than their heirs start them
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** With slow heirs, 20,000 of 20,000 processes ran nowhere at one time.
 
 **Cause.** A drain began the next move as soon as a name was released.

@@ -1,5 +1,7 @@
 # N14. A long exit reason of a process that was given up stops its node
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A process was given up with a reason of a megabyte. A hundred look-ups then made a frame that was too large, which threw on the protocol's thread.
 
 **Cause.** Each answer carried the whole reason.

@@ -1,5 +1,7 @@
 # N15. The `Colocator` starts processes that were stopped, and one bad id ends it
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A process ran again on the inviting node after its `stop()` had been confirmed. After `invite("")` no invitation was acted on.
 
 **Cause.** The question was asked by name, which starts a process. An exception in a round ended the process of the rounds.

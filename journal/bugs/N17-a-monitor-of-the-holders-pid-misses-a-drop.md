@@ -1,5 +1,7 @@
 # N17. A sender that monitors the holder's pid is not told when its message by name is dropped
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** The sender reached the holder, but none of the name's replicas. The holder handled 2 without 1, and the sender's monitor of its pid never fired. A link did.
 
 **Cause.** `LossSignals` looked for the holder only on the nodes that watch the sender.

@@ -1,5 +1,7 @@
 # N18. The simulator's check of P3 uses the wrong view
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** `bin/verify sim --scenario node --seed 10508137`, at `c786b89c`, reported a message that was handled on a side without a majority. At that moment the side had one. A view that had been agreed before the cut took it away a second later.
 
 **Cause.** The check judged 15 s after the send, by the group of that moment.

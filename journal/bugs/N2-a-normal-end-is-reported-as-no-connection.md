@@ -1,5 +1,7 @@
 # N2. A process that ends normally can kill those that are linked to it, or be run again
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A process sent by name and ended. If the names of its node lagged for 1.1 s, or the receiver was in a stop hook, a linked bystander died of `NO_CONNECTION`, and a supervisor ran a finished transient job again. There was no fault.
 
 **Cause.** `DeathSignals` held back the signals of a whole node until that node had denied having the holder, and after 1 s gave them all `NO_CONNECTION`. But the order matters only to the process that gets the message.

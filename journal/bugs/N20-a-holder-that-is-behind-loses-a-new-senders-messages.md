@@ -1,5 +1,7 @@
 # N20. A holder that is behind loses the messages of a new sender
 
+**Found by** a reviewer of the first fixes of names.
+
 **How it showed.** The fix of [N4](N4-a-backlog-overflows-the-successor.md) brought it in. A holder had 650 messages in a mailbox for 1,000, and worked steadily. Another node sent it 200 by name, with no move and no fault, and 116 were dropped with `NO_CONNECTION`.
 
 **Cause.** A mailbox reports no room from its high mark on, which is half its bound. After 10 s without room the lobby let its messages expire, although they would have fitted.

@@ -1,5 +1,7 @@
 # N3. Giving up a large kind costs the node all its names
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A kind of 400,000 passed its limit for all, and an unrelated holder died of `NAME_LOST`.
 
 **Cause.** All of them were ended in one step of the thread that renews the leases.

@@ -1,5 +1,7 @@
 # N4. After a move, the messages that have waited overflow the successor's mailbox
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** With a mailbox of 1,000, 2,010 of 4,000 messages were handled across a move. With the default mailbox and twelve sending nodes, 54,225 of 162,000.
 
 **Cause.** Each node handed over all that had waited at once.

@@ -1,5 +1,7 @@
 # N5. A kept process that is killed through a link on its own node is forgotten for good
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A singleton was linked to a process on its node that was passivated, or to its own supervisor that gave up. A minute later it ran nowhere.
 
 **Cause.** Any orderly reason was taken for the process's own wish, also one that came through a link.

@@ -1,5 +1,7 @@
 # N6. A singleton that rests while its node is drained never starts again
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** A singleton was given up, and its node was drained during the rest. A minute later it ran nowhere.
 
 **Cause.** A drain only forgot a process that was given up, and giving up had removed its start from the ledger.

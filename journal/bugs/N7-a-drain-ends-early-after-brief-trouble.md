@@ -1,5 +1,7 @@
 # N7. A drain reports success without moving anything, after a second of trouble
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** After a pause or a cut of 1.2 s, `drain()` completed with all 100 processes still on the node.
 
 **Cause.** "No host is answering just now" was taken for "no other node will host it".

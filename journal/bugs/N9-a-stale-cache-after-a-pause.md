@@ -1,5 +1,7 @@
 # N9. After a pause, a node can send by name to the former holder for good
 
+**Found by** the search for bugs at `fd9fed19`, in names and kept processes.
+
 **How it showed.** In 5 of 10 rounds, a message that was sent 16 s after a pause went to a process that had unregistered.
 
 **Cause.** The answer to the look-up had come on a stream that had ended since, so the holder's node took its recall for done. The holder was then watched on the next stream, and nothing closed the binding.

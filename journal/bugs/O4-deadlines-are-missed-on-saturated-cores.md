@@ -1,5 +1,7 @@
 # O4. On saturated cores, streams end with no fault, and deadlines are missed
 
+**Found by** the outside checker, at `fd9fed19`.
+
 **Partly fixed.** It is a collection of symptoms, and only some of them have been traced.
 
 **How it showed.** At `fd9fed19`, with the cores about 80% busy or more, streams ended with no fault, `register` took over 5 s, lost processes came back late, writes were refused or late, and subscribers fell behind.

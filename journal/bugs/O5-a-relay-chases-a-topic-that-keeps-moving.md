@@ -1,5 +1,7 @@
 # O5. A relay chases a topic that keeps moving
 
+**Found by** `bin/verify faults`, in the check after the first fixes.
+
 **How it showed.** In `bin/verify faults --nodes 7 --seed 3205` on 8 saturated cores, at `bab8763b`, subscribers of one topic stayed `Suspended` for up to 13.5 s in a whole cluster.
 In that time the load moved the topic's entity again and again: it stopped 8 times in 13 s, on three nodes. The epoch went on, and no post was missed without a gap. Subscribers on every node were late.
 

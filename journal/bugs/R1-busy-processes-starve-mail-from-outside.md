@@ -1,5 +1,7 @@
 # R1. Processes that always have work starve the network, the timers and kills
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Beside 80 jobs that feed themselves, or 80 receivers that are behind, the monitor of a killed process did not fire in 5 s.
 
 **Cause.** A worker took 2 tasks from outside for every 16 of its own, however long those were. Fan-outs and recovery had like rules, each counted in tasks.

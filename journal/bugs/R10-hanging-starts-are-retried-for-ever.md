@@ -1,5 +1,7 @@
 # R10. A child whose starts hang is restarted for ever
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** With all defaults, such a child was started 8 times in 32 s, and never escalated.
 
 **Cause.** A start times out after 5 s, and the default period is 5 s too. So each restart had just expired when the next was counted.

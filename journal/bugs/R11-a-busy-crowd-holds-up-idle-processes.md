@@ -1,5 +1,7 @@
 # R11. A crowd of busy handlers still holds up idle processes
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Beside 1,000 handlers that loop and allocate, 95 of 100 monitors held by idle processes of the same class had not fired after 10 s. And when the crowd gathered one by one, a call to a process of another class took over 6 s.
 
 **Cause.** The brake on a crowd started one slow task of its class a second, whether or not that task belonged to the crowd. And a handler that began on a seat passed no brake at all.

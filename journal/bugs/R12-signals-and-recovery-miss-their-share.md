@@ -1,5 +1,7 @@
 # R12. Signals and recovery do not get their share beside long turns
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Beside turns of 6 ms, one second of signals took 2.7 s where 1.4 are due, and one second of recovery took 10 s where 2 are due.
 
 **Cause.** A worker looked at the share only after every fourth task, and could save up only 2 ms, however long those four had taken.

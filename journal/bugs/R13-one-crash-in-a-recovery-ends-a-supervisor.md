@@ -1,5 +1,7 @@
 # R13. During a recovery, one crash can end a supervisor
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** A child crashed once in a handler of recovery, and its supervisor gave up with `TIMEOUT`.
 
 **Cause.** The restart inherited the class of the crash. The new child waited behind all recovery, and its start timed out, which was a second failure.

@@ -1,5 +1,7 @@
 # R14. A restart that fails in a call to a lost node counts in full
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** With 20 children that each failed one restart in such a call, a supervisor with a limit of 3 gave up.
 
 **Cause.** Whether a death is a loss was known only of the pid, which a failed start does not give.

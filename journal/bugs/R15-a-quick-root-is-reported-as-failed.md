@@ -1,5 +1,7 @@
 # R15. A root that finishes its job quickly is reported as failed
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** `onFailure` ran with `NO_PROCESS` for 227 of 500 roots that had ended with `SHUTDOWN`.
 
 **Cause.** `startRoot` began to watch the root only after its start had returned.

@@ -1,5 +1,7 @@
 # R16. A `subList` in a message keeps its whole list, uncounted
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 ## How it showed
 Messages with the last 10 of 1,000 numbers ran a heap of 256 MiB out of memory, before the mailbox reached its high mark.
 

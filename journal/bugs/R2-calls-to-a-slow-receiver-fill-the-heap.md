@@ -1,5 +1,7 @@
 # R2. Calls to a slow receiver run the node out of memory
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 ## How it showed
 Asking a stuck server with a timeout ended in `OutOfMemoryError` on a heap of 256 MiB with default limits, while its mailbox counted as a few megabytes.
 

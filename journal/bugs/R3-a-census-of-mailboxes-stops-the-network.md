@@ -1,5 +1,7 @@
 # R3. When the mailbox budget is passed, the node falls silent
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 ## How it showed
 With a budget of 2 GiB full of lists of small records, the network's thread stood still for over 7 s. The node lost its streams and its names.
 

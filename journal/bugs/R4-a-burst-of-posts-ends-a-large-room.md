@@ -1,5 +1,7 @@
 # R4. A burst of posts to a large room kills most of its healthy members
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 ## How it showed
 Of 80,000 members who were sent 300 shared posts of 8 KB, about 68,000 died of `MAILBOX_OVERFLOW`.
 

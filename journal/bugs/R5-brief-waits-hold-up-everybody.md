@@ -1,5 +1,7 @@
 # R5. Handlers that block for a few milliseconds hold up everybody
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Behind 50,000 handlers that each wait 2 ms, an unrelated monitor did not fire in 5 s, while the cores were idle.
 
 **Cause.** The watchdog detached a parked worker only if it saw it in the same task twice. And it forgot a find as soon as that had ended, so brief waits never added up to suspects.

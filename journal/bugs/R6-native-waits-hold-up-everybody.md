@@ -1,5 +1,7 @@
 # R6. Handlers that block in native code hold up everybody
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Behind 2,000 handlers in a native sleep, a call to an idle process took 75 s.
 
 **Cause.** Such a handler keeps its carrier but uses no CPU. So the carrier was never called busy and replaced, and carriers were added only every 100 ticks or more.

@@ -1,5 +1,7 @@
 # R7. Exit signals of links are an unbounded mailbox
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 ## How it showed
 Short-lived processes that linked to a stuck one, which trapped exits, ran a heap of 256 MiB out of memory while `mailboxBytes` stayed 0.
 

@@ -1,5 +1,7 @@
 # R8. A large fan-out never reaches most receivers while handlers make blocking calls
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** Beside 2,000 jobs that make calls, 9,400 of 10,000 receivers had had no turn after 10 s.
 
 **Cause.** A worker took a batch of a fan-out at its 127th task, and each call replaced the worker by one that counted from 0.

@@ -1,5 +1,7 @@
 # R9. A deploy ends a transient child on another node for good
 
+**Found by** the search for bugs at `fd9fed19`, in processes and supervisors.
+
 **How it showed.** After its own node had closed, or that of a room to which it was linked, such a child stayed `STOPPED`.
 
 **Cause.** Only a local pid knew that its death had begun on another node, so the supervisor took the `SHUTDOWN` for the child's own wish.

@@ -192,6 +192,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W19](W19-a-pause-hides-rooms.md). While a node is away, a pause of another makes that one hide rooms
 - [W20](W20-done-overtakes-an-older-left.md). A join is answered `done`, and then an older leave is told
 - [W21](W21-a-sign-in-goes-on-without-a-refused-part.md). A sign-in in parts goes on without a part that was refused
+- [W22](W22-a-steady-slow-reader-is-closed.md). A client that reads a replay steadily, but very slowly, is closed as too slow (*open*)
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

@@ -1,5 +1,7 @@
 # S1. A removed node never hands over if the application blocks in a stage of a future
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** Three of seven real nodes were cut off until they were removed, and acknowledged 100 writes. Their application waited for a read in a stage of a write.
 After the heal up to half of the writes were missing, and none of the three exited.
 

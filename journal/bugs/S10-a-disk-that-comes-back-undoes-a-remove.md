@@ -1,5 +1,7 @@
 # S10. A disk that comes back after an empty one undoes a remove
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A node with an unconfirmed add was started on an empty disk, and 40 s later on its old one again. The element that had been removed meanwhile was back.
 
 **Cause.** The empty start had evidence that the old one had ended, so nothing waited for that. It answered the survey for its name, and the fences went.

@@ -1,5 +1,7 @@
 # S11. After a record has changed, elements cannot be removed and map entries split in two
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** After an `int` was widened to a `long`, or a field was removed, the remove of an element that had just been read was acknowledged, and it stayed. A counter with 100 got 5 more, and its map read 100.
 
 **Cause.** An element or a map's key is known by its bytes. A field was written with the kind of its declared width, and a value that has lost a field encodes without it. So one value had several *spellings*, each at a place of its own.

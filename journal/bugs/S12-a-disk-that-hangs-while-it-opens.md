@@ -1,5 +1,7 @@
 # S12. A disk that hangs while the store opens keeps every other restarting node from becoming ready
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A sound node that restarted beside one whose store never opened was still behind after 120 s, and the hung disk counted as healthy.
 
 **Cause.** `StoreQueue` watched only turns for a hang. So a census waited in its queue for ever, and catching up waits for every member in reach.

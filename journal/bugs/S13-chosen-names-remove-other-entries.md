@@ -1,5 +1,7 @@
 # S13. A process that joins two groups with chosen names removes other processes' entries
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** After one process had joined two groups whose names have the same FNV-1a, a living member of a third group was gone.
 
 **Cause.** `Attendance` knew a process's entries by an unkeyed hash of their key, and took the dot of an entry in one shard for a dot in another.

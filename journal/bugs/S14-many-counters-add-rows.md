@@ -1,5 +1,7 @@
 # S14. Beyond 100,000 counters on a node, each increment adds a row for ever
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** Two rounds over 101,000 counters left 202,000 rows.
 
 **Cause.** `Tallies` forgot the oldest share, and the next increment opened a new one.

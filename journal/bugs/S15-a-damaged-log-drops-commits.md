@@ -1,5 +1,7 @@
 # S15. A flipped bit in RocksDB's log drops all later commits without a word
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** With one bit flipped in the log, 20 of 200 synced commits were left. With `CURRENT` missing, the second opening had 100 of 200. A cut log or manifest was silent too.
 
 **Cause.** RocksDB takes any bad record in a log or manifest for the torn end that a power cut leaves. And it was told to create a database wherever it found none.

@@ -1,5 +1,7 @@
 # S16. A backup can lack a write that was acknowledged before it
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** The homes of a key were copied during a short cut, and the other nodes 5 s later. The restored cluster lacked a write that only stand-ins had at first.
 
 **Cause.** Hints move to their homes and are then forgotten, without a change of view. The guide's condition for a backup did not rule that out.

@@ -1,5 +1,7 @@
 # S17. A remove misses an acknowledged add that nodes in its reach have
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A node that reached no home had its add acknowledged by three stand-ins. Another node, which reached everybody, removed the element at once. That was acknowledged, and the element stayed.
 
 **Cause.** A removal asked beyond the homes only if its own node had seen trouble, or for 3 s after a stream had opened.

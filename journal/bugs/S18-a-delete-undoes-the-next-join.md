@@ -1,5 +1,7 @@
 # S18. A `delete` undoes the join that follows it
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A node deleted a group and joined it without waiting. All of 50 acknowledged joins were undone.
 
 **Cause.** Writes of presence took no turn in `ProgramOrder`, so they overtook a removal that was still observing.

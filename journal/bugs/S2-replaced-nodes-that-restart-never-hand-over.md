@@ -1,5 +1,7 @@
 # S2. Replaced nodes that restart before the heal never hand over
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A zone was cut off and replaced, acknowledged a write, and was restarted. After the heal its three nodes ran and reached the cluster, and the write was missing. `status` warned of nothing.
 
 **Cause.** Only a running member could learn that it was replaced. A new start on its disk waited as a twin for ever. And only nodes that were removed for their silence were listed.

@@ -9,7 +9,7 @@ When this add was refused, that was reported as the outcome of the whole.
 
 **Fix.** At first such a retry submitted nothing, and went straight on with the search. Since [S32](S32-a-remove-in-onstop-ends-unknown.md) the search comes before the remove, which is then like any other write.
 
-**Test.** `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused`, which was seen to fail without the first fix. It cut during the search, and now cuts while the homes sync the remove, with the same assertions.
+**Test.** `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused`, which was seen to fail without the first fix. It cut during the search, and now cuts while the homes sync the remove, with the same assertions. That form passes without the first fix, so `#aRemoveThatIsOnThreeDisksIsNeverRefused` keeps the old cut.
 
 **What failed on the way.** Nothing.
 

@@ -1,5 +1,7 @@
 # S3. A kept process's fence drops another writer's acknowledged add
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** Beyond a cut, plain code and a kept process on one node both added `invited`. The process was restarted on the other side and removed
 the element. After the heal it was gone, although that remove had never seen the other writer's add.
 

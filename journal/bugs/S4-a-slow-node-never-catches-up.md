@@ -1,5 +1,7 @@
 # S4. A node with a slow disk never catches up while the others go on writing
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** Nine simulated nodes took 500 writes a second, and one with 100 ms for a sync was restarted. After a minute 110 of its shards were still behind.
 
 **Cause.** Under load every home has something new at each round of offers. Those pulls came first, took only the shards of their own pass, and counted against the three pulls that may fill shards. So the hints, which catching up needs from every member, were never pulled. And a census was repeated only when its node had nothing left to offer, which was never.

@@ -1,5 +1,7 @@
 # S5. A store with millions of fences can never be opened again
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A node whose store had 2.5 million fences logged "it has not answered for 20 s" again and again, and stored nothing.
 
 **Cause.** A crash may come between the sync that brings a row and the one that removes it. So an opening store put every fence on the heap, and its first commit

@@ -1,5 +1,7 @@
 # S6. Many reads of one large value kill the node that answers them
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** 5,000 reads at once of a register of 1 MB ended in `OutOfMemoryError`, with 1 GB of heap.
 
 **Cause.** A job's weight counts rows, so one turn of the store made 2,048 answers of any size and held them all. The first slices of feeds and the old values that a `set` fetches took the same path.

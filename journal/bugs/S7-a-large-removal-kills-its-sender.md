@@ -1,5 +1,7 @@
 # S7. A large removal makes a message of over 72 MiB, and the node that sends it dies
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A home died when 80,000 processes under one subscribed key of 1,000 bytes ended. So did a writer that cleared 4,100 counters with keys of 10 KB.
 
 **Cause.** A feed sent all of a turn's changes in one update, a removal of presence had any number of dots, and a part of a removal was bounded only in rows.

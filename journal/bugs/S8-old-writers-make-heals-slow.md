@@ -1,5 +1,7 @@
 # S8. After some thousands of starts, every heal misses the 3 s and sends hundreds of megabytes (partly fixed)
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** Five real nodes had their ledgers filled as 1,000 deploys would. After a cut of 5 s with 2,000 adds, replicas agreed in 7.3 s, repair sent 258 MB, and each node had 327 MB of heap.
 
 **Cause.** Each start adds two writers to each shard for ever, and every pull outlined all of them.

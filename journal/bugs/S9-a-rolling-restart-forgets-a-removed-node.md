@@ -1,5 +1,7 @@
 # S9. A rolling restart makes the cluster forget a removed node, whose old add then undoes a remove
 
+**Found by** the search for bugs at `fd9fed19`, in shared state.
+
 **How it showed.** A node died with an unconfirmed add of a kept process, whose successor removed the element. After a rolling restart the node came back, and so did the element. It also did after 61 minutes without restarts.
 
 **Cause.** Fences waited for a removed node only in the memory of the members that had seen it go, and only for an hour.

@@ -1,5 +1,7 @@
 # T1. A replay on a topic's own node starved the network's thread
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** 256 subscribers replayed a long log on its owner's node while other nodes asked for the head. On two cores the healthy node lost its names.
 
 **Cause.** A page was handed to 256 subscribers in one step, a quarter of a million deliveries, under the topic's lock. The next fetch took the lock again at once, and `BriefLock` let the network's thread nap for seconds. On another node the same step ran on the network's thread itself.

@@ -1,5 +1,7 @@
 # T10. A stale feed let messages from before a limit through
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** A reader with `notBefore` got a message of the epoch before its limit's, from a forwarder that was behind.
 
 **Cause.** A cursor took any epoch but its limit's for a later one, and a position for genuine if its feed stood there.

@@ -1,5 +1,7 @@
 # T12. `head()` and `subscribers()` never ended if their node was closed
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** 15 s after `close()`, both futures were still open.
 
 **Cause.** Only an alarm would have ended them, and a closed clock drops its alarms.

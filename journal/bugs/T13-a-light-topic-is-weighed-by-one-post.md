@@ -1,5 +1,7 @@
 # T13. A light topic lost everything because of one longer post
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** A topic of 31 KB had nothing left after its neighbour had published 140 MB.
 
 **Cause.** A topic's weight was its count of messages times the size of the newest. So a longer post went to the heavy ring, and its eviction took all before it. Posts of different sizes also left holes.

@@ -1,5 +1,7 @@
 # T14. `Reader.follow` compared the offsets of two epochs
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** A topic that was joined again in a new epoch began with a gap, though nothing had been published.
 
 **Cause.** `LeftTopics` preferred the position with the greater offset, whatever its epoch.

@@ -1,5 +1,7 @@
 # T15. A list of subscribers lacked a node that had yet to attach again
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** 6 s after a move, `subscribers()` gave an empty list and called it complete.
 
 **Cause.** After 5 s a new owner took its attached nodes for all, but a node's look-up may stand in line for a minute.

@@ -1,5 +1,7 @@
 # T17. A planned move gives a gap if the name's group gains a seat while the heir is a second behind
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** A topic moved while its group gained a seat and the heir was cut off from two seats for 1.2 s. Its subscriber got `Gap NEW_EPOCH`.
 
 **Cause.** A claim that lacked signatures did not wait for a seat that had been silent for a second, although its lease ran. It won with no previous holder.

@@ -1,5 +1,7 @@
 # T18. A subscriber whose page stood in line was not told
 
+**Found by** a reviewer of the first fixes of topics.
+
 **How it showed.** 60 topics each published 550 KB and one more post to a node behind a slow link. After 10 s some subscribers there had neither the post nor `Suspended`.
 
 **Cause.** Only a lost attachment or a slow copy suspended anybody. A page could wait at the owner, at the relay, or for one of a reader's eight open fetches, all without a limit.

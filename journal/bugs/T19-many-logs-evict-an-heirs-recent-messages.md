@@ -1,5 +1,7 @@
 # T19. Many lighter logs evicted a full heir's recent messages
 
+**Found by** a reviewer of the first fixes of topics.
+
 **How it showed.** Two stores were each filled by 50 medium topics in 50 s. After the logs of one had moved to the other, its own topics had lost keys of their last 10 s. So a drain could give a gap, or publish a retry twice.
 
 **Cause.** Only heavy logs made way for the heir's recent messages. Lighter ones were taken whole, and a ring evicts in the order of writing, so copies that were 50 s old pushed out messages that were new.

@@ -1,5 +1,7 @@
 # T2. A drain flooded the stream to its heirs
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** A node with 400 MB of logs was drained. Its streams ended, 355 of 400 topics gave a gap, and a monitor of a living process fired.
 
 **Cause.** All heirs asked at once, and each answer, with up to 32 KiB and one more message, was queued at once on the live lane.

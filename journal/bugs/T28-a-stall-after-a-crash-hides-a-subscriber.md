@@ -8,7 +8,7 @@
 
 **Fix.** A list is not complete until 6 s after a crash either, unless it has found the subscriber.
 
-**Test.** `ListingInARecoveryTest#whileItsNodeStallsAfterItsCrash` failed without the fix.
+**Test.** `ListingInARecoveryTest#whileItsNodeStallsAfterItsCrash` failed without the fix. In the tester's story on real nodes, the lists that lack it now say that they are incomplete.
 
 **What failed on the way.** The first test used a kind with a backoff, and passed without the fix.
 

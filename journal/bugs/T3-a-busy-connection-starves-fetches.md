@@ -1,5 +1,7 @@
 # T3. A busy connection starved a topic's fetches
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** While 64 processes kept the connection full, a live subscriber heard nothing for over 10 s.
 
 **Cause.** A fetch waited for a clear lane, and then looked again on a worker. By then the other senders had filled the lane.

@@ -1,5 +1,7 @@
 # T4. One large message to many nodes ended the owner's streams
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** One post of 16 MB to 39 nodes ended six streams, and monitors of a living process fired.
 
 **Cause.** The frame was copied into each stream whose own lane was clear, with no look at the budget of all streams together.

@@ -1,5 +1,7 @@
 # T5. A moved log lost its newest messages first
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** Soon after a move of a full log, a subscriber that lacked one message got a gap, and a retry was published twice.
 
 **Cause.** The copy was written newest first, and a ring evicts in the order of writing.

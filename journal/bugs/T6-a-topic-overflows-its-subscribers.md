@@ -1,5 +1,7 @@
 # T6. A topic overflowed its subscribers
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** One message of 600 KB ended a subscriber with a limit of 1 MiB. So did two smaller ones, and the suspensions of 150 topics. One message each ended 35 of 160 busy subscribers through the node's budget.
 
 **Cause.** A relay asked whether a mailbox was congested, and never whether the next message would fit. It weighed a message from another node twice, and sent suspensions and a page's first message unasked.

@@ -1,5 +1,7 @@
 # T7. Slow subscribers kept a quick one from catching up
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** Between ten slow subscribers, a quick one was not live after 20 s. Alone it needed 0.2 s.
 
 **Cause.** A relay fetched only for the newest and the oldest position, and the slow ones at both ends asked again every 10 ms.

@@ -1,5 +1,7 @@
 # T8. During a copy, one reader of old messages blocked its node's fetches
 
+**Found by** the search for bugs at `fd9fed19`, in topics.
+
 **How it showed.** After the move of an 80 MB log, a subscriber that lacked one message had no event for 10 s, and `head()` failed.
 
 **Cause.** A relay has one fetch open, and the owner held it until its first message had been copied.

@@ -1,5 +1,7 @@
 # W1. A join or leave that was `done` is undone by an earlier one that is still on the wire
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A link stalled for 1.4 s with a phone's join on it. The join was answered `unconfirmed`, the laptop's leave was `done`, and then the join arrived and was saved. A leave whose connection had closed did the same to a join.
 
 **Cause.** The user saved whatever arrived. Its writes keep their order, but two sessions' messages have none.

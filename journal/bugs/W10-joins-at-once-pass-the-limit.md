@@ -1,5 +1,7 @@
 # W10. Joins that do not wait for each other pass the limit of 1,000 rooms
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A user in 999 rooms sent 100 joins at once, and was then in up to 1,099.
 
 **Cause.** The limit was compared with the rooms that the replica showed, which lack the joins being written.

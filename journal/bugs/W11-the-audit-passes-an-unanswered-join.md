@@ -1,5 +1,7 @@
 # W11. The benchmark's audit passes a join that is never answered
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A story with no event, and a join that had no answer or an `unconfirmed`, drew no complaint.
 
 **Cause.** The load made up an `unconfirmed` after 10 s, and also when a session ended. The audit took that, or no answer, as a doubt that needs no explanation.

@@ -1,5 +1,7 @@
 # W2. A user who is put out of a room can stay in it, by joining another room again and again
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** Thirty connections repeated `join lobby`. Ten seconds after their user had been removed from `board`, she still read its posts and made her own.
 
 **Cause.** The user had one doubt for all its rooms. It ended only if no repeated join of any room was open during a read, and until then nothing was passed on.

@@ -1,5 +1,7 @@
 # W3. If `mayJoin` throws for some name, one user can stop any node in five seconds
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** With a hook that parses the room's name as a number, a join of `lobby` closed the connection. Ten thousand of those stopped the node.
 
 **Cause.** The hook was called inside the session, and nothing was caught. Each crash counted towards the limit of [W4](W4-slow-clients-stop-their-node.md).

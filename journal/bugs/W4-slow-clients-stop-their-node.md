@@ -1,5 +1,7 @@
 # W4. Ten thousand slow clients stop their node
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** The sessions of 12,000 blocked clients of one room overflowed together, and the node failed: its root supervisor `sessions` had given up.
 
 **Cause.** That supervisor had the default limit of 10,000 restarts in 10 s for all its children together.

@@ -1,5 +1,7 @@
 # W5. `left` is told for a leave that is on too few disks, and the next connection gets old posts again
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A client left a room just as its node was cut off. The leave was `unconfirmed`, but the client was told `left` and forgot its position. On the majority's side it was still a member, and got all retained posts again.
 
 **Cause.** The user believed its own leave as soon as its replica showed it.

@@ -1,5 +1,7 @@
 # W6. One client can make an idle node refuse everybody's joins and leaves
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A client asked for a replay, read none of it, posted and hung up. Another user's joins were then refused as `overloaded`, and one late post every 400 ms kept that going.
 
 **Cause.** The node's `LoadShedder` was given the age of posts that had waited for their own client. Once it was shedding, any late request renewed that.

@@ -1,5 +1,7 @@
 # W7. A stranger without a token can fill the gateway's memory with unread HTTP responses
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** One socket that sent requests with a body, and read nothing, added 365 MB to a node in 9 s.
 
 **Cause.** Netty's aggregator answered each such request with 413 by itself, and kept the connection. `Handshake`, which allows one request, never saw them.

@@ -1,5 +1,7 @@
 # W8. A node that is cut off takes new clients, and never answers their `sign_in`
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** With the two other nodes paused, a client got no frame and no close in 30 s.
 
 **Cause.** A new session looked for its user for ever, and the connection's deadline had ended with the `sign_in`.

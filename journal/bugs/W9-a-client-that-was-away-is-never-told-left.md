@@ -1,5 +1,7 @@
 # W9. A client that was away when its user left a room is never told `left`
 
+**Found by** the search for bugs at `fd9fed19`, in the chat.
+
 **How it showed.** A phone was offline while its user left a room. It came back with that room's position, and heard nothing of the room, so it had to keep the position for ever.
 
 **Cause.** A session told `left` only for rooms that it had read itself.
