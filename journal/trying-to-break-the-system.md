@@ -27,8 +27,19 @@ No rule was excused. Other work ran on the machine's other cores. `NodeEvent.Dow
 | | The same with a hook that throws at random | 7206 | **Failed**: one last post stayed unconfirmed, probably for that hook; not traced |
 | `1cc6ff05` | The outside checker, light | 7402 | Passed |
 | | The chat's checker | 7302 | **Failed** `close` six times. The three that were traced are as below. Seed 7301 did not start |
-@@ROWS
-**The rule `close` is wrong for a cut-off node.** The protocol has such a node close a `sign_in` with 1013 after 6 to 8 s, and another rule of the checker demands that. A copy allows exactly that close, and a second reader has checked it.
+| `4e586209` | `bin/verify faults`, with its new loads and faults | 7511 | **Failed**, as below |
+| | | 7512 | Passed |
+| | The chat's checker | 7521 | **Failed** `close` 34 times, as below |
+| `5fa70013` | The outside checker, default load, cores 50% busy | 7504 | Passed |
+| `023e2a08` | The outside checker: light; light with only planned events; default load | 7501, 7502, 7503 | Passed, 1.8 million cases |
+| | The chat's checker | 7522, 7523 | **Failed** `close` once and 37 times, as below |
+| | `bin/verify faults` | 7513 | Passed |
+| `8658d046`, the last fix | The outside checker, light, 40 s | 7505 | Passed |
+| | `bin/verify faults --only RESTART_BESIDE_HUNG_DISK --slowdown 16` | 7531 | **Failed**: in the last 7.5 s one name had no holder, and three clients heard nothing of a room. Nobody asked for that name then, so the load may have been too thin. The rooms were not traced, and there was no control |
+| | `bin/verify sim`, all 22 scenarios, 5,016 runs | 228 from 75000000 | **One failed**: [S41](bugs/S41-a-write-among-three-linked-nodes-ends-unknown.md) |
+
+**The rule `close` is wrong for a cut-off node.** The protocol has such a node close a `sign_in` with 1013 after 6 to 8 s, and another rule of the checker demands that. A copy allows that close after 6 to 8.1 s, if a cut touched the node; a second reader has read it. Seeds 7521 to 7523 pass with it.
+It was widened for seed 7522, where the record does not show that the user was beyond the cut.
 
 **The failure of seed 7511 was a mistake of `bin/verify faults`.** Its new hung disk demanded that another node restart and become ready meanwhile. The rest of that storm had restarted four of five voters, and then the cluster rightly waits for every voter.
 That demand now has a storm of its own, `RESTART_BESIDE_HUNG_DISK`, as the tester proposed. A hung disk and a restart still mix with all other faults, and the cluster must recover after them.
@@ -38,14 +49,14 @@ That demand now has a storm of its own, `RESTART_BESIDE_HUNG_DISK`, as the teste
 ## Tests that became weaker or narrower
 Someone who had not changed them read these. They judged the other changed tests that they read to be as strict.
 - `ComingBackTest`'s bound on fences is now expected to fail, since the fix of S9 gives it up for a right answer.
-- `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused` got another cut, and then passed without the fix of S21. A second test has the old cut again. It accepts any outcome but a refusal, since the remove is now acknowledged by then.
+- `ChangedKeysTest#aRemoveThatHasTakenEffectIsNeverRefused` got another cut, and then passed without the fix of S21. A second test has the old cut again. It accepts any outcome but a refusal, since the remove is now acknowledged by then. It was not run against the old code.
 - `ChangedTypesTest#zeroDoesNotBecomeAnEmptyTextInAKey` no longer decodes. A tester confirmed that behaviour on real nodes.
 - `AudienceTest` follows the new rule for blocked clients, and `BacklogOfAUserTest` has the case that it no longer covers.
 - A test of D14 that was expected to fail waits 40 s like its sibling, and not 10 s. Real nodes took under 3 s.
 
 ## Tests that failed on four cores
-`BenchTest`'s partition, with seven nodes on four cores of a busy machine, twice missed P4's 3 s by about 0.1 s. At `83554cf6` it did so in one run of two ([L4](bugs/L4-a-slow-machine-misses-the-heal.md)).
-@@BUSY
+`BenchTest`'s partition, with seven nodes on four cores of a busy machine, missed P4's 3 s in three runs of three ([L4](bugs/L4-a-slow-machine-misses-the-heal.md)). In turn on four busy cores, its workload took 4.9 and 5.2 s, and 8.4 and 7.1 s at `83554cf6`. On seven cores it took 1.3 s.
+A call in `BusyHandlersTest` timed out once. Six more runs each of this code and of `83554cf6` passed. The scheduler has not changed, and we do not know the cause.
 
 ## Leads that nobody has followed
 - Limits on names and posts count UTF-16 units, and not characters. A text frame with invalid UTF-8 gets `error` and not 1002. A token's `exp` can overflow.

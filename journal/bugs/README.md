@@ -73,6 +73,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside
 - [S39](S39-small-changes-of-a-large-entry-end-a-subscription.md). Small changes of a large entry end a healthy subscription
 - [S40](S40-a-lens-removes-what-nobody-removed.md). A home that comes back removes a kept process's entries that nobody removed
+- [S41](S41-a-write-among-three-linked-nodes-ends-unknown.md). A write among three linked nodes ends `Unknown` (*open*)
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -38,6 +39,14 @@ class SimulateTest {
   void aScenarioHoldsUnderRandomFaults(String name) {
     int seeds = Math.min(SEEDS, 5 * Runtime.getRuntime().availableProcessors());
     Run run = run(new Simulate(), "--scenario " + name + " --seed 1 --seeds " + seeds);
+
+    assertThat(run.status).as(run.output).isZero();
+  }
+
+  @Test
+  @KnownBug(value = "S41", race = true)
+  void aWriteAmongThreeLinkedNodesIsAcknowledged() {
+    Run run = run(new Simulate(), "--scenario zones --seed 75000058 --nodes 3");
 
     assertThat(run.status).as(run.output).isZero();
   }
