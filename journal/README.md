@@ -89,8 +89,9 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Checking the promises from outside](checking-from-outside.md): a judge that must be sure, and what it found.
 - [Checking the fixes from outside](checking-the-fixes-from-outside.md): every run, and what still fails on saturated cores.
 - [Trying to break the system](trying-to-break-the-system.md): what testers found, also in the fixes.
+- [Trying to break it again](trying-to-break-it-again.md): the next testers' finds, and every run of the checkers.
 - [The locks and the bounds](locks-and-bounds.md): what the threads that keep a node alive may wait for, and how much each queue may hold.
-- [Drawing what the bugs needed](drawing-what-the-bugs-needed.md): large messages, slow disks, and a planted bug that real nodes miss.
+- [Drawing what the bugs needed](drawing-what-the-bugs-needed.md): large messages, slow disks, and the planted bugs that were missed.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.
 - [Why the checks missed them](why-the-checks-missed-them.md): five reasons why wrong answers passed every test.
 - [Reading the protocols](reading-the-protocols.md): seven bugs that random faults had not reached.

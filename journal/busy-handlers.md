@@ -64,6 +64,21 @@ That leaves little slack on a large machine. On 4 cores it was 221 and 275 ms.
 
 The rules for suspects and for the brake have changed since: see [R5](bugs/R5-brief-waits-hold-up-everybody.md), [R6](bugs/R6-native-waits-hold-up-everybody.md) and [R11](bugs/R11-a-busy-crowd-holds-up-idle-processes.md).
 
+## A handshake beside a full crowd
+A call in `BusyHandlersTest` once timed out, 17.8 s into the test, when nearly all of the crowd spins. Six runs more passed. We found a way in which that can happen, but have no log of the failed run.
+
+Some of the JVM's work needs a *handshake* with every thread. Unlike at a safepoint, a spinner that has answered spins on, so each of 500 threads on a core first uses up its time slice. With `-Xlog:handshake` and 1,000 spinners on 4 cores:
+
+| | took |
+| --- | --- |
+| A full collection, which is a safepoint | 0.13 and 0.15 s |
+| Loading a class that invalidates compiled code (`Deoptimize`), which its thread waits for | 2.0 and 3.0 s |
+| Freeing idle monitors (`HandshakeForDeflation`), which the JVM does every 60 s | 2.2 and 2.7 s |
+
+The last also showed in the test's own JVM, 61 s after its start, for 0.67 s with 533 threads. Alone it delayed no call. But we infer that a collection has to wait for it, and with that every thread that allocates:
+with such a handshake every 3 s and a caller that allocates, a probe of 23 s had not ended after 45 s. With `-XX:+UnlockDiagnosticVMOptions -XX:GuaranteedAsyncDeflationInterval=0` it ended, and its slowest call after the first second took 0.17 s.
+We have not made that flag a default, since we have not measured what it costs in memory. It does nothing for `Deoptimize`.
+
 ## What remains
 - Code that runs for the first time beside a full crowd can probably still stall for a second or more.
 - A crowd is started at about 60 handlers a second. A quick process *of the same behaviour class* that had a message in the crowd's first half second may

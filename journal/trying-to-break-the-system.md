@@ -56,9 +56,10 @@ Someone who had not changed them read these. They judged the other changed tests
 
 ## Tests that failed on four cores
 `BenchTest`'s partition, with seven nodes on four cores of a busy machine, missed P4's 3 s in three runs of three ([L4](bugs/L4-a-slow-machine-misses-the-heal.md)). In turn on four busy cores, its workload took 4.9 and 5.2 s, and 8.4 and 7.1 s at `83554cf6`. On seven cores it took 1.3 s.
-A call in `BusyHandlersTest` timed out once. Six more runs each of this code and of `83554cf6` passed. The scheduler has not changed, and we do not know the cause.
+A call in `BusyHandlersTest` timed out once. Six more runs each of this code and of `83554cf6` passed. The scheduler has not changed, and the likely cause is [a handshake of the JVM](busy-handlers.md#a-handshake-beside-a-full-crowd).
 
-## Leads that nobody has followed
+## Leads that nobody had followed
+The first three have since become W23 to W26 and S42, but for the map whose keys become equal.
 - Limits on names and posts count UTF-16 units, and not characters. A text frame with invalid UTF-8 gets `error` and not 1002. A token's `exp` can overflow.
 - The demo's page has no heartbeat, so it would wait for ever on a paused node.
 - A new enum constant in a set's element makes the set unreadable on old nodes, and so does a map whose keys differ only in a new field. Both throw.

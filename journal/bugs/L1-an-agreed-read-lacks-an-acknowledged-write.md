@@ -17,7 +17,7 @@
 Each side of a cut with three nodes still takes writes.
 
 **Test.** `AgreedReadAfterAHealTest`, which now also has a repair that does not come, a removal that only stand-ins know of, and the flag. `JoinInACutTest` on real nodes.
-The new scenario `stand-ins` checks the flag under random faults, and catches the planted `agreed-without-stand-ins`.
+The new scenario `stand-ins` checks the flag under random faults, and catches the planted `agreed-without-stand-ins`. So does `BRIDGED_HOMES_CUT` on real nodes.
 
 **What failed on the way.** Two designs were dropped before they were built. To ask every node that has any hint would cost a query to nearly every member for each sign-in after a heal.
 To wait until a shard has no holder would hold up all its keys, and for good where one node keeps writing without reaching the homes.
@@ -32,8 +32,7 @@ A plain `read` may be behind, as before.
 That start cannot be told from one after a crash, so now every start after a crash is *in doubt*, and counts as a missing disk. So does a node whose damaged store was set aside.
 It vouches for a shard again once a conclusive roll call of its own has found no holder of that, which in a calm cluster takes a second. A new node, and one that stopped in order and [in no doubt](L10-a-restart-ends-the-doubt-about-a-disk.md), starts without any, so a rolling restart costs nothing.
 `HiddenWritesTest` has a stand-in and a home that are rolled back, which both failed without this, and crashes that do not add up.
-The cost: `byAllHomes` is false while two members are away and one is in doubt, or one is away and two are. If two former members count and a member crashes before they are excused, it stays false until one returns or is given up.
-One former member is excused however many are in doubt, or a dead machine would count for good after each power cut. That is wrong only if both other nodes of its write were rolled back unnoticed, which is what is left of [S10](S10-a-disk-that-comes-back-undoes-a-remove.md).
+The cost: `byAllHomes` is false while two members are away and one is in doubt, or one is away and two are. If former members that count and members in doubt are three together, it stays false until the former ones return or are given up; see [S10](S10-a-disk-that-comes-back-undoes-a-remove.md).
 
 **Review.** Someone who did not write the fix broke it in two ways, and mended both. Each has tests that failed before.
 - After three machines had died and been replaced, however far apart, `byAllHomes` stayed false until `down`, so the chat could never say `left` or `not_in_room`. After two lost disks, one absent member did the same.

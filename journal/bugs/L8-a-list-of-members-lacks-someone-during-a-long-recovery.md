@@ -22,5 +22,10 @@ The audit is stricter: a list that is called complete must be whole also during 
 
 **Cost.** One late kept process of any kind makes all lists of the cluster incomplete, and for 3 s more. Each start adds two entries to a queue for half a second. Speed was not measured.
 
-**What is left.** Members are listed by their feeds, so a user that is not kept is missing from a complete list until it next runs.
-That is one that was imported with `Chat.enroll` and not started, or one whose node died while it was given up. `SlowRestartTest#norIsOneThatWasImportedAndHasNeverRun` is expected to fail.
+**Users that were not kept.** Members are listed by their feeds, so two more were missing until they next ran.
+
+One was imported with `Chat.enroll` and never started. An import now starts the user, saves the membership through it, and ends when the user is listed (`Enrolment`).
+`SlowRestartTest#norIsOneThatWasImportedAndHasNeverRun` failed before. An import costs about as much as a join. The benchmark fills its cluster with `Chat.preload`, the bare write, and starts its users before any client comes.
+
+The other was given up, and its node was drained during its rest. Users now stay kept while they rest, as singletons do (`KeepAliveOptions.withRevival`). `GivenUpUserTest` failed before.
+It did not fail when that node was only closed and started again.

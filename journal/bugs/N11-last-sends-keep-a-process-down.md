@@ -6,12 +6,16 @@
 
 **Cause.** A successor waits for its predecessor's last sends, for up to 10 s. Only a move or a stop cut that short, so after a passivation or a crash the waiting messages expired first.
 
-**Fix.** A `Vigil` looks after the senders whenever a process ends. It drops the last sends once senders have waited 7 s, as a move does.
+**Fix.** After a crash, or a passivation during which somebody wants the process, the dead run makes way after a second (`Predecessors`), and the successor starts on the same node.
+It begins with a marker in its order of sends for each name that its predecessor still waits for. So only what could overtake those messages waits. The name is not given up before they are over, and they are dropped if it is lost.
 
-**Test.** `RestartBehindLastSendsTest#norIfItIsNot`.
+Otherwise a `Vigil` looks after the senders. It drops the last sends once senders have waited 7 s, as a move does.
 
-**What failed on the way.** The delay itself is only partly cured. The process is still down for 7 to 8 s if somebody waits for it, and for up to 10 s if nobody does. A shorter wait would drop last sends whose receiver is only moving or being revived.
+**Test.** `RestartBehindLastSendsTest`. `#norDoesItKeepTheCallerWaiting`, `#norDoesACrashKeepItDown` and `#theSuccessorsMessagesStayBehindTheGoodbye` failed while the successor waited. It has not been run on real nodes.
 
-**Cost.** Last sends that would have found their holder between the seventh and the tenth second are now dropped, if others are waiting.
+**What failed on the way.** The first fix had only the `Vigil`, and left the process down for 7 to 10 s. It also dropped sends that only waited for room ([N41](N41-a-move-drops-messages-for-a-slow-receiver.md)).
 
-**Review.** `RestartBehindLastSendsTest#norDoesItKeepTheCallerWaiting` shows what is left, and is expected to fail. By reading, a cure must let the successor start at once, and queue its sends behind its predecessor's. That has not been tried.
+**What is left.** After a move, a stop, or an end by the process's own wish, the successor may start on another node, which has no markers. So it still waits for 7 to 10 s. `#norDoesAMoveKeepTheCallerWaiting` shows that, and is expected to fail.
+A shorter wait would drop last sends whose receiver is only moving or being revived. Left to try: pass the markers on to the heir's node, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md).
+
+**Cost.** In those cases, last sends that would have found their holder between the seventh and the tenth second are dropped, if others are waiting.

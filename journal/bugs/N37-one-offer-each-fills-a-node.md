@@ -1,20 +1,23 @@
 # N37. One offer each to many busy processes fills their node
 
-**Not fixed.** A cure was built, and undone.
-
 **Found by** a tester of the fix of [N33](N33-offers-to-many-processes-fill-a-node.md), on real nodes with no fault.
 
 **How it showed.** 3,000 processes were each in a long handler, with an empty mailbox. One thread offered each one message of 128 KB. 375 MiB were accepted against a budget of 256, and 1,030 processes died of `MAILBOX_OVERFLOW`, whether they were local or remote.
 
 **Cause.** Past half the budget, only mailboxes over 1 KiB refused offers, so that idle processes stay in reach. An empty one took an offer of any weight, however full its node was.
 
-An offer to a name whose holder is not cached is also accepted before anything is known of that node, and is then delivered like a send.
+An offer to a name whose holder is not cached was also accepted before anything was known of that node, and was then delivered like a send.
 
-**What failed.** Past three quarters of the budget, every offer of 1 KiB or more was refused, and each answer about room said so. Nobody died in the tester's runs any more, but pipelines deadlocked
-([N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md)). That took far less load than this bug does, and gave no signal, so we undid it.
+**Fix.** The budget has a *brim* at seven eighths. Past it, an offer that would count against the budget goes only to a process that waits for mail.
+- The estimate counts a shared message in every mailbox. So a refusal begins a census, at most every 250 ms and for a fifth of the time, and later offers go by that.
+- Each answer about room carries the sender's share of what is left below the brim, and whether that receiver is idle. `Credits` counts offers on trust against that share too.
+- An offer that was accepted for a name stays in its lobby while the holder's node would refuse it. After 30 s it is dropped, like any message whose time is up.
+- An offer by a local name now makes the same checks as one by pid.
 
-**Left to try.** Refuse only for receivers that are inside a handler, and go by a census and not by the estimate. For names, keep the message in its lobby while the holder's node is nearly full.
+**Test.** `OffersDoNotOverflowTest#ifEachOfManyBusyProcessesGetsOne`, local and remote, and `#norIfItIsOfferedToANameThatIsNotCached` failed without the fix. `#norIfAllAreOfferedAtOnce` and `#anOfferThatWaitsForAFullNodeIsDeliveredLaterOrCountedAsDropped` are new, and so are
+two stories of `OffersDoNotDeadlockTest`, for the idle receiver and for the census. On real nodes the tester's run now accepts 224 MiB and nobody dies, and the pipelines of N40 pass in 0.3 s at most.
 
-**Test.** `OffersDoNotOverflowTest#ifEachOfManyBusyProcessesGetsOne`, local and remote, and `#norIfItIsOfferedToANameThatIsNotCached`. They are expected to fail.
+**What failed on the way.** The first cure refused every offer of 1 KiB or more past three quarters of the estimate. Pipelines deadlocked ([N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md)), and it was undone.
 
-**Cost.** None, since nothing has changed.
+**Cost.** Two more fields in that frame. On a new stream, the second heavy offer waits for the first answer. On a node that really holds seven eighths of its budget, a receiver that is never idle gets no heavy offers, so processes that offer to each other in a circle wait until their patience ends.
+A process in a selective `receive` counts as idle, since the offer may be what it waits for. So offers that very many of those leave unread can still fill a node, as can messages that they postpone. No cost was measured.

@@ -6,10 +6,10 @@
 
 **Cause.** Past three quarters of the budget even an empty mailbox refused. The workers held the mail, and could shed it only by offering. The estimate also counts a shared message in every mailbox.
 
-**Fix.** The cure of N37 was undone, so N37 is open again.
+**Fix.** That cure was undone. The [second](N37-one-offer-each-fills-a-node.md) exempts idle receivers, and goes by a census.
 
 **Test.** `OffersDoNotDeadlockTest`, which the tester wrote against the cure, and which failed with it. On real nodes all 11,000 results now pass in 0.4 s.
 
 **What failed on the way.** Nothing.
 
-**Cost.** N37.
+**Cost.** None now.

@@ -15,7 +15,10 @@
 
 **What is left.** Nothing tells a quick turn from a busy one before it runs. One with the crowd's class and type of message, which comes *among* the crowd's own, may wait until those around it have been started: at worst a second for each.
 `BesideACrowdTest#norDoQuickTurnsThatComeAmongTheCrowdsOwn` shows that, and is marked as expected to fail: on 4 cores none of 100 such turns had run after 5 s.
+We see no cure within one JVM. Two lanes that differ only in which turns are the quick ones look the same until those have run, so to be sure of reaching one, the scheduler must start nearly all of the busy ones.
+Java can neither preempt nor suspend a thread, and a thousand that allocate [held up every call](../busy-handlers.md) for 12 s and more. Another order of starts would only move the bad case. Nothing was built.
 A class with thousands of quick turns between two busy ones uses up its suspects, so such a crowd still gathers unbraked.
+Beside a full crowd, [a handshake of the JVM](../busy-handlers.md#a-handshake-beside-a-full-crowd) takes 2 to 3 s, and holds up whoever waits for it. That has no test.
 On a single core, where nothing can be confined, a call beside a crowd can still take over a second.
 
 **Test.** `BesideACrowdTest`, which has new cases for quick turns, and for turns that block, with the crowd's own type of message.

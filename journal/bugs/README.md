@@ -73,7 +73,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S29](S29-a-damaged-current-is-never-set-aside.md). A store whose file `CURRENT` names a missing manifest is never set aside
 - [S39](S39-small-changes-of-a-large-entry-end-a-subscription.md). Small changes of a large entry end a healthy subscription
 - [S40](S40-a-lens-removes-what-nobody-removed.md). A home that comes back removes a kept process's entries that nobody removed
-- [S41](S41-a-write-among-three-linked-nodes-ends-unknown.md). A write among three linked nodes ends `Unknown` (*open*)
+- [S41](S41-a-write-among-three-linked-nodes-ends-unknown.md). A write among three linked nodes ends `Unknown`
+- [S42](S42-a-new-constant-makes-a-collection-unreadable.md). A new enum constant in one element or key makes the whole collection unreadable to an older version
+- [S43](S43-a-value-under-a-second-key-is-hidden.md). An older version does not show a kept process's value under a second key
+- [S44](S44-an-overwritten-value-comes-back.md). A value that a kept process has overwritten comes back beside another writer's
+- [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
+- [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
+- [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`
@@ -106,10 +112,24 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N34](N34-a-process-started-during-a-cut-stays-down.md). A kept process that was started during a partition stays down if its node dies before the heal
 - [N35](N35-fetches-of-many-signals-fill-the-heap.md). When many watched senders end together, their fetches fill their node's heap
 - [N36](N36-a-dead-process-changes-groups-and-subscriptions.md). A dead process can still change the groups and subscriptions of others
-- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node (*open*)
+- [N37](N37-one-offer-each-fills-a-node.md). One offer each to many busy processes fills their node
 - [N38](N38-a-revival-waits-for-a-dead-home.md). A process that was started during a cut waits for the dead node's copy of the ledger
 - [N39](N39-an-orphan-without-a-host-keeps-lists-incomplete.md). A kept process whose kind no node hosts keeps every list of subscribers incomplete (*open*)
 - [N40](N40-refusing-offers-to-idle-processes-is-a-deadlock.md). A pipeline deadlocks when a nearly full node refuses offers to idle processes
+- [N41](N41-a-move-drops-messages-for-a-slow-receiver.md). A move or a passivation drops the messages that wait for a slow receiver
+- [N42](N42-offers-overflow-a-holder-that-is-leaving.md). Offers by name overflow a holder that is moved with their sender
+- [N43](N43-a-sender-that-is-turned-away-misses-its-turn.md). A move drops the messages of a sender that was turned away
+- [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md). A successor overtakes its predecessor's message for a receiver that is moving too (*open*)
+- [N45](N45-a-closing-node-drops-last-words.md). A closing node drops the last words of supervised processes, and signals no loss
+- [N46](N46-a-fetch-puts-messages-behind-a-stop.md). A fetch of last words puts other senders' messages behind a stop
+- [N47](N47-fetches-together-pass-the-nodes-budget.md). The last sends of many producers together pass their receivers' budget
+- [N48](N48-early-fetches-swamp-the-look-ups.md). When a crowd ends at once, early fetches make its last words too late
+- [N49](N49-given-up-last-sends-follow-the-successor.md). Last sends that were given up are delivered behind those of the successor
+- [N50](N50-a-note-to-its-own-name-slows-a-drain.md). A last message to the process's own name holds up a drain
+- [N51](N51-a-slow-receiver-costs-a-producer-its-own-mail.md). A kept process whose last sends wait for a slow receiver loses its own mail
+- [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md). A stop drops last sends that wait for a half-full node (*open*)
+- [N53](N53-a-leave-beside-a-stop-keeps-a-process-down.md). A leave beside a stop keeps an unused process down for over 5 s (*open*)
+- [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md). A consumer that calls back a passivated producer waits in a cycle (*open*)
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread
@@ -133,13 +153,20 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T19](T19-many-logs-evict-an-heirs-recent-messages.md). Many lighter logs evicted a full heir's recent messages
 - [T21](T21-an-old-owner-strips-new-fields.md). A plain topic on a node of an old version strips new fields
 - [T22](T22-a-slow-reader-loses-the-rest-of-its-page.md). A slow reader loses the rest of its page
-- [T23](T23-stuck-readers-slow-the-replays-of-others.md). Stuck readers slow the replays of others (*open*)
+- [T23](T23-stuck-readers-slow-the-replays-of-others.md). Stuck readers slow the replays of others
 - [T24](T24-a-deep-message-crashes-its-readers.md). A deeply nested message crashes the readers that replay it
 - [T25](T25-a-complete-list-lacks-a-subscriber-with-open-writes.md). A complete list lacks a subscriber that moves with open writes
 - [T26](T26-a-complete-list-lacks-a-subscriber-whose-new-node-stalls.md). A complete list lacks a subscriber whose new node stalls
 - [T27](T27-after-a-heal-a-live-topic-waits-behind-all-pages.md). After a heal, a live topic waits behind a page of every other
 - [T28](T28-a-stall-after-a-crash-hides-a-subscriber.md). A complete list lacks a subscriber whose node stalls just after its crash
 - [T29](T29-a-slow-reader-is-live-without-a-post.md). A slow reader is told `Live` while it lacks a message
+- [T30](T30-a-reader-is-left-live-after-an-overtaken-page.md). A reader is left `Live` after the feed has overtaken its page
+- [T31](T31-a-complete-list-names-one-who-has-left.md). A complete list names a subscriber that has left just after its move
+- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time (*open*)
+- [T33](T33-a-complete-list-counts-a-mover-twice.md). A complete list counts a subscriber twice that has moved between two answers
+- [T34](T34-a-message-comes-before-the-first-live.md). A reader that begins now gets messages before its first `Live`
+- [T35](T35-equal-local-names-are-counted-once.md). A complete list counts subscribers with the same local name as one
+- [T36](T36-a-fetch-during-a-move-is-told-of-a-lost-name.md). A fetch during a move is told that the name was lost
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port
@@ -170,6 +197,15 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D26](D26-an-old-root-in-a-chain-is-a-false-alarm.md). An expired copy of the root in a chain is a lasting problem to `status`
 - [D27](D27-a-link-certificate-ends-unannounced.md). A certificate that links an authority's keys ends unannounced
 - [D28](D28-a-replaced-store-is-put-back-unnoticed.md). A store that had been replaced is put back unnoticed
+- [D29](D29-get-exhausts-the-heap.md). `get` of a large map runs the node out of memory
+- [D30](D30-another-store-passes-for-the-last.md). Another store passes for the last one after a power cut, or in a running node
+- [D31](D31-a-needless-link-is-a-false-alarm.md). An expired link that is no longer needed is a lasting problem to `status`
+- [D32](D32-a-write-waits-for-a-hung-disk-at-a-stop.md). A write has its outcome late if its node is stopped while its disk hangs
+- [D33](D33-a-failed-disk-among-five-keeps-nodes-out.md). With one failed disk among five, nodes that restart together are not admitted
+- [D34](D34-a-smaller-heap-cannot-open-the-store.md). A node that is restarted with a much smaller heap dies at every start
+- [D35](D35-a-drain-never-ends-beside-a-sender.md). A drain never ends while a process on its node keeps sending by name
+- [D36](D36-a-hung-disk-delays-the-stop-of-processes.md). A hung disk delays the stop of a node's processes by 20 s
+- [D37](D37-new-fences-kept-the-old-format-number.md). New fences and frames kept the old numbers of the wire and the folder
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
@@ -186,14 +222,25 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W12](W12-names-of-fields-stall-the-gateway.md). A stranger's names of fields stall all clients of a node
 - [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall (*open*)
 - [W14](W14-slow-clients-that-catch-up-fill-the-heap.md). Slow clients that catch up fill the heap
-- [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms (*open*)
+- [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms
 - [W16](W16-lists-of-members-end-streams.md). Requests for a large room's members end streams
 - [W17](W17-forwarded-posts-end-a-stream.md). Posts that users forward to other nodes end a stream
 - [W18](W18-a-quick-client-is-taken-for-a-blocked-one.md). A quick client that catches up is taken for one that blocks
 - [W19](W19-a-pause-hides-rooms.md). While a node is away, a pause of another makes that one hide rooms
 - [W20](W20-done-overtakes-an-older-left.md). A join is answered `done`, and then an older leave is told
 - [W21](W21-a-sign-in-goes-on-without-a-refused-part.md). A sign-in in parts goes on without a part that was refused
-- [W22](W22-a-steady-slow-reader-is-closed.md). A client that reads a replay steadily, but very slowly, is closed as too slow (*open*)
+- [W22](W22-a-steady-slow-reader-is-closed.md). A client that reads a replay steadily, but very slowly, is closed as too slow
+- [W23](W23-limits-count-units-of-utf-16.md). The limits on names and texts count units of UTF-16
+- [W24](W24-a-text-that-is-not-utf-8-is-only-refused.md). A text that is not UTF-8 does not end the connection
+- [W25](W25-a-tokens-times-overflow.md). A token's times overflow
+- [W26](W26-the-demos-page-waits-for-a-paused-node.md). The demo's page waits for ever on a paused node
+- [W27](W27-a-refused-join-lets-a-later-one-read-from-before-it.md). A refused join lets a later one read posts from before it
+- [W28](W28-an-interrupted-session-forgets-that-a-fetch-is-delayed.md). An interrupted session forgets that its fetches are delayed, and healthy rooms never catch up
+- [W29](W29-a-session-gives-up-on-its-presence.md). A client that signs in during a long outage of writes stays offline
+- [W30](W30-a-pause-makes-a-client-a-flood.md). A node's pause makes a client that keeps to its rate a flood
+- [W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md). After a cut that heals but for one link, a node withholds new rooms (*open*)
+- [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md). A client that slowly reads what the kernels hold is closed as `silent`
+- [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close (*open*)
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`
@@ -203,10 +250,12 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L5](L5-a-pause-interrupts-moving-users.md). A pause of 1.4 s interrupts the users that are moving (*open*)
 - [L6](L6-noise-excuses-every-overflow.md). A little noise makes the audit excuse every overflow and every refused post of a run
 - [L7](L7-the-benchmark-does-not-take-in-a-dead-nodes-clients.md). After a kill the benchmark does not take in the dead node's clients, and its audit blames the system
-- [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery (*open*)
+- [L8](L8-a-list-of-members-lacks-someone-during-a-long-recovery.md). A list of members lacks someone during a long recovery
 - [L9](L9-an-invalid-position-after-two-deaths.md). A client is told `INVALID_POSITION` after two deaths
 - [L10](L10-a-restart-ends-the-doubt-about-a-disk.md). An orderly restart ends a node's doubt about its disk, and an agreed read is wrongly `byAllHomes`
-- [L11](L11-a-drain-ends-the-doubt-about-a-disk.md). A drain ends the doubt about a node's disk (*open*)
+- [L11](L11-a-drain-ends-the-doubt-about-a-disk.md). A drain ends the doubt about a node's disk
+- [L12](L12-voters-that-restart-beside-a-failing-disk-wait.md). Voters that restart beside one whose disk fails wait for that disk (*open*)
+- [L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md). A failing disk puts most voters in one zone
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

@@ -24,7 +24,20 @@ A folder notices by itself if only `state` is gone, empty or older. After each c
 **Left.** A rollback goes unnoticed if nobody has heard a count that the snapshot lacks: it was taken in the last 5 s before the node was last heard, or later; or all who heard it have restarted or are away. A rollback of `state` alone does only after a power cut, to a snapshot of the last half minute or so, for which `state.mark` was not written out yet.
 If the newer content comes back later still, its unconfirmed add can undo a remove. `LateWritesTest.norDoesItIfItsFolderWasRolledBackInPlaceAndThenForwardAgain` shows that, and is expected to fail.
 
-That start cannot be told apart. In one history the node is cut off, stores an add, and is rolled back to the moment of the cut. In the other it crashes at that moment. Every disk and every message is the same in both.
-So fences would have to stay after every crash, until an operator said otherwise. The other way is to drop what the newer content brings when it returns. That was not built, because three folders that are rolled forward to undo [D5](D5-putting-back-three-folders-loses-writes.md) bring acknowledged writes in just this way.
+**Why that is left.** Take three histories. In each, node A is cut off, and a kept process then removes an element of a set on the other side.
+1. A crashes at the moment of the cut, and starts again.
+2. A stores an unconfirmed add of that element, is rolled back to the moment of the cut, and starts again.
+3. A, B and C acknowledge an add of an element that is not the removed one, are all rolled back to that moment, and start again.
+
+Every disk and every message in 2 is as in 1, and in 3 as after a crash of the three. So either fences outlast every crash, or they go in 2 and 3.
+Once they have gone, nothing says which element was removed. When A's newer content returns, it shows the same add in 2 and 3, since a disk does not know whether its copy was acknowledged. It must be dropped in 2, and in 3 it is the last copy in reach of an acknowledged write.
+So a cure must keep the fences after every crash, until an operator says that no snapshot will come back.
+
+That was built: only an orderly stop showed that a disk was whole. The test of what is left then passed, but every start that crashed stayed listed until `down`, and fences piled up without a bound ([S9](S9-a-rolling-restart-forgets-a-removed-node.md)).
+Four fault tests failed, among them that of three homes which only crash, and those of nodes that hand over after a restart. A plain crash would have needed an operator, so it was taken out again.
+
+**Two rollbacks and a listed node.** One former member used to be excused however many members were in doubt, and a listed disk whose node had ended did not count as unasked. If the other two nodes of its write had been rolled back unnoticed, or had lost their stores, a read was `byAllHomes` without that write.
+Now a listed node counts for as long as it and the nodes in doubt are three together. `FormerMembersTest.andOneWhoseOtherStandInsWereBothRolledBackUnnoticed` failed without that, in both its cases.
+The cost: if two members crash together while a listed node still counts, `byAllHomes` is false, and they cannot be drained, until `down` is given that node. A power cut of the whole cluster makes every listed node count again. `status` asks for that `down` anyway.
 
 **Review.** Someone who did not write the fix read it before the counts were added, and showed that a rollback in place went unnoticed. Listing lost disks also kept `byAllHomes` false too often, which is mended; see [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md).

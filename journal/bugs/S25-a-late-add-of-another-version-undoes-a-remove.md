@@ -4,23 +4,34 @@
 
 **How it showed.** Version 2 added a field to a set's element, and its constructor replaced the default. A kept process on version 1 added an element just as its node was cut off. Its successor on version 2 removed it, which was acknowledged. After the heal it was back.
 
-**Cause.** A fence covers one place. The other [spellings](S11-changed-records-as-elements-and-keys.md) got one only if a row was found there, and the late add was beyond the cut.
+**Cause.** A fence covered one place. The other [spellings](S11-changed-records-as-elements-and-keys.md) got one only if a row was found there, and the late add was beyond the cut.
 
-**Fix.** A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`). Each gets its fence, whether or not a row is there.
+**Fix.** A kept process's remove or `set` also fences the spellings that an earlier version would write: those that lack some fields, and still read as the same value (`Codec.shorterFormsOf`).
 
-**Test.** `ChangedKeysTest#anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField`, which was seen to fail without the fix.
+For fields that the remover lacks, each fence has a `Lens`: all the fields that its version knows of each record type in its own element or key. It covers a row of an earlier run whose place lies in its scope once the other fields *of those types* are taken out.
+The remover's decoder skips just those fields, so it reads the two as equal, and would have removed that row had it observed it. A lens counts for its own fence alone, and only a fence with the same lens supersedes it.
+A row that arrives is checked against each lens. For rows that came before the fence, a home reads the collection through (`Passes`). It remembers a collection in which no row has such a field, so with one version that happens once.
 
-**Still open.** The remover cannot guess a spelling with a value in a field that it does not know: one that has been removed, or a new one if the successor runs on the older version. The same holds for a `set` under such a key.
-`ChangedKeysTest#andOfOneThatHadAFieldMore` and the five tests of `SpellingsTest` that name S25 are expected to fail.
+No lens shows what a constructor changes, as by putting a text in lower case. So a node remembers the acknowledged removes and `set`s that were made while some node was away, and searches again when nodes come or go (`Rechecks`).
+A spelling that has turned up gets a fence with the point of that write.
 
-Nor can it guess a value that its constructor changes, as by putting it in lower case. `ChangedKeysTest#andOfOneThatOnlyAConstructorMakesEqual` is expected to fail.
+**Test.** `ChangedKeysTest#anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField` was seen to fail without the first part. `andOfOneThatHadAFieldMore` and the five tests of `SpellingsTest` that name S25 were expected to fail until the lens.
+`LensesTest` gives a store 200 random histories of two versions in any order, with restarts, and compares what is left with what decoding says. `UnrelatedKeysTest` guards against S40.
+`andOfOneThatOnlyAConstructorMakesEqual` was expected to fail until the rechecks, which `RechecksTest` also tests.
+
+**Still open.** If only a constructor makes the two equal, the late add can be seen from the heal until the next search, which took under 3 s in the simulator.
+And it stays if the remover's node has stopped before that, or has made over 10,000 such writes since: `RechecksTest#itHoldsAlsoIfTheRemoversNodeHasRestarted` is expected to fail.
 By reading, the same holds beyond 15 foreseen spellings, and for filled-in fields of records inside collections.
+
+A home cannot close that gap. It gets the same bytes, a fence over `java` and a late add of `Java`, whether or not the remover's constructor makes them equal. In one case it must drop the row, and in the other that would lose an add.
+Its own constructor does not tell, since it may run a third version. Only a node that is known to run the remover's very code could, and nodes do not know that of each other.
 
 **What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
 
-A cure for the unknown fields was built and undone. Beside its fences a run stored a *lens*, a list of the fields that it knew. When a row of an earlier run arrived, a home took the other fields out of its place and looked for a fence there. The writer then searched once more, for rows that had come before the fence.
-Four of those tests passed with it. A tester found two cases that it missed, on real nodes. A third run's fence over the same bytes replaced the one that the lens needed (`aFenceOfTheOtherVersionDoesNotLiftAnEarlierOne`).
-And homes that had the add before the lens kept it while the third home was down (`homesThatHadTheLateAddFirstDropItToo`).
-Worse, the lens removed acknowledged entries with only one version running: [S40](S40-a-lens-removes-what-nobody-removed.md). That page says what is left to try.
+A first lens was a row of its own, which counted for all fences of a run and stripped types that it did not list. It removed acknowledged entries with one version running, and was undone: [S40](S40-a-lens-removes-what-nobody-removed.md).
+It also missed two cases. A third run's fence replaced the one that it needed (`aFenceOfTheOtherVersionDoesNotLiftAnEarlierOne`), and homes that had the add first kept it (`homesThatHadTheLateAddFirstDropItToo`).
 
-**Cost.** A kept process's remove or `set` under a record decodes it once more for each of its fields, so its constructor sees defaults there. Each spelling that is foreseen costs one more observation and one more fence. Speed was not measured.
+**Cost.** A kept process's remove or `set` under a record decodes it once more for each of its fields, so its constructor sees defaults there. Each spelling that is foreseen costs one more observation and one more fence.
+Format: such a fence grows by 16 bytes for each type and 8 for each field, and earlier builds misread it. A home reads up to about 8,192 rows more at a commit while a pass lasts, and remembers up to 16,384 collections.
+While a collection holds a kept process's rows with a field that the remover lacks, each remove there asks for another pass. In one of over about 1,000 rows, a late add that got to a home before the fence can be seen until the pass comes to it.
+After a change of who is in reach, a node searches seven times more for each of up to 10,000 writes under records, 64 at a time, also with one version. Speed was not measured.

@@ -7,11 +7,10 @@
 **Cause.** It came with the second fix of [S25](S25-a-late-add-of-another-version-undoes-a-remove.md), the lens. A lens listed only the fields of the records in one place, and a home took all other fields for unknown to that run. It also tried each lens of a run with each fence of that run.
 So the lens of the room's key made every `Uid` look like `Uid(0)`, and the fence over that covered each row that a repair brought.
 
-**Fix.** The lens is undone, with its hidden row and its second search. A fence again covers only the rows within its own place.
+**Fix.** The lens is undone, with its hidden row and its second search.
 
 **Test.** `UnrelatedKeysTest`. Both of its tests were seen to fail with the lens. The run on real nodes now loses nothing, after a kill and after a cut.
 
-**What failed on the way.** Nothing that was built. A lens could strip only the records whose type it lists, or count only for the fences of its own write. That is left to try.
-It needs an argument that it never makes two records equal which the remover tells apart, and we had none.
+**What failed on the way.** Nothing. The lens that S25 has now is part of one fence, and strips only the types that it lists. That page argues why it makes nothing equal which the remover tells apart.
 
-**Cost.** The cases of S25 with a field that the remover lacks are open again. They need two versions and an unconfirmed write.
+**Cost.** Until that lens, the cases of S25 with a field that the remover lacks were open again.

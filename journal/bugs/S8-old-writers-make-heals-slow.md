@@ -8,12 +8,15 @@
 
 **Fix.** Once a shard has more than 16 writers for each member, a pull has a `Digest`: a hash for each of some hundreds of buckets of writers. The donor names the buckets that differ, and the next pulls in that view outline only those (`Outliner`). Removals are supplied only when all that differs is outlined. The same program then agreed in 2.5 and 1.4 s on 4 cores, with 5.2 and 3.7 MB.
 
-**Test.** `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo`.
+A store that opens also packs the writers that have no row and no gap into two arrays (`SpentWriters`). Nothing is forgotten, and a writer that turns up again is unpacked. A ledger of 240,000 such writers took 13 bytes of heap for each, and 140 before. The five real nodes were not measured again.
 
-**What failed on the way.** Retiring writers was not tried. It needs all disks, even those that are away for long, to agree that a writer has ended.
+**Test.** `LedgerTest` compares every answer of a packed ledger with that of a plain one. `OldWritersTest#writersThatHaveLeftNoRowArePackedAtAStart` checks that a store packs, and for the heal there is `OldWritersTest#aHealCostsWhatWasWrittenAndNotWhatWasWrittenLongAgo`.
 
-**Still open.** The heap is still 327 MB after those 1,000 deploys, and still grows with every start. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` is expected to fail. A pull grows with the square root of the writers, and hashing them is linear.
+**What failed on the way.** Retiring writers was not built. A home that has forgotten one cannot tell a removed row on an old disk from an acknowledged one that was long away: to take it undoes a remove, and to drop it loses a write.
+So writers would need ids that are ordered, and all disks, even those that are away for long, would have to agree up to which id they have seen everything.
 
-**Cost.** Protocol: a field more in `Pull.Want` and in `Supply`. With a digest, a pull takes a second round trip whenever a new writer differs.
+**Still open.** Heap and disk still grow with every start. A writer that has a row or a gap, or that has ended since this node's own start, takes its full size. `OldWritersTest#writersThatHaveEndedAndLeftNoRowAreForgotten` is expected to fail. A pull grows with the square root of the writers, and hashing them is linear.
+
+**Cost.** Protocol: a field more in `Pull.Want` and in `Supply`. With a digest, a pull takes a second round trip whenever a new writer differs. A ledger looks in one more array for a writer; that was not measured.
 
 **Review.** `DigestsTest` pulls between random replicas with changing numbers of buckets, and found no difference that was missed. But a home that had caught up on many writers went on outlining every bucket until the next view, so its next heal cost as much as before: 227 KB for one shard. A request for more buckets than the running nodes can have written to now lasts only until that donor has supplied all (`OldWritersTest#andSoItDoesForAHomeThatHasJustCaughtUpOnManyWriters`).

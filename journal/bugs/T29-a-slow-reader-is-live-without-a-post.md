@@ -11,6 +11,6 @@ and a reader that has caught up is not suspended when its fetch is late.
 
 **Test.** `StaleHeadTest` failed without the fix. In the tester's story on real nodes the client now gets a `gap` and no `live`. That came 8 s after the post, behind the page ([W15](W15-a-slow-replay-holds-up-live-rooms.md)).
 
-**What failed on the way.** The same rule for every page failed two stories of `ReaderStoriesTest`. So, by reading, the race remains for a page that is not put back, if the cut falls within the round trip of a fetch. Nobody has shown that.
+**What failed on the way.** The same rule for every page failed two stories of `ReaderStoriesTest`. The race of a page that is not put back is [T30](T30-a-reader-is-left-live-after-an-overtaken-page.md).
 
 **Cost.** `Live` can come one fetch later.

@@ -6,14 +6,17 @@
 
 **Cause.** The limit was compared with the rooms that the replica showed, which lack the joins being written.
 
-**Fix.** Joins that are under way, or acknowledged and not yet shown, count too (`Memberships.isFullWithout`). So do those that ended `unconfirmed`, until a later join or leave of that room is acknowledged (`UnconfirmedJoins`).
+**Fix.** Joins that are under way, or acknowledged and not yet shown, count too (`Memberships.isFullWithout`). So do those that ended `unconfirmed`, until a later join or leave of that room is acknowledged (`UnconfirmedJoins`). Imports go through the user, and so respect the limit too.
 
 **Test.** `MembershipRulesTest#joinsThatDoNotWaitForEachOtherStopAtTheLimitToo`. In `LateJoinTest` an unconfirmed join takes effect after the next, which failed before.
 
 **What failed on the way.** The first fix did not count unconfirmed joins.
 
+For later runs of the user, reservations were built: from 900 rooms on, a join first stored its room in a set, which a successor read and counted. That passed the story below.
+But a tester of it showed on real nodes that one kill or pause left reservations behind for good, and a user in 940 to 971 rooms was then refused every join. That is worse than the bug, so it was undone.
+A second try would have to end a reservation with every acknowledged change of its room, by any run, and find those whose joins were never written.
+
 **Cost.** An unconfirmed join that never takes effect holds a place until the client leaves that room, or the user restarts. Speed was not measured.
 
 **What is left.** A user that has been restarted or moved does not know of its predecessor's unconfirmed joins. `LateJoinTest#norDoesOneThatAnEarlierRunOfTheUserHasMade` shows that, and is expected to fail.
-The successor reads the same whether or not any number of joins wait beyond a cut. To be safe it would have to refuse all joins while any node is away, or each join would have to write a reservation first. Neither was built.
-An import can pass the limit too.
+Among six nodes or more, even a reservation's three disks can all be beyond a cut. A successor then reads the same whether or not joins wait there, so it would have to refuse all joins while a home is away.

@@ -8,12 +8,14 @@
 
 **Fix.** A reader spends 0.2 s on a page at most, and puts the rest behind its other mail. At first it fetched the rest again, which lost posts ([T22](T22-a-slow-reader-loses-the-rest-of-its-page.md)).
 
-**Test.** `SlowReplayTest` failed before.
+That left 6.7 to 7.6 s. A full socket takes more only in steps of some 60 KB, so one post can take longer than a page may, and news still waited for such a turn of each of the eight pages.
+Now, after a slow turn, all waiting pages go behind the other mail once (`ProcessReader.passesOver`). They keep their order, and so still take turns.
 
-**What is left.** **Partly fixed.** In the tester's story the `gap` now comes after 6.7 to 7.6 s, where 5 are promised. The client had read 830 to 950 KB meanwhile.
-We have not traced where those waited. There is no test of this rest.
+**Test.** `SlowReplayTest` failed before the first fix, and `SlowReplaysTest#aLiveTopicWaitsForOneTurnOfAPageAndNotForOneOfEach` before the second.
+In the tester's story on real nodes the `gap` came after 2.3 s, and after 4.4 s when the node was cut off instead of killed (one run each).
 
-**What failed on the way.** To pass over the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
+**What failed on the way.** To drop the pages that were already on their way when a reader turned slow gave 7.3 s, so it was taken out again.
 
-**Cost.** A reader looks at the clock for each replayed message. Speed was not measured.
-A single post that the client takes long to read still holds up all behind it.
+**Cost.** A reader looks at the clock for each replayed message, and sends each waiting page to itself once more after a slow turn. Speed was not measured.
+
+Nothing can overtake what has been written to a connection. In the story with the kill the client read 278 KB before the `gap`, and a slower link takes longer for those.

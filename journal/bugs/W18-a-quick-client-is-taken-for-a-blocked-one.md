@@ -12,4 +12,5 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A client that blocks is found out one second later. One that takes over 100 messages a second stays paced, up to the 100,000 that are held back for a session.
+**Cost.** A client that blocks is found out one second later. One that takes over 100 calls a second stays paced, up to the 100,000 that are held back for a session.
+A replayed post takes two calls, so that is 50 of those a second, or 100 live ones.

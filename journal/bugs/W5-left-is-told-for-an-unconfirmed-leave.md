@@ -27,5 +27,11 @@ If only one of a user's homes is in reach, it has been away, and another was los
 In that state a room that the user has joined on another device is withheld too, until the heal or the repair. The client is told that it is out of reach ([W19](W19-a-pause-hides-rooms.md)). A client that brings no positions at all is given the room from now, and so gets no post twice.
 A node that has just started cannot know who has been away, so it does not trust a lone home that it has not seen together with the others for 8 s (`LossesTest`).
 
-**What is left.** Two homes are trusted, even if both had been away and have come back beyond a cut from the third. `UnconfirmedLeaveTest#noPostComesTwiceIfTwoSuchHomesReturn` has that story, and is expected to fail.
-To distrust them was tried. A node cannot tell their absence from a pause of its own, so it hid rooms after two ordinary faults (W19).
+**Two homes that return.** At first two homes were always trusted, since after a pause of its own a node takes every home for one that has been away ([W19](W19-a-pause-hides-rooms.md)). Now a node remembers how long each absence lasted.
+Among six nodes or more it distrusts two homes too, if both were away at once for 2 s or more while it had the third in reach ([W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md)), and the third was lost less than 8 s after that.
+`UnconfirmedLeaveTest#noPostComesTwiceIfTwoSuchHomesReturn` was expected to fail, and now passes. The price is that such a node withholds those rooms for as long as the third home is away, also for the user, and not removed. If that outlasts the retention, posts are lost, with a gap.
+
+**What is left.** The session's node must have seen the two homes away. It has not if they were cut off only from the nodes that took the leave, or if it was paused, cut off from the third home too, or not yet running.
+`UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` has the first story, and is expected to fail.
+To such a node, the story is the same as the death of the third home and two other nodes. So it would have to withhold new rooms whenever one home is away.
+The other cure is to tell `left` only once two homes have the leave. Then nobody could be told it while two of its homes are dead. Neither was built.

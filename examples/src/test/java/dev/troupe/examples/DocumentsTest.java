@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class DocumentsTest {
   private static final Pattern JAVA_BLOCK = Pattern.compile("(?ms)^```java\n(.*?)^```");
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:|#)([^)#\\s]+)[^)]*\\)");
+  private static final Pattern TEST_NAME = Pattern.compile("`(\\w+Test(#\\w+)?)`");
 
   /**
    * A block is an excerpt, so it is compiled and run as its source is. Line breaks and indentation
@@ -53,6 +54,22 @@ class DocumentsTest {
     }
 
     assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void everyTestThatThePromisesNameExists() {
+    List<Path> tests = Repository.files("Test.java");
+    List<String> named = find(TEST_NAME, Repository.ROOT.resolve("docs/promises.md"));
+
+    assertThat(named).isNotEmpty();
+    assertThat(named).filteredOn(name -> tests.stream().noneMatch(it -> has(it, name))).isEmpty();
+  }
+
+  /** The name is that of a class, and may go on with {@code #method}. */
+  private static boolean has(Path test, String name) {
+    String[] parts = name.split("#");
+    return test.endsWith(parts[0] + ".java")
+        && (parts.length == 1 || Repository.read(test).contains(" " + parts[1] + "("));
   }
 
   private static List<String> find(Pattern pattern, Path page) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param rest how long one that was given up cannot be used. It grows each time, and starts over
  *     once the process has run without a failure for as long as it last rested, and for the period
  *     of its limit.
+ * @param revives one that was given up stays kept, and starts by itself after its rest
  */
 public record KeepAliveOptions(
     Placement placement,
@@ -38,7 +39,8 @@ public record KeepAliveOptions(
     @Nullable Recipient<? super Escalation> owner,
     @Nullable MailboxLimit mailbox,
     Duration stopTimeout,
-    Backoff rest) {
+    Backoff rest,
+    boolean revives) {
   /**
    * Placed by load and shared with new nodes; restarted at once, each up to 3 times in 5 s and all
    * together 10,000 times in 10 s; never stopped for being idle; given 30 s to finish their work;
@@ -55,7 +57,8 @@ public record KeepAliveOptions(
           null,
           null,
           Duration.ofSeconds(30),
-          new Backoff(Duration.ofSeconds(5), Duration.ofMinutes(5), 0));
+          new Backoff(Duration.ofSeconds(5), Duration.ofMinutes(5), 0),
+          false);
 
   /** Checks here what would otherwise fail later, inside the node. */
   public KeepAliveOptions {
@@ -85,7 +88,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /** These options, and a limit for each process. */
@@ -100,7 +104,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /** These options, and a limit for all on one node. */
@@ -115,7 +120,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /**
@@ -137,7 +143,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /**
@@ -159,7 +166,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /**
@@ -180,7 +188,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /** These options, and an owner. */
@@ -195,7 +204,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /** These options, and a time in which to finish the work before a move or a stop. */
@@ -210,7 +220,8 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 
   /** These options, and a rest for a process that was given up. */
@@ -225,7 +236,32 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
+  }
+
+  /**
+   * These options, but one that was given up starts by itself after its rest, as a singleton does,
+   * or on another node if its own is lost meanwhile.
+   *
+   * <p>With it, a process that nobody sends to is never forgotten. It is off by default because one
+   * that always fails is then tried for ever, though nobody needs it. Use it for processes that
+   * work unasked ({@code
+   * journal/bugs/L8-a-list-of-members-lacks-someone-during-a-long-recovery.md}).
+   */
+  public KeepAliveOptions withRevival() {
+    return new KeepAliveOptions(
+        placement,
+        limit,
+        limitForAll,
+        backoff,
+        idleTimeout,
+        rebalance,
+        owner,
+        mailbox,
+        stopTimeout,
+        rest,
+        true);
   }
 
   /** These options, and a mailbox limit. */
@@ -240,6 +276,7 @@ public record KeepAliveOptions(
         owner,
         mailbox,
         stopTimeout,
-        rest);
+        rest,
+        revives);
   }
 }

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one node, put together. The {@link Lifetime} owns each from its making. */
@@ -56,7 +57,9 @@ final class Assembly {
 
   Assembly(Settings settings, List<Class<?>> messages, Lifetime lifetime) throws IOException {
     DataFolder folder = lifetime.own(openFolder(settings));
-    Files.deleteIfExists(folder.resolve(Endpoint.URL_FILE)); // Left by a start that was killed.
+    Path urlFile = folder.resolve(Endpoint.URL_FILE);
+    Files.deleteIfExists(urlFile); // Left by a start that was killed.
+    lifetime.own(() -> Files.deleteIfExists(urlFile)); // Last, since the disk may hang.
     var replacement = new Replacement(settings, folder);
     lifetime.own(replacement, replacement::patience);
     warnOfPublicSecrets(settings);
@@ -128,6 +131,7 @@ final class Assembly {
     lifetime.own(() -> stopProtocols(hosts), () -> ThreadHosts.STOP_TIME);
     lifetime.own(removal, removal::patience);
     lifetime.own(engine);
+    lifetime.own(departure::awaitLastSends);
     roots = new Roots(engine, lifetime);
     lifetime.own(roots, roots::patience);
     lifetime.own(departure::stopKeptProcesses, () -> Departure.PATIENCE);
@@ -152,18 +156,21 @@ final class Assembly {
     stalls.watch(new Loop(task -> clock.after(0, task), () -> 0));
     lifetime.own(stalls).start();
     if (settings.admin().isPresent()) {
-      Path urlFile = folder.resolve(Endpoint.URL_FILE);
       lifetime.own(new Endpoint(settings.admin().get(), subject, commands, urlFile)).announce();
     }
   }
 
   /**
    * A protocol may be in a call to a disk that hangs. The node must not answer pings meanwhile, or
-   * the others would wait for protocols that have stopped.
+   * the others would wait for protocols that have stopped. Nor may a write wait for that disk,
+   * since nothing keeps its deadline any more.
    */
   private void stopProtocols(ThreadHosts hosts) {
-    if (!hosts.stopWithin(FOR_PROTOCOLS_TO_STOP) && transport != null) {
-      transport.close();
+    if (!hosts.stopWithin(FOR_PROTOCOLS_TO_STOP)) {
+      if (transport != null) {
+        transport.close();
+      }
+      state.failRequests();
     }
     hosts.close();
   }
@@ -181,7 +188,9 @@ final class Assembly {
         () -> phase(lifetime),
         rollbacks::rollback,
         Optional.ofNullable(transport).map(network -> network::statistics),
-        tls.isPresent() ? Optional.of(expiry(tls.get().certificate())) : Optional.empty());
+        tls.isPresent()
+            ? Optional.of(expiry(tls.get().certificate(), tls.get().authority()))
+            : Optional.empty());
   }
 
   private Subject.Phase phase(Lifetime lifetime) {
@@ -191,14 +200,27 @@ final class Assembly {
     return admission.isReady() ? Subject.Phase.UP : Subject.Phase.STARTING;
   }
 
-  /** A chain ends with its first certificate to end. TLS ignores a copy of the root in it. */
-  static Instant expiry(Path chain) throws IOException {
+  /**
+   * A chain ends with its first certificate to end. TLS ignores a copy of the root in it, and reads
+   * it only as far as the first key that it trusts.
+   */
+  static Instant expiry(Path chain, Path authority) throws IOException {
     var certificates = Pem.readCertificates(chain);
-    return certificates.stream()
-        .filter(it -> it.equals(certificates.getFirst()) || !isRoot(it))
+    var trusted = Pem.readCertificates(authority);
+    Stream<X509Certificate> issuers =
+        certificates.stream()
+            .skip(1)
+            .takeWhile(it -> trusted.stream().noneMatch(anchor -> standForOneKey(it, anchor)))
+            .filter(it -> !isRoot(it));
+    return Stream.concat(Stream.of(certificates.getFirst()), issuers)
         .map(it -> it.getNotAfter().toInstant())
         .min(Instant::compareTo)
         .orElseThrow();
+  }
+
+  private static boolean standForOneKey(X509Certificate one, X509Certificate other) {
+    return one.getSubjectX500Principal().equals(other.getSubjectX500Principal())
+        && one.getPublicKey().equals(other.getPublicKey());
   }
 
   /** Its names do not tell, since a link to an authority's new key has the same. */

@@ -40,10 +40,10 @@ final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "format";
 
   /** Raise this with any change after which what was stored before would be misread. */
-  private static final String CURRENT_FORMAT = "4";
+  private static final String CURRENT_FORMAT = "5";
 
-  /** This version reads it rightly, but what it adds would be misread by the one that wrote it. */
-  private static final String FORMER_FORMAT = "3";
+  /** This version reads these rightly, but those that wrote them would misread what it adds. */
+  private static final Set<String> FORMER_FORMATS = Set.of("3", "4");
 
   private static final String UNMARKED_FORMAT = "1";
 
@@ -104,7 +104,7 @@ final class DataFolder implements AutoCloseable {
               .formatted(path, earlier.get(), owner));
     }
     String format = read(FORMAT).orElse(UNMARKED_FORMAT);
-    if (format.equals(FORMER_FORMAT)) {
+    if (FORMER_FORMATS.contains(format)) {
       write(FORMAT, CURRENT_FORMAT);
     } else if (!format.equals(CURRENT_FORMAT)) {
       throw new IOException(
@@ -161,6 +161,11 @@ final class DataFolder implements AutoCloseable {
     vouches = vouchesForDisk;
   }
 
+  /** Whether this start has been a member, and is in no doubt about its disk. */
+  boolean isVouchedFor() {
+    return vouches.getAsBoolean();
+  }
+
   private String voucher(long incarnation) {
     return incarnation + " " + StateService.progressOf(store());
   }
@@ -200,7 +205,7 @@ final class DataFolder implements AutoCloseable {
     try (lock) {
       NodeId stopping = member;
       if (stopping != null && !temporary) {
-        if (vouches.getAsBoolean()) {
+        if (isVouchedFor()) {
           write(VOUCHED, voucher(stopping.incarnation()));
         }
         write(STOPPED, Long.toString(stopping.incarnation()));

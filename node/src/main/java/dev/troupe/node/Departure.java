@@ -88,7 +88,7 @@ final class Departure {
         .thenCompose(_ -> membership.leave());
   }
 
-  /** Once it has left, nobody would count its disk as one that may have lost a write. */
+  /** It would leave its doubt to the members, for as long as the others are away. */
   private CompletableFuture<Void> whenFreeOfDoubt(int looks) {
     if (!doubtCounts.getAsBoolean()) {
       return CompletableFuture.completedFuture(null);
@@ -118,14 +118,21 @@ final class Departure {
    */
   void stopKeptProcesses() {
     if (lifetime.wasAskedToStop()) {
-      Lifetime.await(
-          names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");
+      awaitLastSends();
       Lifetime.await(
           names.whenStartsAreWritten(), FOR_LAST_STARTS, "Writing the starts of kept processes");
     }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");
+    }
+  }
+
+  /** Stop hooks send too, so this is done again once the supervised processes have ended. */
+  void awaitLastSends() {
+    if (lifetime.wasAskedToStop()) {
+      Lifetime.await(
+          names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");
     }
   }
 

@@ -99,6 +99,9 @@ final class Replacement implements AutoCloseable {
                           host, self.id.name(), disk, platform, network.seeds(), state))
               .whenEnded()
               .thenAccept(ended::complete);
+      if (folder.isVouchedFor()) {
+        state.onWholeDisk();
+      }
       transport.start();
       hosts.start();
       Lifetime.await(ended, PATIENCE, "Handing over");

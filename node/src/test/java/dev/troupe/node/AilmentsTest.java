@@ -57,7 +57,7 @@ class AilmentsTest {
     Path earlier = newCertificate("earlier");
     Path later = newCertificate("later");
 
-    assertThat(Assembly.expiry(chainOf(later, earlier))).isEqualTo(endOf(earlier));
+    assertThat(expiry(chainOf(later, earlier))).isEqualTo(endOf(earlier));
   }
 
   /** D26. */
@@ -66,8 +66,7 @@ class AilmentsTest {
     var _ = newCertificate("earlier");
     Path later = newCertificate("later");
 
-    assertThat(Assembly.expiry(chainOf(later, folder.resolve("earlier/ca.pem"))))
-        .isEqualTo(endOf(later));
+    assertThat(expiry(chainOf(later, folder.resolve("earlier/ca.pem")))).isEqualTo(endOf(later));
   }
 
   /** D27. A link gives an authority's new key under its old name, and TLS needs it. */
@@ -77,7 +76,20 @@ class AilmentsTest {
     Path own = folder.resolve("earlier");
     Path link = CertificateAuthority.open(own).issue("Troupe cluster earlier", own).certificate();
 
-    assertThat(Assembly.expiry(chainOf(newCertificate("later"), link))).isEqualTo(endOf(link));
+    assertThat(expiry(chainOf(newCertificate("later"), link))).isEqualTo(endOf(link));
+  }
+
+  /** D31. */
+  @Test
+  void untilTheKeyThatTheLinkGivesIsTrustedItself() throws IOException {
+    Path link = newCertificate("earlier");
+    Path later = newCertificate("later");
+
+    assertThat(Assembly.expiry(chainOf(later, link), link)).isEqualTo(endOf(later));
+  }
+
+  private Instant expiry(Path chain) throws IOException {
+    return Assembly.expiry(chain, folder.resolve("later/ca.pem"));
   }
 
   /** It ends with its authority, and before any that is made later. */

@@ -9,10 +9,13 @@ import dev.troupe.process.Context;
 import dev.troupe.process.supervision.ChildSpec;
 import dev.troupe.process.supervision.Strategy;
 import dev.troupe.process.supervision.SupervisorSpec;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,35 @@ class FailingOnAHungDiskTest {
       }
       nodes.forEach(Node::close);
     }
+  }
+
+  /** D32. The protocols keep the deadlines, and had stopped 15 s before the write was failed. */
+  @Test
+  void aWriteHasItsOutcomeInTimeWhileItsNodeWaitsForItsDisk() throws Exception {
+    Path hung = Files.createDirectories(folder.resolve("state")).resolve("CURRENT");
+    assertThat(new ProcessBuilder("mkfifo", hung.toString()).start().waitFor()).isZero();
+    Node node = Node.builder().unsafeSingleCopy().dataFolder(folder).start();
+    try {
+      await().until(() -> isAStoreOpening() && node.state().homes("paid").size() == 1);
+      var outcome = node.state().flag("paid").enable().outcome();
+
+      Thread.ofPlatform().start(node::close);
+
+      assertThat(outcome)
+          .succeedsWithin(State.WRITE_DEADLINE.plusSeconds(3))
+          .isInstanceOf(WriteOutcome.Unknown.class);
+    } finally {
+      try (var _ = new RandomAccessFile(hung.toFile(), "rw")) {
+        Files.delete(hung);
+      }
+      node.close();
+    }
+  }
+
+  private static boolean isAStoreOpening() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getMethodName().equals("openDatabase"));
   }
 
   private static final class Doomed implements Behavior<String> {

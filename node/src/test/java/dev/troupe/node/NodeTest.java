@@ -181,14 +181,24 @@ class NodeTest {
   /** D16. */
   @Test
   void aFolderInTheFormerFormatIsTakenAndMarkedSoThatItsVersionRefusesIt() throws IOException {
+    assertTakenAndMarked("3");
+  }
+
+  /** D37. */
+  @Test
+  void soIsAFolderFromBeforeFencesKnewTheirVersion() throws IOException {
+    assertTakenAndMarked("4");
+  }
+
+  private void assertTakenAndMarked(String format) throws IOException {
     NodeBuilder builder = Node.builder().dataFolder(folder).unsafeSingleCopy();
     start(builder).awaitReady(PATIENCE).close();
     var disk = new FileDisk(folder);
-    disk.write("format", "3".getBytes(UTF_8));
+    disk.write("format", format.getBytes(UTF_8));
 
     start(builder).awaitReady(PATIENCE);
 
-    assertThat(disk.read("format").orElseThrow()).asString(UTF_8).isNotEqualTo("3");
+    assertThat(disk.read("format").orElseThrow()).asString(UTF_8).isNotEqualTo(format);
   }
 
   @Test

@@ -247,10 +247,19 @@ class TopicsTest {
 
     for (int move = 1; move <= 6; move++) {
       fan.moveTo("n" + move % 3).join();
-      assertThat(club.subscribers(10).join())
-          .isEqualTo(new Subscribers(1, List.of("fan/ada"), true));
+      // T31: no list is complete before the new run has subscribed, since it might never do so.
+      Subscribers meanwhile = listOfAdaAlone(club);
+      if (!meanwhile.complete()) {
+        await().atMost(Duration.ofSeconds(2)).until(() -> listOfAdaAlone(club).complete());
+      }
       fan.start().join();
     }
+  }
+
+  private static Subscribers listOfAdaAlone(EntityTopic<Say, Said> club) {
+    Subscribers list = club.subscribers(10).join();
+    assertThat(list).isEqualTo(new Subscribers(1, List.of("fan/ada"), list.complete()));
+    return list;
   }
 
   private record SlowToSubscribe(EntityTopic<Say, Said> club) implements Behavior<Event<Said>> {

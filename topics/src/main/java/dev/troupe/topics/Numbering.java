@@ -6,8 +6,9 @@ public enum Numbering {
   FROM_ONE,
 
   /**
-   * Offsets begin at the microseconds since 1970. So they rise from one epoch to the next as well,
-   * unless clocks are seconds apart, and can serve as a topic's message numbers.
+   * Offsets begin at the microseconds since 1970, by the cluster's clock that is furthest ahead. So
+   * they rise from one epoch to the next as well, and can serve as a topic's message numbers. Only
+   * a restart of all nodes at once forgets that a clock was ahead.
    */
   FROM_TIME_OF_DAY
 }

@@ -212,6 +212,20 @@ public final class Codec {
   }
 
   /**
+   * Whether {@link #decode(byte[], Class)} would meet an enum constant in these bytes that only
+   * another version has. It runs none of the application's code.
+   */
+  public boolean hasUnknownConstant(byte[] bytes) {
+    // Most values hold no constant, and need not be taken apart.
+    for (byte each : bytes) {
+      if (each == Kind.ENUM) {
+        return unknownParts.hasUnknownConstant(Tree.parse(bytes));
+      }
+    }
+    return false;
+  }
+
+  /**
    * The bytes to store in place of some values, so that nothing is erased that only another version
    * knows: {@code written}, with their unknown fields and constants at the same places.
    *
@@ -234,6 +248,16 @@ public final class Codec {
       throw new DecodeException("concurrent values differ in what only another version knows");
     }
     return results.getFirst();
+  }
+
+  /** What this version knows of the records in a value, and of the enums in their fields. */
+  public Vocabulary vocabularyOf(Bytes value) {
+    return Vocabulary.of(List.of(value), true, registry);
+  }
+
+  /** What it knows of the records in some elements or keys. No constant of those is skipped. */
+  public Vocabulary vocabularyOfKeys(List<Bytes> keys) {
+    return Vocabulary.of(keys, false, registry);
   }
 
   private Tree parseWithoutDefaults(Bytes value) {

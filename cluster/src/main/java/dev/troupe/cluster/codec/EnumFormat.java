@@ -1,6 +1,7 @@
 package dev.troupe.cluster.codec;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** The encoding of one enum. */
 final class EnumFormat extends NamedFormat {
@@ -22,6 +23,10 @@ final class EnumFormat extends NamedFormat {
   public void write(Output out, Object value, Codec codec, int depth) {
     codec.registry.checkAdmitted(this);
     out.writeByte(Kind.ENUM).writeInt(id).writeInt(hashes[((Enum<?>) value).ordinal()]);
+  }
+
+  IntStream hashes() {
+    return Arrays.stream(hashes);
   }
 
   /** Whether it has a constant whose name has this hash. */

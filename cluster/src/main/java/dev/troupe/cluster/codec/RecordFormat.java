@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The encoding of one record. Each direction is one composed method handle, which the JIT compiles
@@ -90,6 +91,10 @@ final class RecordFormat extends NamedFormat {
   /** Whether it has a field with this tag. */
   boolean has(int tag) {
     return components.containsKey(tag);
+  }
+
+  IntStream tags() {
+    return components.keySet().stream().mapToInt(tag -> tag);
   }
 
   String nameOf(int tag) {

@@ -6,6 +6,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,6 +106,21 @@ final class Registry {
       }
     }
     namedBy(type).forEach(next -> gather(next, visited, found));
+  }
+
+  /** The enums that the fields of a record may hold, outside any other record. */
+  static List<EnumFormat> enumsIn(RecordFormat record) {
+    var enums = new ArrayList<EnumFormat>();
+    var types = new ArrayList<Type>(namedBy(record.type));
+    for (int next = 0; next < types.size(); next++) {
+      Type type = types.get(next);
+      if (!(type instanceof Class<?> plain && Writers.of(plain) instanceof NamedFormat format)) {
+        namedBy(type).stream().filter(named -> !types.contains(named)).forEach(types::add);
+      } else if (format instanceof EnumFormat constants) {
+        enums.add(constants);
+      }
+    }
+    return enums;
   }
 
   private static List<? extends Type> namedBy(Type type) {

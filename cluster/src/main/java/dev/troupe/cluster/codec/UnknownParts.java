@@ -75,6 +75,21 @@ final class UnknownParts {
     };
   }
 
+  /** Whether a part of a value that this version reads has a constant that it lacks. */
+  boolean hasUnknownConstant(Tree value) {
+    return switch (value) {
+      case Leaf _, Default _ -> false;
+      case Constant _ -> visible(value) == null;
+      case Fields(int type, var fields) ->
+          registry.find(type) instanceof RecordFormat format
+              && fields.entrySet().stream()
+                  .anyMatch(
+                      field -> format.has(field.getKey()) && hasUnknownConstant(field.getValue()));
+      case Items(_, var items) -> items.stream().anyMatch(this::hasUnknownConstant);
+      case Entry(Tree key, Tree held) -> hasUnknownConstant(key) || hasUnknownConstant(held);
+    };
+  }
+
   /**
    * A value as this version reads it: without unknown fields and constants. Unknown types stay, and
    * make it unreadable, since the application may merely have forgotten to register one.

@@ -15,6 +15,7 @@ import java.util.function.ToIntFunction;
 /** Who should vote: fit members, spread over zones, and otherwise those who do already. */
 final class Electorate {
   private static final int FIT = 0;
+  private static final int FEWER = 3;
 
   private final Heartbeats heartbeats;
   private final List<String> incumbents;
@@ -38,10 +39,37 @@ final class Electorate {
 
   /** The voters for the next epoch, or none if no choice could be trusted to elect a leader. */
   List<NodeId> choose(NodeId leader) {
-    List<Member> chosen =
-        spread(view.members().values(), conditions.teamSize(view), this::rank, this::isIncumbent);
+    List<Member> chosen = spread(view.members().values(), size(), this::rank, this::isIncumbent);
     long able = chosen.stream().filter(this::isAble).count();
     return able > chosen.size() / 2 ? ids(chosen, leader) : List.of();
+  }
+
+  /**
+   * A voter whose disk fails still votes but saves nothing, so it can hold up both a change and a
+   * restart for good. Three sound voters do better than five with such a one among them, unless the
+   * loss of one zone would leave only the five able to elect a leader.
+   */
+  private int size() {
+    int team = conditions.teamSize(view);
+    List<Member> all = spread(view.members().values(), team, this::rank, this::isIncumbent);
+    if (team <= FEWER || all.stream().noneMatch(this::hasFailingDisk)) {
+      return team;
+    }
+    List<Member> fewer = spread(view.members().values(), FEWER, this::rank, this::isIncumbent);
+    boolean risksAZone =
+        fewer.stream()
+            .map(Member::zone)
+            .anyMatch(zone -> outlast(all, zone) && !outlast(fewer, zone));
+    return risksAZone ? team : FEWER;
+  }
+
+  /** Whether most of some voters are outside a zone. Silent ones count, since they may be back. */
+  private static boolean outlast(List<Member> voters, String zone) {
+    return voters.stream().filter(voter -> !voter.zone().equals(zone)).count() > voters.size() / 2;
+  }
+
+  private boolean hasFailingDisk(Member member) {
+    return heartbeats.report(member.id()).filter(Report::diskFailing).isPresent();
   }
 
   private static List<Member> spread(

@@ -2,6 +2,7 @@ package dev.troupe.cluster.remote;
 
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Addressees;
+import dev.troupe.process.runtime.Urgency;
 import java.util.List;
 import java.util.Objects;
 
@@ -73,12 +74,15 @@ sealed interface Control {
 
   /**
    * How much may follow the {@link AskRoom} that this answers: for that process, and as {@code
-   * nodeBytes} for all processes of its node together.
+   * nodeBytes} for all processes of its node together. Beyond {@code belowBrim}, heavy offers may
+   * go only to processes that are idle.
    */
-  record Room(long from, long messages, long bytes, long nodeBytes) implements Control {}
+  record Room(long from, long messages, long bytes, long nodeBytes, long belowBrim, boolean isIdle)
+      implements Control {}
 
   /** Precedes messages that have had to wait. If its id is 0, it wants no answer. */
-  record AskOverdraft(long to, int messages, long bytes, long id) implements Control {}
+  record AskOverdraft(long to, int messages, long bytes, Urgency urgency, long id)
+      implements Control {}
 
   record Overdraft(long id, boolean granted) implements Control {}
 

@@ -1,6 +1,7 @@
 package dev.troupe.cluster.remote;
 
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.schedule.GatedLock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The same holds for all receivers together, and the room in their node's budget, which comes
  * with every answer. Only what a node has granted while it had none is not counted against that.
+ * Such grants, and the offers on trust, could still fill it. So each answer also tells the room
+ * below the brim of that budget, and beyond that a heavy offer goes only to a receiver that was
+ * idle when it answered, and has been offered nothing since.
  *
  * <p>Any number of processes may poll this, and the network's thread brings the answers. So offers
  * take the lock in turn, and one to a receiver that is known to be full takes none.
@@ -40,13 +44,14 @@ final class Credits {
     // The first offer goes on trust, so that one now and then never waits.
     long messages = 1;
     long bytes = 1;
-    volatile Control.Room granted = new Control.Room(0, 2, 2, 0);
+    volatile Control.Room granted = new Control.Room(0, 2, 2, 0, 0, false);
     long messagesSinceAsking;
     long bytesSinceAsking;
     long spentOnNodeAtAsking;
     volatile boolean asking;
     boolean overdue;
     boolean used;
+    boolean isIdle;
     @Nullable Crowd waiting;
 
     Account(long receiver) {
@@ -68,20 +73,31 @@ final class Credits {
       return granted.nodeBytes() == 0 || mostOnNode - spentOnNode > least;
     }
 
+    /** Whether the brim of the node's budget lets this offer go. */
+    boolean fitsNode(int weight) {
+      used = true;
+      return !AnyPid.isBudgeted(weight) || isIdle || spentOnNode < mostBelowBrim;
+    }
+
     boolean spend(int weight) {
       used = true;
       if (messages <= 0 || bytes <= 0 || !nodeHasOver(0)) {
         return false;
       }
       if (weight > bytes && weight >= AnyPid.HEAVY_BYTES) {
-        out.accept(new Control.AskOverdraft(receiver, 1, weight, 0));
+        out.accept(new Control.AskOverdraft(receiver, 1, weight, Urgency.ON_THEIR_WAY, 0));
       }
-      spentOnNode += (long) weight + BYTES_PER_LETTER;
+      spendOnNode(weight);
       messages--;
-      messagesSinceAsking++;
       bytes -= weight;
       bytesSinceAsking += weight;
       return true;
+    }
+
+    void spendOnNode(int weight) {
+      spentOnNode += (long) weight + BYTES_PER_LETTER;
+      messagesSinceAsking++;
+      isIdle = false;
     }
 
     void wake(Executor workers) {
@@ -112,6 +128,9 @@ final class Credits {
   private long mostOnNode;
   private long lastNodeBytes;
 
+  /** How far heavy offers to busy receivers may let it rise. The very first goes on trust. */
+  private long mostBelowBrim = 1;
+
   Credits(Consumer<Control> out, Later later, Executor workers) {
     this.workers = workers;
     this.out = out;
@@ -133,8 +152,8 @@ final class Credits {
       if (accounts.get(receiver) instanceof Account known && known.asking && known.isFull()) {
         return closed;
       }
-      boolean mayWait = waits < MAX_WAITS;
-      switch (lock.getInTurn(() -> attempt(receiver, weight, mayWait))) {
+      int waited = waits;
+      switch (lock.getInTurn(() -> attempt(receiver, weight, waited))) {
         case Attempt.Decided(boolean spent) -> {
           return spent;
         }
@@ -152,6 +171,12 @@ final class Credits {
     return lock.get(() -> closed || open(receiver).spend(weight));
   }
 
+  /** Takes credit only below the brim of the node's budget, if there is some now. */
+  boolean spendOnNodeAtOnce(long receiver, int weight) {
+    return !AnyPid.isBudgeted(weight)
+        || lock.get(() -> closed || spendOnNodeOrAsk(open(receiver), weight));
+  }
+
   void onRoom(Control.Room room) {
     lock.run(
         () -> {
@@ -161,6 +186,8 @@ final class Credits {
             account.bytes = room.bytes() - account.bytesSinceAsking;
             mostOnNode = account.spentOnNodeAtAsking + room.nodeBytes();
             lastNodeBytes = room.nodeBytes();
+            mostBelowBrim = account.spentOnNodeAtAsking + room.belowBrim();
+            account.isIdle = room.isIdle() && account.messagesSinceAsking == 0;
             account.asking = false;
             account.overdue = false;
             account.wake(workers);
@@ -177,18 +204,32 @@ final class Credits {
         });
   }
 
-  private Attempt attempt(long receiver, int weight, boolean mayWait) {
+  private Attempt attempt(long receiver, int weight, int waits) {
     Account account = open(receiver);
-    if (closed || account.spend(weight)) {
+    boolean fitsNode = account.fitsNode(weight);
+    if (closed || (fitsNode && account.spend(weight))) {
       return new Attempt.Decided(true);
     }
-    if (account.isFull() || account.overdue || !mayWait) {
+    boolean isRefusedByNode = !fitsNode && waits > 0 && account.granted.belowBrim() == 0;
+    if (account.isFull() || account.overdue || isRefusedByNode || waits >= MAX_WAITS) {
       return new Attempt.Decided(false);
+    }
+    if (!fitsNode) {
+      ask(account);
     }
     if (account.waiting == null) {
       account.waiting = new Crowd();
     }
     return new Attempt.Waiting(account, account.waiting);
+  }
+
+  private boolean spendOnNodeOrAsk(Account account, int weight) {
+    if (!account.fitsNode(weight)) {
+      ask(account);
+      return false;
+    }
+    account.spendOnNode(weight);
+    return true;
   }
 
   private void onUnanswered(Account account, Crowd crowd) {
@@ -207,17 +248,23 @@ final class Credits {
       account = new Account(receiver);
       accounts.put(receiver, account);
     }
-    askIfLow(receiver, account);
+    askIfLow(account);
     return account;
   }
 
-  private void askIfLow(long receiver, Account account) {
-    if (!account.asking && account.isLow()) {
+  private void askIfLow(Account account) {
+    if (account.isLow()) {
+      ask(account);
+    }
+  }
+
+  private void ask(Account account) {
+    if (!account.asking) {
       account.asking = true;
       account.messagesSinceAsking = 0;
       account.bytesSinceAsking = 0;
       account.spentOnNodeAtAsking = spentOnNode;
-      out.accept(new Control.AskRoom(receiver));
+      out.accept(new Control.AskRoom(account.receiver));
     }
   }
 
@@ -225,10 +272,10 @@ final class Credits {
   private void review() {
     accounts.values().removeIf(account -> !account.used && !account.asking && !account.isFull());
     accounts.forEach(
-        (receiver, account) -> {
+        (_, account) -> {
           account.used = false;
           if (account.isFull()) {
-            askIfLow(receiver, account);
+            askIfLow(account);
           }
         });
     if (!accounts.isEmpty()) {

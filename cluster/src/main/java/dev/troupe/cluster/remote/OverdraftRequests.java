@@ -1,5 +1,6 @@
 package dev.troupe.cluster.remote;
 
+import dev.troupe.process.runtime.Urgency;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,13 +20,13 @@ final class OverdraftRequests {
     this.out = out;
   }
 
-  void ask(long receiver, int messages, long bytes, @Nullable Runnable ifGranted) {
+  void ask(long receiver, int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {
     long id = 0;
     if (ifGranted != null) {
       id = lastId.incrementAndGet();
       open.put(id, ifGranted);
     }
-    out.accept(new Control.AskOverdraft(receiver, messages, bytes, id));
+    out.accept(new Control.AskOverdraft(receiver, messages, bytes, urgency, id));
   }
 
   void onAnswer(Control.Overdraft answer) {

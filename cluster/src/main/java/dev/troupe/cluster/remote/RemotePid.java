@@ -6,6 +6,7 @@ import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.runtime.Watch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -187,9 +188,15 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {
+  public boolean admitToNode(int bytes) {
+    Session session = session();
+    return session == null || session.credits.spendOnNodeAtOnce(number, bytes);
+  }
+
+  @Override
+  public void overdraw(int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {
     if (session() instanceof Session open) {
-      open.overdrafts.ask(number, messages, bytes, ifGranted);
+      open.overdrafts.ask(number, messages, bytes, urgency, ifGranted);
     }
   }
 

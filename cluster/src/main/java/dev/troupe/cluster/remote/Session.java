@@ -243,11 +243,7 @@ final class Session implements Receiver, HeldFrames.Owner {
           held.addSignal(
               HeldFrame.NOBODY,
               it.to(),
-              () ->
-                  send(
-                      held.isStuck(it.to())
-                          ? new Control.Room(it.to(), 0, 0, shareOf(peers.engine.roomInBudget()))
-                          : shareOfRoom(it.to())));
+              () -> send(held.isStuck(it.to()) ? noRoom(it.to()) : shareOfRoom(it.to())));
       // A watch that comes early misses nothing.
       case Control.Watch _,
           Control.Unwatch _,
@@ -302,7 +298,8 @@ final class Session implements Receiver, HeldFrames.Owner {
 
   private void onAskOverdraft(Control.AskOverdraft request) {
     boolean granted =
-        peers.engine.overdraw(peers.local(request.to()), request.messages(), request.bytes());
+        peers.engine.overdraw(
+            peers.local(request.to()), request.messages(), request.bytes(), request.urgency());
     if (request.id() != 0) {
       send(new Control.Overdraft(request.id(), granted));
     }
@@ -381,7 +378,14 @@ final class Session implements Receiver, HeldFrames.Owner {
     long nodeBytes = shareOf(peers.engine.roomInBudget());
     long bytes =
         Math.min(shareOf(room.bytes()), nodeBytes == 0 ? UNBUDGETED_BYTES : Long.MAX_VALUE);
-    return new Control.Room(number, shareOf(room.messages()), bytes, nodeBytes);
+    long belowBrim = shareOf(peers.engine.roomBelowBrim());
+    return new Control.Room(
+        number, shareOf(room.messages()), bytes, nodeBytes, belowBrim, room.isIdle());
+  }
+
+  private Control.Room noRoom(long number) {
+    long belowBrim = shareOf(peers.engine.roomBelowBrim());
+    return new Control.Room(number, 0, 0, shareOf(peers.engine.roomInBudget()), belowBrim, false);
   }
 
   /** Every node may be asking, so each gets a share. */

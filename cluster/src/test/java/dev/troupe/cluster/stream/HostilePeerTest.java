@@ -65,6 +65,12 @@ class HostilePeerTest {
     assertThat(new Peer().say(greeting(1, 1)).heard).contains("it speaks versions 1 to 1");
   }
 
+  /** D37. It misreads fences and the stamps of registers. */
+  @Test
+  void theSecondVersionIsTurnedAway() {
+    assertThat(new Peer().say(greeting(2, 2)).heard).contains("it speaks versions 2 to 2");
+  }
+
   @Test
   void aLaterVersionIsAcceptedOnlyIfItStillSpeaksOurs() {
     assertThat(new Peer().say(greeting(VERSION + 1, 99)).heard)

@@ -35,10 +35,14 @@ public final class Keeper {
   private static final int CHECKS_PER_IDLE_TIMEOUT = 2;
 
   private static final int RESTARTS_AT_ONCE = 256;
-  private static final int GIVEN_UP_AT_ONCE = 1024;
+
+  /** No step ends more, however many tasks of the same sweep it happens to run. */
+  private static final int GIVEN_UP_AT_ONCE = 256;
+
   private static final long BETWEEN_OFFERS = Duration.ofSeconds(1).toNanos();
 
   public final OpenWrites writes;
+  public final Predecessors predecessors;
   public final SharedTokens tokens;
   public final Latecomers latecomers;
   final Site site;
@@ -69,6 +73,7 @@ public final class Keeper {
     this.holder = holder;
     this.directory = directory;
     writes = new OpenWrites(site);
+    predecessors = new Predecessors(writes);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
     calm = new Calm(site, holder);
@@ -173,11 +178,29 @@ public final class Keeper {
   }
 
   public void onDeath(String name, Worker worker, Reason reason) {
+    predecessors.remove(name, worker);
     if (directory.get(name) instanceof Ward ward && ward.worker() == worker) {
       if (worker.wasDisplaced()) {
         ward.onDisplaced();
       } else {
         ward.onDeath(reason, worker.diedOfLoss(reason));
+      }
+    }
+  }
+
+  /** A worker has been dead for a while, and its last sends still wait for their holders. */
+  public void onSlowLastSends(String name, Worker worker, Reason reason) {
+    if (directory.get(name) instanceof Ward ward
+        && ward.worker() == worker
+        && ward.isRunning()
+        && !worker.wasDisplaced()) {
+      boolean loss = worker.diedOfLoss(reason);
+      if (!reason.isOrderly() || loss) {
+        predecessors.add(name, worker);
+        ward.onDeath(reason, loss);
+      } else if (ward.phase instanceof Passivation && ward.hasWaitingSenders() && !closing) {
+        predecessors.add(name, worker);
+        ward.runAgain();
       }
     }
   }

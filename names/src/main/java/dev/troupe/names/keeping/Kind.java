@@ -23,9 +23,6 @@ public final class Kind {
   /** Null unless each name of this kind has a resource. */
   final Resource.@Nullable Factory<?> resources;
 
-  /** Nobody may ever use a singleton, so after a rest it starts by itself. */
-  final boolean isSingleton;
-
   final Map<String, Reason> givenUp = new ConcurrentHashMap<>();
   final AtomicInteger running = new AtomicInteger();
   RestartBudget budget;
@@ -41,11 +38,9 @@ public final class Kind {
   public Kind(
       String name,
       KeepAliveOptions options,
-      boolean isSingleton,
       Worker.Factory factory,
       Resource.@Nullable Factory<?> resources,
       Consumer<Escalation> owner) {
-    this.isSingleton = isSingleton;
     this.name = name;
     this.options = options;
     this.factory = factory;

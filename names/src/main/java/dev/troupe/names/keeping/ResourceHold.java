@@ -27,7 +27,7 @@ final class ResourceHold implements Ownership {
   private volatile @Nullable Resource resource;
 
   private volatile boolean ready;
-  private volatile boolean released;
+  private volatile @Nullable Release released;
 
   ResourceHold(KeptName ward) {
     this.ward = ward;
@@ -62,8 +62,8 @@ final class ResourceHold implements Ownership {
   }
 
   void release(Release why) {
-    if (!released) {
-      released = true;
+    if (released == null) {
+      released = why;
       resource().onReleased(why);
     }
   }
@@ -75,7 +75,12 @@ final class ResourceHold implements Ownership {
 
   @Override
   public boolean isValid() {
-    return keeper.holder.isValid(hold) && !released;
+    return keeper.holder.isValid(hold) && released == null;
+  }
+
+  @Override
+  public boolean isLost() {
+    return !keeper.holder.isValid(hold) || released instanceof Release.Lost;
   }
 
   @Override

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its node asks for a hurry, and it is let in at once.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
- * out of reach. Those are then dropped.
+ * out of reach. Those are then dropped, unless they only wait for their receiver to catch up.
  */
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
@@ -191,7 +191,7 @@ final class Shutdown {
     }
     if (isOutOfTime) {
       worker.stopAfterBacklog(Kept.UNFINISHED);
-      killer = site.after(FOR_STOP_HOOK, () -> worker.evict(Reason.KILLED));
+      killer = site.after(FOR_STOP_HOOK, () -> evict(worker, Reason.KILLED));
     }
     if (killer != null || !worker.isAlive()) {
       checkEnding(worker);
@@ -259,10 +259,16 @@ final class Shutdown {
     if (!ward.hasWaitingSenders() && wasEnding) {
       noneWaitedAt = site.now();
     } else if (wasEnding && isOverdueAfter(0)) {
-      worker.evict(Kept.UNFINISHED);
+      evict(worker, Kept.UNFINISHED);
     }
     wasEnding = !worker.isAlive();
     timer = site.after(CHECKS_WHILE_ENDING, () -> checkEnding(worker));
+  }
+
+  private static void evict(Worker worker, Reason reason) {
+    if (!worker.hasPacedLastSends()) {
+      worker.evict(reason);
+    }
   }
 
   private boolean isOverdueAfter(long delay) {

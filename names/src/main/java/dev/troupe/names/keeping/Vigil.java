@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * earn no such reprieve, since a message must then still have its fate within 15 s.
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
- * name that is out of reach. Those are then dropped, as in a {@link Shutdown}.
+ * name that is out of reach. Those are then dropped, as in a {@link Shutdown}. Last sends that wait
+ * for a slow receiver are not, and earn a reprieve for as long as they wait.
  */
 final class Vigil {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
@@ -67,14 +68,16 @@ final class Vigil {
     long waited = site.now() - since;
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
     looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
-    if ((looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT)
-        && waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout())
-        && ward.keeper.directory.holds(ward)) {
+    boolean isPaced = ward.worker() instanceof Worker it && it.hasPacedLastSends();
+    boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
+    boolean hasTime =
+        waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
+    if ((isPaced || (isSlow && hasTime)) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name());
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
     }
     if (ward.worker() instanceof Worker last && !(ward.phase instanceof Departure)) {
-      if (wasDead && waited >= Shutdown.LONGEST_WAIT) {
+      if (wasDead && !isPaced && waited >= Shutdown.LONGEST_WAIT) {
         last.evict(Kept.UNFINISHED);
       }
       wasDead = !last.isAlive();

@@ -69,12 +69,13 @@ final class Ward extends KeptName {
   }
 
   /**
-   * A singleton stays kept while it rests, so that it starts again whatever becomes of this node.
+   * One that revives stays kept while it rests, so that it starts again whatever becomes of this
+   * node.
    */
   @Override
   boolean isKept() {
     return isRunning()
-        || (isGivenUp() && kind.isSingleton)
+        || (isGivenUp() && kind.options.revives())
         || phase instanceof Restart
         || (phase instanceof Departure departure && departure.isMove());
   }
@@ -146,6 +147,7 @@ final class Ward extends KeptName {
     if (worker != null) {
       worker.evict(Reason.NAME_LOST);
     }
+    keeper.predecessors.dropSendsOf(name());
     Phase last = phase;
     leave(Parting.ABANDON, Plain.UNSURE);
     if (last instanceof Departure departure) {
@@ -205,13 +207,13 @@ final class Ward extends KeptName {
   }
 
   /**
-   * {@code then} hears whether that worked. One that was given up is only forgotten, unless it is a
-   * singleton.
+   * {@code then} hears whether that worked. One that was given up is only forgotten, unless it
+   * revives.
    *
    * @param whenWaiting see {@link Shutdown#start}
    */
   void moveTo(NodeId heir, Runnable whenWaiting, Consumer<Boolean> then) {
-    NodeId target = isGivenUp() && !kind.isSingleton ? null : heir;
+    NodeId target = isGivenUp() && !kind.options.revives() ? null : heir;
     var departure = new Departure(this, target, Ending.RETIREMENT, Kept.MOVED, then);
     depart(departure, kind.options.stopTimeout(), whenWaiting);
   }
@@ -301,7 +303,7 @@ final class Ward extends KeptName {
     var failed = new Failed(Answer.GivenUp.shorten(reason), now + rest);
     phase = failed;
     kind.onGivenUp(Keys.id(name()), reason);
-    if (kind.isSingleton) {
+    if (kind.options.revives()) {
       keeper.site.after(Duration.ofNanos(rest), () -> reviveAfter(failed));
     } else {
       removeStarts(() -> {});
@@ -315,6 +317,13 @@ final class Ward extends KeptName {
       leaveFailure();
       begin();
     }
+  }
+
+  /** It has been passivated and is wanted again, before it could give up its name. */
+  void runAgain() {
+    dropWorker();
+    takeCachers();
+    run();
   }
 
   /** On a node that is closing it waits to be closed, which lets its writes end. */

@@ -46,6 +46,14 @@ public interface Worker extends Occupant {
     return false;
   }
 
+  /**
+   * Whether it is dead, and its last messages wait for a receiver that is in reach but behind. They
+   * must not be dropped for the sake of those who wait for its successor.
+   */
+  default boolean hasPacedLastSends() {
+    return false;
+  }
+
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 

@@ -9,6 +9,12 @@ public interface Ownership {
   boolean isValid();
 
   /**
+   * Whether it is invalid by a failure. A name that is given up in order is invalid a moment before
+   * {@link Resource#onReleased} can say why. Ask only until that has returned.
+   */
+  boolean isLost();
+
+  /**
    * The resource can be used, so the process may run. It calls this once, within a bounded time,
    * and may do so before {@link Resource.Factory#onHeld} returns.
    */

@@ -6,6 +6,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class DeathSignals {
   /** No signal waits for longer, so no node is asked for longer after its last watch. */
   private static final long ASKING = Duration.ofSeconds(5).toNanos();
+
+  /** A holder that is only a little behind takes its messages by then, and needs no overdraft. */
+  private static final long BEFORE_OVERDRAWING = Duration.ofSeconds(2).toNanos();
 
   private static final long LONGEST_PAUSE = Duration.ofMillis(160).toNanos();
 
@@ -63,6 +67,9 @@ final class DeathSignals {
   private @Nullable LastWords here;
 
   private boolean over;
+
+  /** While a fetch is being served, no watcher hears that its messages have gone. */
+  private int fetchesBeingServed;
 
   DeathSignals(Router router, Sender sender, SendOrder order, Pid<?> dead) {
     this.router = router;
@@ -110,6 +117,9 @@ final class DeathSignals {
 
   /** Call this after every change. {@code isOver} says that all sends have left or been dropped. */
   void advance(boolean isOver) {
+    if (fetchesBeingServed > 0) {
+      return;
+    }
     if (isOver) {
       over = true;
       for (NodeId node : otherNodesWaiting()) {
@@ -128,6 +138,14 @@ final class DeathSignals {
     lastOfQueues.clear();
   }
 
+  /**
+   * A send has been dropped because this node is closing. So no other node may hear that all have
+   * left: the signals that it holds back must end as after a loss.
+   */
+  void onDroppedByClosing() {
+    audiences.clear();
+  }
+
   /** Call this without the sender's lock, since a lobby goes on to take those of other senders. */
   private void onFetch(LastWords.Fetch fetch) {
     List<Route<?>> routes = new ArrayList<>();
@@ -136,7 +154,30 @@ final class DeathSignals {
           order.onNamesKnown(fetch.watcher(), fetch.names());
           fetch.names().stream().filter(this::isWaiting).map(order::routeOf).forEach(routes::add);
         });
-    routes.forEach(route -> route.onFetch(fetch));
+    if (router.engine.nanoTime() - diedAt < BEFORE_OVERDRAWING) {
+      routes.removeIf(route -> route.slowHolder() != null);
+    }
+    routes.forEach(
+        route ->
+            route.onFetch(fetch, Urgency.SIGNAL_WAITS, hand -> whileWatcherStays(route, hand)));
+  }
+
+  /**
+   * A watcher stays only until it hears that this sender's messages have gone. So those of others
+   * go only if it has not heard that yet, and it hears it after them.
+   */
+  private void whileWatcherStays(Route<?> route, Runnable handOver) {
+    synchronized (sender) {
+      if (!isWaiting(route.name())) {
+        return;
+      }
+      fetchesBeingServed++;
+    }
+    try {
+      handOver.run();
+    } finally {
+      sender.step(() -> fetchesBeingServed--);
+    }
   }
 
   private boolean holdsBackHere(Watch watch, Reason reason) {

@@ -2,10 +2,12 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Urgency;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Takes the messages of dead senders out of a lobby, for a holder whose signal of such a death is
@@ -15,8 +17,15 @@ import java.util.Set;
  * <p>Those of all dead senders go together, or a kept process's could overtake its predecessor's.
  * So one fetch serves all signals of its watcher, and the others that come meanwhile are ignored.
  * Each would list the whole lobby, and have room made for the same messages again.
+ *
+ * @param whileItStays runs a hand-over, unless the watcher's promise to stay may be over
  */
-record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
+record Fetching(
+    Route<?> route,
+    Lobby lobby,
+    LastWords.Fetch fetch,
+    Urgency urgency,
+    Consumer<Runnable> whileItStays) {
   /** A request that is refused, or whose stream ends, has no answer. */
   private static final long FOR_AN_ANSWER = Duration.ofSeconds(1).toNanos();
 
@@ -26,7 +35,7 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
     if (!fetch.stays() && lobby.bindingTo(fetch.watcher()) == null) {
       return;
     }
-    if (!lobby.fetches.admits(fetch.watcher(), route.engine().nanoTime(), FOR_AN_ANSWER)) {
+    if (!lobby.fetches.admits(fetch.watcher(), urgency, route.engine().nanoTime(), FOR_AN_ANSWER)) {
       return;
     }
     List<SendByName> sends =
@@ -36,11 +45,11 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
             .filter(send -> send.sender().hasEnded())
             .toList();
     if (sends.isEmpty()) {
-      lobby.fetches.pause(fetch.watcher(), route.engine().nanoTime(), BETWEEN_FETCHES);
+      lobby.fetches.pause(fetch.watcher(), urgency, route.engine().nanoTime(), BETWEEN_FETCHES);
     } else {
       long bytes = sends.stream().mapToLong(SendByName::bytes).sum();
       Runnable handOver = () -> handOver(new HashSet<>(sends));
-      holder().overdraw(sends.size(), bytes, () -> route.engine().execute(handOver));
+      holder().overdraw(sends.size(), bytes, urgency, () -> route.engine().execute(handOver));
     }
   }
 
@@ -50,10 +59,10 @@ record Fetching(Route<?> route, Lobby lobby, LastWords.Fetch fetch) {
     } else if (fetch.stays()) {
       var unlisted = new Binding(route.routes, route.id(), holder());
       unlisted.holder.watch(unlisted);
-      lobby.hand(unlisted, sends::contains);
+      whileItStays.accept(() -> lobby.hand(unlisted, sends::contains));
       unlisted.recall(() -> {});
     }
-    lobby.fetches.pause(fetch.watcher(), route.engine().nanoTime(), BETWEEN_FETCHES);
+    lobby.fetches.pause(fetch.watcher(), urgency, route.engine().nanoTime(), BETWEEN_FETCHES);
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.

@@ -1,30 +1,91 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Urgency;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the successor of a kept process behind the messages that the dead one has in lobbies. It
- * waits only for a holder that is running: one that is yet to start has heard nothing of this
- * process, and may be waiting for it to end. The sender's lock guards this.
+ * Keeps the successor of a kept process behind the messages that the dead one has in lobbies. For a
+ * holder that is not running it waits only 2 s, since that one may be dead too, and its successor
+ * waiting for the messages that it has sent to this one. The sender's lock guards this.
+ *
+ * <p>Messages that only wait for their holder's room would keep the successor waiting for as long
+ * as that holder is behind. So after a second they are {@linkplain Fetching fetched} on its behalf,
+ * if its node has room for them. If they are slow for another reason, a successor on this node may
+ * start before they are over, and keep their places in the order of its own sends.
  */
 final class LastSends {
+  /** The sends by one route, and when they have all left or been dropped. */
+  record Awaited(Route<?> route, CompletableFuture<?> gone) {}
+
+  private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
+  private static final long BEFORE_FETCHING = Duration.ofSeconds(1).toNanos();
+  private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
+
   private final Router router;
   private final Sender sender;
   private final SendOrder order;
+
+  /** Messages for this are never waited for, since only the successor can take them. */
+  private final String ownName;
+
+  private final Runnable ifSlow;
   private final Runnable finish;
+
+  /** By name, those that a successor has asked for. */
+  private final Map<String, Awaited> followed = new LinkedHashMap<>(0);
 
   /** The names that may have a running holder. Null until the first call of advance. */
   private @Nullable Set<String> awaited;
 
+  /** Since when each name has had no running holder at every answer. */
+  private final Map<String, Long> downSince = new HashMap<>(0);
+
   private boolean over;
 
-  LastSends(Router router, Sender sender, SendOrder order, Runnable finish) {
+  LastSends(
+      Router router,
+      Sender sender,
+      SendOrder order,
+      String ownName,
+      Runnable ifSlow,
+      Runnable finish) {
     this.router = router;
     this.sender = sender;
     this.order = order;
+    this.ownName = ownName;
+    this.ifSlow = ifSlow;
     this.finish = finish;
+    router.after(BEFORE_FETCHING, this::look);
+  }
+
+  /** Whether a message is waiting for room in the mailbox of a holder that has been found. */
+  boolean arePaced() {
+    synchronized (sender) {
+      return !over && order.names().stream().anyMatch(it -> order.routeOf(it).slowHolder() != null);
+    }
+  }
+
+  /** What a successor's sends must still wait for. This and the above take the lock themselves. */
+  List<Awaited> awaited() {
+    synchronized (sender) {
+      for (String name : order.names()) {
+        if (holdsSuccessorBack(name)) {
+          followed.putIfAbsent(name, new Awaited(order.routeOf(name), new CompletableFuture<>()));
+        }
+      }
+      return List.copyOf(followed.values());
+    }
   }
 
   /** Whether this name has been found to have no running holder, so nothing waits for it. */
@@ -36,9 +97,11 @@ final class LastSends {
   void advance() {
     if (awaited == null) {
       Set<String> names = new LinkedHashSet<>(order.names());
+      names.remove(ownName);
       awaited = names;
-      order.names().forEach(name -> ask(name, names));
+      List.copyOf(names).forEach(name -> ask(name, names));
     }
+    releaseFollowers();
     for (var names = awaited.iterator(); names.hasNext(); names.remove()) {
       if (order.waitsFor(names.next())) {
         return;
@@ -51,12 +114,46 @@ final class LastSends {
   void end() {
     if (!over) {
       over = true;
+      releaseFollowers();
       router.engine.execute(finish);
     }
   }
 
+  private boolean holdsSuccessorBack(String name) {
+    return !over && order.waitsFor(name) && !isNotAwaited(name);
+  }
+
+  private void releaseFollowers() {
+    for (String name : List.copyOf(followed.keySet())) {
+      if (!holdsSuccessorBack(name) && followed.remove(name) instanceof Awaited place) {
+        router.engine.execute(() -> place.gone().complete(null));
+      }
+    }
+  }
+
+  /** The fetch runs without the sender's lock, since a lobby takes those of other senders. */
+  private void look() {
+    List<Route<?>> routes = new ArrayList<>();
+    sender.step(
+        () -> {
+          if (!over) {
+            order.names().stream().map(order::routeOf).forEach(routes::add);
+            router.after(BETWEEN_FETCHES, this::look);
+            if (awaited != null && !arePaced()) {
+              ifSlow.run(); // Only sends by name are left, and those have places that can be kept.
+            }
+          }
+        });
+    for (Route<?> route : routes) {
+      if (route.slowHolder() instanceof AnyPid<?> holder) {
+        var fetch = new LastWords.Fetch(holder, List.of(route.name()), false);
+        route.onFetch(fetch, Urgency.CAN_WAIT, _ -> {});
+      }
+    }
+  }
+
   private void ask(String name, Set<String> names) {
-    if (order.waitsFor(name)) {
+    if (!over && order.waitsFor(name)) {
       var _ =
           router
               .resolver
@@ -67,7 +164,15 @@ final class LastSends {
 
   /** {@code held} is null if the question could not be asked. */
   private void onAnswer(String name, Set<String> names, @Nullable Boolean held) {
-    if (Boolean.FALSE.equals(held)) {
+    if (over) {
+      return; // If the sends have been given up, a late answer must not bring them back.
+    }
+    if (Boolean.TRUE.equals(held)) {
+      downSince.remove(name);
+    }
+    long now = router.engine.nanoTime();
+    if (Boolean.FALSE.equals(held)
+        && now - downSince.computeIfAbsent(name, _ -> now) >= FOR_A_START) {
       names.remove(name);
     } else {
       router.after(HolderChecks.BETWEEN_QUESTIONS, () -> sender.step(() -> ask(name, names)));

@@ -7,7 +7,6 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.schedule.OwnThreads;
 import dev.troupe.process.schedule.Wait;
-import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,9 +38,6 @@ final class Lobby extends Gated implements Slot {
    */
   private static final long HOLD_BACK = Duration.ofSeconds(5).toNanos();
 
-  /** Parcels that are due within this time of each other expire together. */
-  private static final long BETWEEN_EXPIRIES = Duration.ofMillis(100).toNanos();
-
   /** Long enough for the next reprieve to come, or for a successor to start. */
   private static final long REPRIEVE = Duration.ofSeconds(5).toNanos();
 
@@ -54,6 +50,7 @@ final class Lobby extends Gated implements Slot {
   private final Routes routes;
   private final Router router;
   private final String id;
+  private final Expiry expiry;
 
   /** Those that were here before the present search began, or before its holder was recalled. */
   private final ArrayDeque<Parcel> earlier = new ArrayDeque<>(1);
@@ -68,8 +65,9 @@ final class Lobby extends Gated implements Slot {
   private boolean hurried;
   private boolean hasHadMessage;
   private boolean closed;
-  private @Nullable Alarm expiry;
-  private long expiresAt;
+
+  /** The last to have made a message wait for room. */
+  private volatile @Nullable Ration pacing;
 
   /** No message expires before this. */
   private long reprievedUntil;
@@ -89,6 +87,7 @@ final class Lobby extends Gated implements Slot {
     this.routes = routes;
     this.router = routes.router;
     this.id = id;
+    expiry = new Expiry(router, this::expire);
     openedAt = router.engine.nanoTime();
     reprievedUntil = openedAt;
   }
@@ -107,7 +106,7 @@ final class Lobby extends Gated implements Slot {
     hasHadMessage |= parcel.isMessage();
     messages += parcel.isMessage() ? 1 : 0;
     later.add(parcel);
-    expireAt(parcel.deadline());
+    expiry.noLaterThan(parcel.deadline());
     beginSearching();
     hurryFor(parcel);
     return true;
@@ -161,6 +160,11 @@ final class Lobby extends Gated implements Slot {
   /** Lets the messages wait a little longer, since a holder is known to be on its way. */
   synchronized void reprieve() {
     reprieveFor(REPRIEVE);
+  }
+
+  /** The holder for whose room messages have lately waited, if it is still in reach. */
+  @Nullable AnyPid<?> slowHolder() {
+    return pacing instanceof Ration last && last.hasLatelyRefused() ? last.binding.holder : null;
   }
 
   /** No search or alarm will end any more, so all that waits fails now. */
@@ -281,17 +285,16 @@ final class Lobby extends Gated implements Slot {
   }
 
   private void flush(Binding binding) {
-    flush(rationFor(binding));
-  }
-
-  private Ration rationFor(Binding binding) {
-    return new Ration(router, binding, router.resolver.mailboxOf(routes.name(id)));
+    flush(new Ration(routes, id, binding));
   }
 
   private void flush(Ration ration) {
     Binding binding = ration.binding;
     for (Parcel next; (next = nextFor(binding)) != null; ) {
-      if (next instanceof SendByName send && !ration.admits(send.bytes())) {
+      if (next instanceof SendByName send && !ration.admits(send)) {
+        if (ration.givesUp() && takeIfFirst(send)) {
+          send.fail(Reason.MAILBOX_OVERFLOW);
+        }
         awaitRoom(ration);
         return;
       }
@@ -309,6 +312,7 @@ final class Lobby extends Gated implements Slot {
 
   /** Monitors need no room, and go ahead. */
   private void awaitRoom(Ration ration) {
+    pacing = ration;
     Binding binding = ration.binding;
     if (binding.enter()) {
       try {
@@ -355,14 +359,19 @@ final class Lobby extends Gated implements Slot {
         chosen.computeIfAbsent(sender, Sender::holdsUpOthers);
       }
     }
-    Ration ration = rationFor(binding);
+    var ration = new Ration(routes, id, binding);
     Predicate<SendByName> goes =
-        send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send.bytes());
+        send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send);
     hand(binding, parcel -> !(parcel instanceof SendByName send) || goes.test(send));
     binding.recall(this::onLeavingHolderServed);
   }
 
+  /**
+   * What is left has its time anew. That holder lets everybody in before they have waited too long,
+   * but this node misses that if it is just asking again.
+   */
   private synchronized void onLeavingHolderServed() {
+    reprieveFor(router.resolver.patience(routes.name(id)).toNanos());
     found = null;
     recalls.forEach(Runnable::run);
     recalls.clear();
@@ -433,7 +442,7 @@ final class Lobby extends Gated implements Slot {
     found = null;
     if (binding.isLost() && reprievedUntil != openedAt) {
       reprievedUntil = openedAt;
-      expireAt(router.engine.nanoTime());
+      expiry.noLaterThan(router.engine.nanoTime());
     }
     if (size() == 0 && recalls.isEmpty()) {
       close();
@@ -453,27 +462,13 @@ final class Lobby extends Gated implements Slot {
     searchAgainOrClose();
   }
 
-  private void expireAt(long deadline) {
-    if (expiry != null && deadline + BETWEEN_EXPIRIES >= expiresAt) {
-      return;
-    }
-    if (expiry != null) {
-      expiry.cancel();
-    }
-    expiresAt = deadline;
-    expiry = router.after(deadline - router.engine.nanoTime(), this::expire);
-  }
-
   private void expire() {
     long now = router.engine.nanoTime();
     List<Parcel> overdue;
     synchronized (this) {
       overdue = take(parcel -> deadlineOf(parcel) <= now);
-      if (expiry != null) {
-        expiry.cancel();
-        expiry = null;
-      }
-      deadlines().min().ifPresent(next -> expireAt(Math.max(next, now + BETWEEN_EXPIRIES)));
+      expiry.cancel();
+      deadlines().min().ifPresent(next -> expiry.noLaterThan(Math.max(next, now + Expiry.GRAIN)));
     }
     overdue.forEach(parcel -> parcel.fail(Reason.NO_CONNECTION));
   }
@@ -485,15 +480,13 @@ final class Lobby extends Gated implements Slot {
     } else {
       // A search can start a kept process, so it must not outlast those who want one.
       long last = deadlines().max().orElseThrow();
-      search(Duration.ofNanos(Math.max(BETWEEN_EXPIRIES, last - router.engine.nanoTime())));
+      search(Duration.ofNanos(Math.max(Expiry.GRAIN, last - router.engine.nanoTime())));
     }
   }
 
   private void close() {
     closed = true;
-    if (expiry != null) {
-      expiry.cancel();
-    }
+    expiry.cancel();
     heldBack.forEach(Wait::open);
   }
 }

@@ -11,10 +11,19 @@ import java.time.Duration;
  * <p>Invariant: beyond its first message, each node sends on trust only its share of a quarter of
  * the mailbox. After that it sends only its share of the room that the holder reports. But a holder
  * that reports none for a long time gets all, as an overdraft of its mailbox.
+ *
+ * <p>An offer was accepted before anything was known of the holder's node. So it also waits while
+ * that is too full for it, and after the same long time it is dropped, and not forced on the node.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
   private static final long LONGEST_PAUSE = Duration.ofMillis(20).toNanos();
+
+  /** Thousands of lobbies may wait for one full node, and each asks it after every pause. */
+  private static final long LONGEST_PAUSE_FOR_A_NODE = Duration.ofMillis(200).toNanos();
+
+  /** As long as messages wait for the successor of a holder that moves meanwhile. */
+  private static final long LATELY = Duration.ofSeconds(10).toNanos();
 
   /** As long as a process may take to finish its work. */
   private static final long LONGEST_STALL = Duration.ofSeconds(30).toNanos();
@@ -22,23 +31,37 @@ final class Ration {
   final Binding binding;
 
   private final Router router;
+  private final Routes routes;
+  private final String id;
   private long messagesOnTrust;
   private long bytesOnTrust;
   private boolean hasAdmitted;
   private boolean hasRefused;
   private boolean isLifted;
+  private boolean waitsForNode;
   private long admittedAt;
+  private volatile long refusedAt;
 
-  Ration(Router router, Binding binding, MailboxLimit mailbox) {
-    this.router = router;
+  Ration(Routes routes, String id, Binding binding) {
+    this.routes = routes;
+    this.id = id;
+    this.router = routes.router;
     this.binding = binding;
+    admittedAt = router.engine.nanoTime();
+    refusedAt = admittedAt;
+    MailboxLimit mailbox = router.resolver.mailboxOf(routes.name(id));
     int nodes = router.resolver.members();
     messagesOnTrust = mailbox.messages() / 4 / nodes;
     bytesOnTrust = mailbox.bytes() / 4 / nodes;
   }
 
-  /** Whether a message of this weight may go now. If so, it has taken up its room. */
-  boolean admits(int bytes) {
+  /** Whether a message may go now. If so, it has taken up its room. */
+  boolean admits(SendByName send) {
+    int bytes = send.bytes();
+    waitsForNode = send.isOffered && !binding.holder.admitToNode(bytes);
+    if (waitsForNode) {
+      return false;
+    }
     messagesOnTrust--;
     bytesOnTrust -= bytes;
     boolean isTrusted =
@@ -48,10 +71,15 @@ final class Ration {
       if (!hasWaitedEnough()) {
         return false;
       }
-      binding.holder.overdraw(1, bytes, null);
+      binding.holder.overdraw(1, bytes);
     } else if (isTrusted && bytes >= AnyPid.HEAVY_BYTES) {
-      binding.holder.overdraw(
-          1, bytes, null); // An offer may be heavier than the room that is left.
+      binding.holder.overdraw(1, bytes); // An offer may be heavier than the room that is left.
+    }
+    if (send.isOffered) {
+      if (isTrusted) {
+        var _ = binding.holder.admitShare(bytes); // So another node tells whether it is congested.
+      }
+      routes.onOfferHanded(id, binding.holder);
     }
     hasAdmitted = true;
     admittedAt = router.engine.nanoTime();
@@ -59,14 +87,30 @@ final class Ration {
   }
 
   /** The same for messages that are each offered once: none may pass one that was refused. */
-  boolean admitsInTurn(int bytes) {
-    hasRefused = hasRefused || !admits(bytes);
+  boolean admitsInTurn(SendByName send) {
+    hasRefused = hasRefused || !admits(send);
     return !hasRefused;
   }
 
-  /** How long to wait before asking again. */
+  /** Whether the offer that has just been refused is to be dropped. The next then begins anew. */
+  boolean givesUp() {
+    boolean isOverdue = waitsForNode && stalledFor() > LONGEST_STALL;
+    if (isOverdue) {
+      admittedAt = router.engine.nanoTime();
+    }
+    return isOverdue;
+  }
+
+  /** From any thread. Whether it has lately made messages wait, for a holder that is in reach. */
+  boolean hasLatelyRefused() {
+    return router.engine.nanoTime() - refusedAt < LATELY && binding.holder.isReachable();
+  }
+
+  /** A message has been refused. Returns how long to wait before asking again. */
   long pause() {
-    return Math.clamp(stalledFor(), SHORTEST_PAUSE, LONGEST_PAUSE);
+    refusedAt = router.engine.nanoTime();
+    return Math.clamp(
+        stalledFor(), SHORTEST_PAUSE, waitsForNode ? LONGEST_PAUSE_FOR_A_NODE : LONGEST_PAUSE);
   }
 
   private boolean hasWaitedEnough() {

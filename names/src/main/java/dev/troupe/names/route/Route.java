@@ -6,8 +6,10 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Destination;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.LastWords;
+import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.runtime.Watch;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A name as a recipient. Any number of these may stand for one name; they share its slot. */
@@ -40,6 +42,15 @@ public abstract class Route<M> extends Destination<M> {
 
   @Override
   public final void deliver(M message, int bytes) {
+    deliver(message, bytes, false);
+  }
+
+  @Override
+  public final void deliverOffered(M message, int bytes) {
+    deliver(message, bytes, true);
+  }
+
+  private void deliver(M message, int bytes, boolean offered) {
     Binding binding = binding();
     if (binding != null && binding.enter()) {
       try {
@@ -49,7 +60,7 @@ public abstract class Route<M> extends Destination<M> {
         binding.leave();
       }
     } else {
-      Sender.begin(routes.router, new Mail.Plain(this), message, bytes);
+      Sender.begin(routes.router, new Mail.Plain(this), message, bytes, offered);
     }
   }
 
@@ -160,7 +171,7 @@ public abstract class Route<M> extends Destination<M> {
         binding.leave();
       }
     } else {
-      Sender.begin(routes.router, mail, message, bytes);
+      Sender.begin(routes.router, mail, message, bytes, false);
     }
   }
 
@@ -195,10 +206,15 @@ public abstract class Route<M> extends Destination<M> {
   }
 
   /** See {@link Fetching}. */
-  final void onFetch(LastWords.Fetch fetch) {
+  final void onFetch(LastWords.Fetch fetch, Urgency urgency, Consumer<Runnable> whileItStays) {
     if (routes.slot(id) instanceof Lobby lobby) {
-      new Fetching(this, lobby, fetch).start();
+      new Fetching(this, lobby, fetch, urgency, whileItStays).start();
     }
+  }
+
+  /** See {@link Lobby#slowHolder}. */
+  final @Nullable AnyPid<?> slowHolder() {
+    return routes.slot(id) instanceof Lobby lobby ? lobby.slowHolder() : null;
   }
 
   final @Nullable Binding binding() {

@@ -5,12 +5,17 @@ import dev.troupe.process.InvalidMessageException;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.time.Alarm;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,13 @@ public final class Router {
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong undelivered = new AtomicLong();
   private volatile long lastWarning;
+
+  /**
+   * The sends that are still waiting, counted by the span between two marks in which they began.
+   */
+  private final List<AtomicLong> earlierCohorts = new ArrayList<>();
+
+  private volatile AtomicLong cohort = new AtomicLong();
 
   public Router(Engine engine, Resolver resolver) {
     this.engine = engine;
@@ -59,14 +71,45 @@ public final class Router {
 
   /**
    * Runs {@code then} once a process that has just died has no message waiting for a holder that is
-   * running. See {@link LastSends}.
+   * running. See {@link LastSends}. While that is slow, {@code ifSlow} runs again and again.
    */
-  public static void afterLastSends(Engine engine, Pid<?> dead, Runnable then) {
+  public static void afterLastSends(
+      Engine engine, Pid<?> dead, String ownName, Runnable ifSlow, Runnable then) {
     if (engine.attachmentsOf(dead).stream().findFirst().orElse(null) instanceof Sender sender) {
-      sender.afterSendsToRunningHolders(then);
+      sender.afterSendsToRunningHolders(ownName, ifSlow, then);
     } else {
       then.run();
     }
+  }
+
+  /** Whether such a process has a message that only waits for room in its holder's mailbox. */
+  public static boolean hasPacedLastSends(Engine engine, Pid<?> dead) {
+    return lastSendsOf(engine, dead) instanceof LastSends last && last.arePaced();
+  }
+
+  /**
+   * Keeps all that the calling process sends from overtaking the last sends of such processes. It
+   * must have sent nothing yet.
+   */
+  public static void sendBehind(Engine engine, List<Pid<?>> dead) {
+    List<LastSends.Awaited> places = new ArrayList<>();
+    for (Pid<?> each : dead) {
+      if (lastSendsOf(engine, each) instanceof LastSends last) {
+        places.addAll(last.awaited());
+      }
+    }
+    if (!places.isEmpty()) {
+      Sender.beginBehind(places.getFirst().route().routes.router, places);
+    }
+  }
+
+  private static @Nullable LastSends lastSendsOf(Engine engine, Pid<?> dead) {
+    for (Attachment held : engine.attachmentsOf(dead)) {
+      if (held instanceof Sender sender) {
+        return sender.lastSends();
+      }
+    }
+    return null;
   }
 
   /** Whether no message is waiting for a holder, or behind one that is. */
@@ -74,12 +117,21 @@ public final class Router {
     return waitingBytes.get() == 0;
   }
 
+  /** Returns a test of whether all messages that are waiting now have been delivered or dropped. */
+  public synchronized BooleanSupplier markWaiting() {
+    earlierCohorts.removeIf(earlier -> earlier.get() == 0);
+    earlierCohorts.add(cohort);
+    cohort = new AtomicLong();
+    List<AtomicLong> marked = List.copyOf(earlierCohorts);
+    return () -> marked.stream().allMatch(each -> each.get() == 0);
+  }
+
   /** Whether a process that has ended by itself has left messages that are still waiting. */
   public boolean hasLastSends() {
     return deadSenders.get() > 0;
   }
 
-  /** How many messages have been dropped because their holder could not be reached in time. */
+  /** How many messages have been dropped because their holder was not reached, or had no room. */
   public long undelivered() {
     return undelivered.get();
   }
@@ -92,11 +144,16 @@ public final class Router {
     return waitingBytes.get() > MOST_WAITING_BYTES;
   }
 
-  void charge(Send send) {
+  /** Returns the count that it is in, which {@link #discharge} must be given. */
+  AtomicLong charge(Send send) {
     waitingBytes.addAndGet(send.bytes() + BYTES_PER_SEND);
+    AtomicLong own = cohort;
+    own.incrementAndGet();
+    return own;
   }
 
-  void discharge(Send send) {
+  void discharge(Send send, AtomicLong itsCohort) {
+    itsCohort.decrementAndGet();
     waitingBytes.addAndGet(-send.bytes() - BYTES_PER_SEND);
   }
 
@@ -110,7 +167,7 @@ public final class Router {
   }
 
   void onDropped(Route<?> route, Reason reason) {
-    if (reason != Reason.NO_CONNECTION) {
+    if (reason != Reason.NO_CONNECTION && reason != Reason.MAILBOX_OVERFLOW) {
       return;
     }
     long total = undelivered.incrementAndGet();
@@ -118,8 +175,9 @@ public final class Router {
     if (now - lastWarning >= BETWEEN_WARNINGS) {
       lastWarning = now;
       LOG.warn(
-          "No holder of {} could be reached in time, so a message was dropped; {} in all",
+          "No holder of {} {} in time, so a message was dropped; {} in all",
           route,
+          reason == Reason.NO_CONNECTION ? "could be reached" : "had room",
           total);
     }
   }

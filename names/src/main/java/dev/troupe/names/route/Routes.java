@@ -2,15 +2,25 @@ package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.runtime.AnyPid;
+import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The slots of one kind, by id. There is one for each living holder that this node has used. */
 public final class Routes {
+  private static final long BETWEEN_REVIEWS = Duration.ofSeconds(1).toNanos();
+
   final Router router;
   final NameMonitors monitors = new NameMonitors();
   private final String kind;
   private final ConcurrentHashMap<String, Slot> slots = new ConcurrentHashMap<>();
+
+  /**
+   * The holders that have lately been handed an offer from a lobby, or are still congested since.
+   * One that is leaving is not cached, so each new lobby would take another offer for it on trust.
+   */
+  private final ConcurrentHashMap<String, AnyPid<?>> lastOffered = new ConcurrentHashMap<>();
 
   Routes(Router router, String kind) {
     this.router = router;
@@ -51,8 +61,27 @@ public final class Routes {
 
   /** Whether an offered message may be sent while the holder is not cached. */
   boolean admitsOffer(String id) {
+    if (lastOffered.get(id) instanceof AnyPid<?> last && last.isCongested()) {
+      return false;
+    }
     return slots.computeIfAbsent(id, _ -> new Lobby(this, id)) instanceof Lobby lobby
         && lobby.getInTurn(lobby::admitsOffer);
+  }
+
+  void onOfferHanded(String id, AnyPid<?> holder) {
+    if (lastOffered.put(id, holder) == null) {
+      reviewOfferedLater(id);
+    }
+  }
+
+  private void reviewOfferedLater(String id) {
+    router.after(
+        BETWEEN_REVIEWS,
+        () -> {
+          if (lastOffered.computeIfPresent(id, (_, it) -> it.isCongested() ? it : null) != null) {
+            reviewOfferedLater(id);
+          }
+        });
   }
 
   void bind(String id, Binding binding) {

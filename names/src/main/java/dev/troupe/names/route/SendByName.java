@@ -13,6 +13,7 @@ final class SendByName implements Send, Parcel {
   final Mail mail;
   final Route<?> route;
   final String name;
+  final boolean isOffered;
 
   /** Whether a lobby has it, or has failed it and {@link LossSignals} is not done with it yet. */
   boolean inLobby;
@@ -25,7 +26,15 @@ final class SendByName implements Send, Parcel {
   private final long deadline;
   private final long newestMonitor;
 
-  SendByName(Sender sender, long number, Mail mail, Object message, int bytes, long lateAt) {
+  SendByName(
+      Sender sender,
+      long number,
+      Mail mail,
+      Object message,
+      int bytes,
+      long lateAt,
+      boolean isOffered) {
+    this.isOffered = isOffered;
     this.sender = sender;
     this.number = number;
     this.mail = mail;

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class SendOrder {
   private final Router router;
   private final Sender sender;
   private final HolderChecks checks;
-  private final SequencedSet<Send> waiting = new LinkedHashSet<>(2);
+  private final SequencedMap<Send, AtomicLong> waiting = new LinkedHashMap<>(2);
   private final Map<Pid<?>, SendQueue> byPid = new LinkedHashMap<>(2);
   private final Map<String, SendQueue> byKeptName = new LinkedHashMap<>(2);
   private final Map<String, SendQueue> byRegisteredName = new LinkedHashMap<>(2);
@@ -48,7 +49,7 @@ final class SendOrder {
 
   /** Puts a send at the end of its queue. */
   void add(Send send) {
-    waiting.add(send);
+    waiting.put(send, router.charge(send));
     SendQueue queue =
         switch (send) {
           case Send.ToPid toPid -> byPid.computeIfAbsent(toPid.receiver(), _ -> new SendQueue());
@@ -58,15 +59,14 @@ final class SendOrder {
       due.add(queue);
     }
     queue.add(send);
-    router.charge(send);
   }
 
   /** The send has been delivered or dropped. */
   void remove(Send send) {
     SendQueue queue = queueOf(send);
-    waiting.remove(send);
+    AtomicLong cohort = Objects.requireNonNull(waiting.remove(send));
     queue.remove(send, due::add);
-    router.discharge(send);
+    router.discharge(send, cohort);
     if (!queue.isEmpty()) {
       due.add(queue);
     } else if (send instanceof Send.ToPid toPid) {
@@ -77,7 +77,8 @@ final class SendOrder {
       checks.forget(byName.name);
       sender.onLastOfQueue(send);
     }
-    long oldest = waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().number();
+    long oldest =
+        waiting.isEmpty() ? Long.MAX_VALUE : waiting.sequencedKeySet().getFirst().number();
     while (!passes.isEmpty() && passes.firstEntry().getValue() < oldest) {
       passes.pollFirstEntry();
     }
@@ -97,7 +98,7 @@ final class SendOrder {
   }
 
   List<Send> all() {
-    return List.copyOf(waiting);
+    return List.copyOf(waiting.keySet());
   }
 
   int size() {
@@ -105,7 +106,7 @@ final class SendOrder {
   }
 
   boolean isWaiting(Send send) {
-    return waiting.contains(send);
+    return waiting.containsKey(send);
   }
 
   boolean waitsFor(Pid<?> pid) {

@@ -71,7 +71,7 @@ final class SendQueue {
     }
     List<Send> next =
         sends.stream().limit(SENDS_PER_OVERDRAFT).takeWhile(send -> !send.isInLobby()).toList();
-    receiver.overdraw(next.size(), next.stream().mapToLong(Send::weight).sum(), null);
+    receiver.overdraw(next.size(), next.stream().mapToLong(Send::weight).sum());
     overdrawnUpTo = next.getLast().number();
     overdrawn = receiver;
     overdrawnAt = now;

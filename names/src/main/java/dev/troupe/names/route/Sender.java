@@ -69,10 +69,21 @@ final class Sender implements Sequencer {
   }
 
   /** Sends by a name whose holder is not cached, for a caller that has no sender. */
-  static void begin(Router router, Mail mail, Object message, int bytes) {
+  static void begin(Router router, Mail mail, Object message, int bytes, boolean offered) {
+    Sender sender = attachToCaller(router);
+    sender.step(() -> sender.sendByName(mail, message, bytes, offered));
+  }
+
+  /** For a caller that has no sender, its sends by each route wait until that future completes. */
+  static void beginBehind(Router router, List<LastSends.Awaited> places) {
+    Sender sender = attachToCaller(router);
+    sender.step(() -> places.forEach(sender::holdPlace));
+  }
+
+  private static Sender attachToCaller(Router router) {
     var sender = new Sender(router, Author.current(router.engine));
     sender.abandoned = !sender.author.attach(router.engine, sender);
-    sender.step(() -> sender.sendByName(mail, message, bytes, false));
+    return sender;
   }
 
   @Override
@@ -177,8 +188,12 @@ final class Sender implements Sequencer {
   }
 
   /** See {@link Router#afterLastSends}. */
-  void afterSendsToRunningHolders(Runnable then) {
-    step(() -> lastSends = new LastSends(router, this, order, then));
+  void afterSendsToRunningHolders(String ownName, Runnable ifSlow, Runnable then) {
+    step(() -> lastSends = new LastSends(router, this, order, ownName, ifSlow, then));
+  }
+
+  synchronized @Nullable LastSends lastSends() {
+    return lastSends;
   }
 
   @Override
@@ -259,6 +274,9 @@ final class Sender implements Sequencer {
   void onNoHolder(SendByName send, Reason reason) {
     step(
         () -> {
+          if (reason == Reason.SHUTDOWN && deathSignals != null) {
+            deathSignals.onDroppedByClosing();
+          }
           if (send.drop(reason)
               && reason != Reason.NO_PROCESS
               && reason != Reason.SHUTDOWN // This node is closed, and can ask nobody.
@@ -302,7 +320,7 @@ final class Sender implements Sequencer {
   }
 
   private void sendByName(Mail mail, Object message, int bytes, boolean offered) {
-    var send = new SendByName(this, ++sends, mail, message, bytes, lateAt(offered));
+    var send = new SendByName(this, ++sends, mail, message, bytes, lateAt(offered), offered);
     Binding binding = send.route.binding();
     if (binding == null || !binding.enter()) {
       add(send);
@@ -326,6 +344,15 @@ final class Sender implements Sequencer {
     } finally {
       binding.leave();
     }
+  }
+
+  /** It counts as a send in a lobby, but is in none and is never delivered. */
+  private void holdPlace(LastSends.Awaited place) {
+    var marker = new SendByName(this, ++sends, new Mail.Plain(place.route()), place, 0, 0, false);
+    add(marker);
+    marker.inLobby = true;
+    inLobbies++;
+    var _ = place.gone().thenRun(() -> step(() -> forgetDropped(marker)));
   }
 
   private void add(Send send) {
@@ -456,6 +483,9 @@ final class Sender implements Sequencer {
     order.remove(send);
     if (send instanceof SendByName byName) {
       byName.mail.fail(Reason.KILLED);
+      if (deathSignals != null) {
+        router.onDropped(byName.route, Reason.NO_CONNECTION);
+      }
     }
   }
 

@@ -20,6 +20,7 @@ import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -89,12 +90,18 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   /**
-   * Its successor waits for its last sends, or the one's "join" could overtake the other's "leave".
+   * Its successor, or that one's sends, wait for its last sends, or the one's "join" could overtake
+   * the other's "leave".
    */
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
-    Router.afterLastSends(desk.engine, dead, () -> desk.post(() -> onLastSendsGone(dead, reason)));
+    Router.afterLastSends(
+        desk.engine,
+        dead,
+        name,
+        () -> desk.post(() -> desk.protocol.keeper.onSlowLastSends(name, this, reason)),
+        () -> desk.post(() -> onLastSendsGone(dead, reason)));
   }
 
   /**
@@ -108,6 +115,14 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
       desk.transit.afterMessagesFrom(dead.number(), this, () -> open.onEnded(name));
     }
     desk.protocol.keeper.onDeath(name, this, reason);
+  }
+
+  private void sendBehindPredecessors() {
+    List<Worker> dead = desk.protocol.keeper.predecessors.of(name);
+    if (!dead.isEmpty()) {
+      Router.sendBehind(
+          desk.engine, dead.stream().<Pid<?>>map(it -> ((KeptRun) it).pid()).toList());
+    }
   }
 
   @Override
@@ -151,6 +166,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   public boolean isInStopHook() {
     return isAlive() && AnyPid.of(pid()).isInStopHook();
+  }
+
+  @Override
+  public boolean hasPacedLastSends() {
+    return Router.hasPacedLastSends(desk.engine, pid());
   }
 
   @Override
@@ -234,6 +254,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
       implements Behavior<M> {
     @Override
     public void onStart(Context<M> self) throws Exception {
+      run.sendBehindPredecessors();
       Behavior<M> behavior = behaviors.make(Keys.id(run.name), resource);
       self.become(behavior);
       behavior.onStart(self);

@@ -54,6 +54,9 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   private static final String SINGLETON_ID = "singleton";
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
+  /** So long a drain also waits for messages that were sent after its last process had left. */
+  private static final Duration FOR_LATER_SENDS = Duration.ofSeconds(5);
+
   /**
    * Figures for metrics.
    *
@@ -128,7 +131,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   @Override
   public <M> KeepAlive<M> keepAlive(
       String kind, Function<String, ? extends Behavior<M>> factory, KeepAliveOptions options) {
-    return declare(kind, (id, _) -> factory.apply(id), null, options, false);
+    return declare(kind, (id, _) -> factory.apply(id), null, options);
   }
 
   @Override
@@ -140,7 +143,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
       KeepAliveOptions options) {
     KeptRun.Behaviors<M> factory =
         (_, resource) -> behaviors.apply((R) Objects.requireNonNull(resource));
-    return declare(kind, factory, resources, options, false);
+    return declare(kind, factory, resources, options);
   }
 
   @Override
@@ -180,8 +183,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
       String kind,
       KeptRun.Behaviors<M> factory,
       Resource.@Nullable Factory<?> resources,
-      KeepAliveOptions options,
-      boolean isSingleton) {
+      KeepAliveOptions options) {
     if (Handle.checked("A kind", kind).contains("/")) {
       throw new IllegalArgumentException("The kind '" + kind + "' must not have a slash");
     }
@@ -195,7 +197,6 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         new Kind(
             kind,
             options,
-            isSingleton,
             KeptRun.factory(desk, factory, spawning),
             resources,
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
@@ -208,8 +209,10 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   @Override
   public <M> Kept<M> singleton(
       String name, Supplier<? extends Behavior<M>> factory, KeepAliveOptions options) {
+    // Nobody may ever use a singleton, so after a rest it starts by itself.
     Kept<M> singleton =
-        this.<M>declare(name, (_, _) -> factory.get(), null, options, true).get(SINGLETON_ID);
+        this.<M>declare(name, (_, _) -> factory.get(), null, options.withRevival())
+            .get(SINGLETON_ID);
     desk.post(() -> insistOn(Keys.kept(name, SINGLETON_ID), options.placement()));
     return singleton;
   }
@@ -264,14 +267,23 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /**
    * Hands the kept processes to other nodes and hosts none from now on. It completes when they are
-   * gone, but for those that no other node will host, and no message is waiting for a holder. It
-   * fails if some stay because their hosts are out of reach.
+   * gone, but for those that no other node will host, and the messages that waited for a holder
+   * then have left. It fails if some stay because their hosts are out of reach.
    */
   public CompletableFuture<Boolean> drain() {
     drainHasBegun.complete(true);
     return desk.request(
         request ->
-            protocol.keeper.drain(problem -> when(router::isIdle, () -> end(request, problem))));
+            protocol.keeper.drain(problem -> afterWaitingSends(() -> end(request, problem))));
+  }
+
+  /** The node's other processes run on, and may always have some message waiting. */
+  private void afterWaitingSends(Runnable then) {
+    BooleanSupplier haveLeft = router.markWaiting();
+    long lateFrom = protocol.site.now() + FOR_LATER_SENDS.toNanos();
+    when(
+        () -> router.isIdle() || (haveLeft.getAsBoolean() && protocol.site.now() - lateFrom >= 0),
+        then);
   }
 
   @Override

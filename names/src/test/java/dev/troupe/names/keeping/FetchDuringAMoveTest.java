@@ -16,7 +16,10 @@ import dev.troupe.process.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N2. A job on n0, whose names are stalled, sends its result to a kept process on n1 and ends. That
@@ -44,7 +47,46 @@ class FetchDuringAMoveTest {
     }
   }
 
+  /** These moves meet the first fetch. */
+  @Test
+  void norDoesAnEarlierOne() {
+    for (int millis = 0; millis < 1_000; millis += 50) {
+      var story = new Story();
+      story.moveAfter(ofMillis(millis));
+
+      assertThat(story.heard).as("moved after %d ms", millis).containsOnlyOnce("result");
+    }
+  }
+
+  /** It gets no turn until the signal is overdue, and may have been asked to move by then. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatIsBusyGetsTheResultAndThenTheTrueReason(boolean isMoved) {
+    var story = new Story(ofSeconds(7));
+    if (isMoved) {
+      story.moveAfter(Duration.ZERO);
+    }
+    story.cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(story.heard).containsExactly("result", Reason.NORMAL);
+  }
+
+  /** N46. The fetch also brings the result of a job that nobody watches. */
+  @Test
+  void aMoveWaitsForAllThatAFetchBrings() {
+    for (int millis = 0; millis < 400; millis += 50) {
+      var story = new Story();
+      var _ = story.cluster.spawn(0, _ -> IntStream.range(0, 500).forEach(story.boss(0)::send));
+      story.moveAfter(ofMillis(millis));
+
+      assertThat(story.heard.stream().filter(Integer.class::isInstance).count())
+          .as("moved after %d ms", millis)
+          .isEqualTo(500);
+    }
+  }
+
   private static final class Story {
+    final Duration busyFor;
     final List<Object> heard = new ArrayList<>();
     final SimulatedCluster cluster =
         SimulatedCluster.start(
@@ -56,6 +98,11 @@ class FetchDuringAMoveTest {
             });
 
     Story() {
+      this(Duration.ZERO);
+    }
+
+    Story(Duration busyFor) {
+      this.busyFor = busyFor;
       cluster.await(boss(1).start(Placement.NEAR_CALLER));
       Pid<Object> pid = cluster.await(boss(0).whereIs()).orElseThrow();
       cluster.run(
@@ -84,6 +131,7 @@ class FetchDuringAMoveTest {
       public void onMessage(Context<Object> self, Object message) {
         if (message instanceof Job(Pid<?> job)) {
           self.monitor(job);
+          self.processes().sleep(busyFor);
         } else {
           heard.add(message);
         }

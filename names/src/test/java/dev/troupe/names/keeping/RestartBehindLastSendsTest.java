@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Network;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -14,11 +15,17 @@ import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N11. Three of nine nodes are cut off. A user's process and its name's majority are on the larger
@@ -31,13 +38,18 @@ class RestartBehindLastSendsTest {
 
   private String room = "";
   private boolean stopping;
+  private boolean crashes;
+  private boolean greets;
+  private int starts;
+  private Network.@Nullable Damage cut;
+  private final List<String> heard = new ArrayList<>();
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
           1,
           9,
           node -> {
             node.cluster().register(Ping.class);
-            node.names().<String>keepAlive("room", _ -> (_, _) -> {});
+            node.names().<String>keepAlive("room", _ -> (_, word) -> heard.add(word));
             node.names()
                 .keepAlive(
                     "user",
@@ -55,11 +67,51 @@ class RestartBehindLastSendsTest {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3));
   }
 
-  /** Its successor waits until the goodbye is dropped, 7 s after the call. */
   @Test
-  @KnownBug("N11")
   void norDoesItKeepTheCallerWaiting() {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far == 3), ofSeconds(4));
+  }
+
+  @Test
+  void norDoesACrashKeepItDown() {
+    Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
+    crashes = true;
+    var _ = user.ask(Ping::new, ofSeconds(1));
+    cluster.simulation().runFor(ofSeconds(3));
+
+    assertThat(starts).isEqualTo(2);
+  }
+
+  /** The room is out of reach from the end of the first run until some time into the second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 2_500, 4_000, 6_000})
+  void theSuccessorsMessagesStayBehindTheGoodbye(int healAfter) {
+    String id = idWithFarSeats("room", far -> far == 3);
+    cluster.await(cluster.node(6).kept("room", id).start(Placement.on("n6")));
+    Kept<Ping> user = startInAPartition(id);
+    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
+    greets = true;
+    var _ = user.ask(Ping::new, ofSeconds(30));
+    cluster.simulation().runFor(ofMillis(healAfter));
+    assertThat(starts).isGreaterThan(1);
+    var _ = user.moveTo("n2");
+    Objects.requireNonNull(cut).heal();
+    cluster.simulation().runFor(ofSeconds(15));
+
+    assertThat(heard).startsWith("goodbye 1", "hello 2", "goodbye 2");
+  }
+
+  /** A successor on another node could overtake the goodbye, so it waits until that is dropped. */
+  @Test
+  @KnownBug("N11")
+  void norDoesAMoveKeepTheCallerWaiting() {
+    Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
+    var _ = user.moveTo("n2");
+    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
+    CompletableFuture<Boolean> answer = user.ask(Ping::new, ofSeconds(30));
+    cluster.simulation().runFor(ofSeconds(4));
+
+    assertThat(answer).isCompletedWithValue(true);
   }
 
   @Test
@@ -72,8 +124,17 @@ class RestartBehindLastSendsTest {
   }
 
   private void assertACallDuringTheStopIsAnswered(String roomId, Duration within) {
+    Kept<Ping> user = startInAPartition(roomId);
+    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
+    CompletableFuture<Boolean> answer = user.ask(Ping::new, ofSeconds(30));
+    cluster.simulation().runFor(within);
+
+    assertThat(answer).isCompletedWithValue(true);
+  }
+
+  private Kept<Ping> startInAPartition(String roomId) {
     room = roomId;
-    var _ =
+    cut =
         cluster
             .simulation()
             .network()
@@ -81,12 +142,7 @@ class RestartBehindLastSendsTest {
     cluster.simulation().runFor(ofSeconds(10));
     Kept<Ping> user = cluster.node(0).kept("user", idWithFarSeats("user", far -> far < 2));
     cluster.await(user.start(Placement.on("n1")));
-
-    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
-    CompletableFuture<Boolean> answer = user.ask(Ping::new, ofSeconds(30));
-    cluster.simulation().runFor(within);
-
-    assertThat(answer).isCompletedWithValue(true);
+    return user;
   }
 
   private String idWithFarSeats(String kind, LongPredicate wanted) {
@@ -104,13 +160,24 @@ class RestartBehindLastSendsTest {
 
   private final class User implements Behavior<Ping> {
     private final Kept<String> room;
+    private final int run = ++starts;
 
     User(Kept<String> room) {
       this.room = room;
     }
 
     @Override
+    public void onStart(Context<Ping> self) {
+      if (greets) {
+        room.send("hello " + run);
+      }
+    }
+
+    @Override
     public void onMessage(Context<Ping> self, Ping ping) {
+      if (crashes) {
+        throw new IllegalStateException("It was told to crash");
+      }
       ping.reply().send(true);
     }
 
@@ -118,7 +185,7 @@ class RestartBehindLastSendsTest {
     public void onStop(Context<Ping> self, Reason reason) {
       stopping = true;
       self.processes().sleep(ofMillis(300)); // It saves its state.
-      room.send("goodbye");
+      room.send("goodbye " + run);
     }
   }
 }

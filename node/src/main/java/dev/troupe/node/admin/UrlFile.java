@@ -27,13 +27,11 @@ public final class UrlFile implements AutoCloseable {
   /** The locks of this JVM, which it must not ask the system about, for the same reason. */
   private static final Set<Path> HELD_HERE = new HashSet<>();
 
-  private final Path file;
   private final Path lockFile;
   private final FileChannel lock;
 
   /** Writes the file. Whatever an earlier start has left must be deleted first. */
   UrlFile(Path file, String url) throws IOException {
-    this.file = file;
     lockFile = lockBeside(file);
     // It is locked before it has its name, so that no command can be in the way.
     Path fresh = lockFile.resolveSibling(LOCK + ".new");
@@ -48,7 +46,7 @@ public final class UrlFile implements AutoCloseable {
       }
       Files.writeString(file, url + "\n");
     } catch (IOException failure) {
-      unlock();
+      close();
       throw failure;
     }
   }
@@ -61,13 +59,9 @@ public final class UrlFile implements AutoCloseable {
     return URI.create(Files.readString(file).strip());
   }
 
+  /** Makes the file void. It is not deleted here, since that would wait for a disk that hangs. */
   @Override
   public void close() throws IOException {
-    unlock();
-    Files.deleteIfExists(file);
-  }
-
-  private void unlock() throws IOException {
     synchronized (HELD_HERE) {
       HELD_HERE.remove(lockFile);
       lock.close();

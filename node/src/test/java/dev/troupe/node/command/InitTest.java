@@ -1,5 +1,7 @@
 package dev.troupe.node.command;
 
+import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
+import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +36,21 @@ class InitTest {
     assertThat(folder.resolve("c/troupe.properties"))
         .content()
         .contains("seeds = 10.0.0.1:7400, 10.0.0.2:7400");
+  }
+
+  @Test
+  void everyKeyAndTokenIsItsOwnersAlone() throws IOException {
+    run("init", "a=10.0.0.1:7400");
+    run("add", "b=10.0.0.2:7400");
+
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(file -> file.toString().matches(".*\\.(key|token)")))
+          .contains(folder.resolve("ca.key"), folder.resolve("b/admin.token"))
+          .allSatisfy(
+              secret ->
+                  assertThat(Files.getPosixFilePermissions(secret))
+                      .containsOnly(OWNER_READ, OWNER_WRITE));
+    }
   }
 
   @Test

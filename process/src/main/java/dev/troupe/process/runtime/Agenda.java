@@ -25,6 +25,9 @@ final class Agenda {
   /** Why the process has asked to stop for idleness while it was finishing anyway. */
   private @Nullable Reason deferredStop;
 
+  /** Whether it has accepted that request. The process's lock guards this: see {@link Stay}. */
+  boolean isActingOnRequest;
+
   /** Whether the running handler is {@code onIdle}, or a callback that goes back to it. */
   boolean inIdleWork;
 

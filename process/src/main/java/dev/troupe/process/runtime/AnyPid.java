@@ -15,6 +15,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** From this weight on, a message that is offered beyond the known room asks for an overdraft. */
   public static final int HEAVY_BYTES = 16 << 10;
 
+  /** Whether a message of this weight would count against its node's budget even if alone. */
+  public static boolean isBudgeted(int bytes) {
+    return !MailboxBudget.ignores((long) bytes + Letter.OVERHEAD_BYTES);
+  }
+
   /** The runtime's view of a pid. */
   public static <M> AnyPid<M> of(Pid<M> pid) {
     if (pid instanceof AnyPid<M> any) {
@@ -75,9 +80,20 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
 
   /**
    * Asks that messages which have had to wait, and which follow now, may go past the limit of this
-   * process's mailbox. See {@link Overdrafts}. {@code ifGranted} must be brief.
+   * process's mailbox. See {@link Overdrafts}.
    */
-  public void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {}
+  public final void overdraw(int messages, long bytes) {
+    overdraw(messages, bytes, Urgency.ON_THEIR_WAY, null);
+  }
+
+  /** The same for messages that may wait for the answer. {@code ifGranted} must be brief. */
+  public void overdraw(int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {}
+
+  /**
+   * The part of {@link #admit} that keeps offers to busy processes from filling their node. It
+   * takes up room there, and never waits.
+   */
+  public abstract boolean admitToNode(int bytes);
 
   /** Throws now what a delivery of this message would throw. */
   public void requireSendable(M message) {}

@@ -36,6 +36,11 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
   /** Takes a message that has been checked, and whose estimated size is {@code bytes}. */
   public abstract void deliver(M message, int bytes);
 
+  /** Like {@link #deliver}, for a message that {@link #admit} has let through. */
+  public void deliverOffered(M message, int bytes) {
+    deliver(message, bytes);
+  }
+
   /** Arranges for {@link Watch#fire}, which may happen before this returns. */
   public abstract void watch(Watch watch);
 

@@ -47,7 +47,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   final Reports reports;
   final MailboxBudget budget;
   final Overdrafts overdrafts;
-
+  final EarlyFetchers earlyFetchers = new EarlyFetchers();
   private final LocalNames names = new LocalNames(this);
   private final LocalGroups groups = new LocalGroups(this);
   private final RestartTally restarts = new RestartTally();
@@ -201,14 +201,20 @@ public final class Engine implements Processes, Executor, AutoCloseable {
     return pid instanceof Process<?> process && process.engine == this;
   }
 
-  /** Like {@link AnyPid#overdraw}, for a local process. A dead one takes anything. */
-  public boolean overdraw(Pid<?> local, int messages, long bytes) {
-    return !(process(local) instanceof Process<?> it) || overdrafts.grant(it, messages, bytes);
+  /** Whether a local process grants this overdraft. A dead one takes anything. */
+  public boolean overdraw(Pid<?> local, int messages, long bytes, Urgency urgency) {
+    return !(process(local) instanceof Process<?> it)
+        || overdrafts.grant(it, messages, bytes, urgency);
   }
 
   /** How much more all mailboxes together take before offers are refused. */
   public long roomInBudget() {
     return Math.max(0, settings.mailboxBudgetBytes() / 2 - budget.usedBytes());
+  }
+
+  /** The same for heavy offers to busy processes whose mailboxes are empty. */
+  public long roomBelowBrim() {
+    return budget.roomBelowBrim(1);
   }
 
   /** The most that all mailboxes together may hold. */

@@ -35,9 +35,10 @@ final class GracefulStop extends PendingStop {
   void review() {
     RemainingWork work = process.agenda().remainingWork();
     workLeft = work.count();
-    if (workLeft == 0 && accept()) {
+    if (workLeft == 0 && excludeStays() && accept()) {
       process.agenda().stop(reason, null);
     } else {
+      allowStays();
       work.startTimer();
     }
   }

@@ -38,6 +38,9 @@ final class IdleStop extends PendingStop {
       return;
     }
     agenda.workTowards(this);
+    if (!excludeStays()) {
+      return; // It has mail on its way, and so is not idle.
+    }
     if (agenda.isIdleDue()) {
       agenda.runIdle();
     }
@@ -63,6 +66,7 @@ final class IdleStop extends PendingStop {
     agenda.forget(this);
     Optional<Reason> putOff = agenda.putOffStop();
     if (agenda.stopReason() == null) {
+      allowStays();
       ifAlive.accept(putOff);
     }
   }

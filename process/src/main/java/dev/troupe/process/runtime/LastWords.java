@@ -24,19 +24,27 @@ import org.jspecify.annotations.Nullable;
  * pid or name a send is waiting can tell, so all others get the news at once.
  *
  * <p>A send may wait 10 s for its holder to be found, and longer for room in that one's mailbox,
- * but a signal is due within 5. So a watcher that has waited 2 s {@linkplain Fetch fetches} its
- * messages, which takes neither a look-up nor room. If even that brings nothing in time, it gets
- * {@link Reason#NO_CONNECTION}: it has missed a message, which may yet follow. One that takes no
- * more messages has missed nothing, and gets the true reason.
+ * but a signal is due within 5. So a watcher that has waited 250 ms, or 2 s in a crowd, {@linkplain
+ * Fetch fetches} its messages, which takes neither a look-up nor room. If even that brings nothing
+ * in time, it gets {@link Reason#NO_CONNECTION}: it has missed a message, which may yet follow. One
+ * that takes no more messages has missed nothing, and gets the true reason.
  */
 public final class LastWords {
   private static final long PATIENCE = Duration.ofSeconds(4).toNanos();
-  private static final long BEFORE_FETCHING = Duration.ofSeconds(2).toNanos();
+
+  /** For those that find no place among the {@link EarlyFetchers}. */
+  private static final long BEFORE_FETCHING_IN_A_CROWD = Duration.ofSeconds(2).toNanos();
 
   /** A signal that has spent its time on the way still leaves this much for a fetch, if it can. */
   private static final long FOR_FETCHING = Duration.ofSeconds(1).toNanos();
 
+  /** Also before the first, which so has time to outlast any one stall that its stream does. */
   private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
+
+  /**
+   * After a signal that could wait no longer, what it has fetched may be on its way for so long.
+   */
+  private static final long FOR_A_LATE_FETCH = Duration.ofSeconds(5).toNanos();
 
   /**
    * A watcher asks the dead process's node for the messages that its signal waits for.
@@ -51,17 +59,18 @@ public final class LastWords {
     final Watch watch;
     final Reason reason;
     final long deadline;
+    final boolean fetchesEarly = engine.earlyFetchers.tryEnter();
     Alarm nextLook;
-    boolean hasAskedToStay;
 
-    /** Counts as work of the watcher's, so that a request to stop waits for the messages. */
-    @Nullable PendingCallback stay;
+    /** Makes a request to stop the watcher wait for the messages. */
+    @Nullable Stay stay;
 
     Signal(Watch watch, Reason reason, long deadline) {
       this.watch = watch;
       this.reason = reason;
       this.deadline = deadline;
-      nextLook = lookAfter(Math.min(BEFORE_FETCHING, nanosLeft() - FOR_FETCHING));
+      long pause = fetchesEarly ? BETWEEN_FETCHES : BEFORE_FETCHING_IN_A_CROWD;
+      nextLook = lookAfter(Math.min(pause, nanosLeft() - FOR_FETCHING));
     }
 
     long nanosLeft() {
@@ -159,15 +168,23 @@ public final class LastWords {
   }
 
   private Runnable release(Signal signal, Reason told) {
-    held.remove(signal);
+    if (held.remove(signal) && signal.fetchesEarly) {
+      engine.earlyFetchers.leave();
+    }
     signal.nextLook.cancel();
-    PendingCallback stay = signal.stay;
+    Stay stay = signal.stay;
+    long lingers = stay != null && awaitedBy(signal.watch) != null ? FOR_A_LATE_FETCH : 0;
     return () -> {
       signal.watch.fire(sender, told);
       if (stay != null) {
-        stay.post(() -> {});
+        engine.clock.after(lingers, () -> engine.execute(() -> end(stay, signal.watch)));
       }
     };
+  }
+
+  /** A fetch brings the messages of other senders too, and they may still be being decoded. */
+  private void end(Stay stay, Watch watch) {
+    AnyPid.of(sender).afterArrivalsFor(engine.callerOf(watch.owner()), stay::end);
   }
 
   private void look(Signal signal) {
@@ -204,23 +221,11 @@ public final class LastWords {
         names.add(name);
       }
     }
-    var fetch = new Fetch(watcher, List.copyOf(names), !mayBeStopped || signal.stay != null);
-    boolean asksToStay = !fetch.stays() && !signal.hasAskedToStay;
-    signal.hasAskedToStay = true;
-    return () -> {
-      if (asksToStay) {
-        watcher.post(Letter.notice((Errand) () -> stay(signal, watcher)));
-      }
-      fetcher.accept(fetch);
-    };
-  }
-
-  /** Runs as a turn of the watcher, so it cannot race with a stop. */
-  private synchronized void stay(Signal signal, Process<?> watcher) {
-    if (held.contains(signal)) {
-      signal.stay = new PendingCallback(watcher, true);
-      signal.stay.count();
+    if (mayBeStopped && signal.stay == null) {
+      signal.stay = Stay.begin(watcher);
     }
+    var fetch = new Fetch(watcher, List.copyOf(names), !mayBeStopped || signal.stay != null);
+    return () -> fetcher.accept(fetch);
   }
 
   /** One of the addressees that stand for the watch's owner, if there is any. */

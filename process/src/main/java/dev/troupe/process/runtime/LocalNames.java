@@ -121,6 +121,11 @@ final class LocalNames {
     }
 
     @Override
+    public boolean admit(int bytes) {
+      return bind().admit(bytes);
+    }
+
+    @Override
     public String toString() {
       return "local name '" + text + "'";
     }

@@ -83,7 +83,16 @@ abstract class LocalPid<M> extends AnyPid<M> {
     boolean fits =
         !(this instanceof Mailbox<?> mailbox)
             || mailbox.backlogBytes() + bytes + Letter.OVERHEAD_BYTES <= mailbox.limit.bytes();
-    return fits && admitShare(bytes);
+    return fits && admitToNode(bytes) && admitShare(bytes);
+  }
+
+  @Override
+  public final boolean admitToNode(int bytes) {
+    return !isBudgeted(bytes)
+        || !(this instanceof Process<?> process)
+        || process.awaitsMail()
+        || !process.isAlive()
+        || engine.budget.roomBelowBrim(1) > 0;
   }
 
   /** Several senders may find the same room at once, and heavy messages would then not fit. */
@@ -93,14 +102,15 @@ abstract class LocalPid<M> extends AnyPid<M> {
       return false;
     }
     if (this instanceof Mailbox<?> mailbox && bytes > mailbox.limit.bytes() / 16) {
-      overdraw(1, bytes, null);
+      overdraw(1, bytes);
     }
     return true;
   }
 
   @Override
-  public final void overdraw(int messages, long bytes, @Nullable Runnable ifGranted) {
-    if (engine.overdraw(this, messages, bytes) && ifGranted != null) {
+  public final void overdraw(
+      int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {
+    if (engine.overdraw(this, messages, bytes, urgency) && ifGranted != null) {
       ifGranted.run();
     }
   }

@@ -26,10 +26,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A census is taken in slices, so that no thread stands still for it. Whoever adds mail
  * meanwhile counts twelve times as much, so it is complete before the mail has grown by an eighth
  * of the limit.
+ *
+ * <p>Offers stop short of the limit. Past half of it, a mailbox that counts refuses them. Past the
+ * <em>brim</em>, at seven eighths, so does an empty one of a busy process, unless the offer is too
+ * light to count. An idle process never refuses, so the last stage of a pipeline always drains.
  */
 final class MailboxBudget {
   private static final int GRAIN_BITS = 10;
   private static final long REVIEW_NANOS = 1_000_000_000;
+  private static final long BETWEEN_RECOUNTS_NANOS = 250_000_000;
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int MOST_PAUSES = 100;
 
@@ -55,9 +60,7 @@ final class MailboxBudget {
   private final long mailForASlice;
   private final Engine engine;
 
-  /**
-   * The newest complete one; null in calm. It and the next four change under this object's lock.
-   */
+  /** The newest complete one; null in calm. It and the next six change under this object's lock. */
   private volatile @Nullable Census census;
 
   private volatile @Nullable Census unfinished;
@@ -65,6 +68,10 @@ final class MailboxBudget {
   /** Senders are held back while the estimate is above this. Zero if they never are. */
   private volatile long fullAboveGrains;
 
+  /** No census is begun for the sake of offers before this time. */
+  private volatile long nextRecountAt = Long.MIN_VALUE;
+
+  private long censusBeganAt;
   private long nextCensusAtBytes;
   private boolean reviewIsDue;
 
@@ -88,6 +95,20 @@ final class MailboxBudget {
   /** Whether the node is past half its budget, and a mailbox of this size is part of the cause. */
   boolean isTightFor(long mailboxBytes) {
     return !ignores(mailboxBytes) && usedBytes() >> GRAIN_BITS > limitGrains / 2;
+  }
+
+  /**
+   * How much more all mailboxes take up to the brim. If that seems to be less than is wanted, the
+   * mail may be shared or gone, so a census is begun for those who ask again.
+   */
+  long roomBelowBrim(long wanted) {
+    long room = ((limitGrains - limitGrains / 8) << GRAIN_BITS) - usedBytes();
+    if (room < wanted && unfinished == null && engine.nanoTime() >= nextRecountAt) {
+      if (beginRecount() instanceof Census begun) {
+        advanceLater(begun);
+      }
+    }
+    return Math.max(0, room);
   }
 
   /** A mailbox that held {@code bytesBefore} has got one more letter. */
@@ -161,11 +182,21 @@ final class MailboxBudget {
       }
     }
     if (usedGrains.get() > limitGrains) {
-      unfinished = new Census(engine, limitGrains << GRAIN_BITS);
-    } else {
-      dropCensus();
+      return beginCensus();
     }
-    return unfinished;
+    dropCensus();
+    return null;
+  }
+
+  private synchronized @Nullable Census beginRecount() {
+    return unfinished == null && engine.nanoTime() >= nextRecountAt ? beginCensus() : null;
+  }
+
+  private Census beginCensus() {
+    var begun = new Census(engine, limitGrains << GRAIN_BITS);
+    censusBeganAt = engine.nanoTime();
+    unfinished = begun;
+    return begun;
   }
 
   private void advance(Census running, long slices) {
@@ -221,6 +252,8 @@ final class MailboxBudget {
       unfinished = null;
       // A census walks all processes, so the next must wait for a good deal of new mail.
       nextCensusAtBytes = Math.max(limit, fresh.bytes() + limit / 8);
+      long now = engine.nanoTime();
+      nextRecountAt = now + Math.max(BETWEEN_RECOUNTS_NANOS, 4 * (now - censusBeganAt));
       double shareToKeep = limit * 0.75 / fresh.bytes();
       fullAboveGrains = fresh.bytes() > limit ? 1 + (long) (usedGrains.get() * shareToKeep) : 0;
       reviewLater();

@@ -1,9 +1,12 @@
 package dev.troupe.process.runtime;
 
-/** How much more a mailbox takes before it is past its high mark. */
-public record MailboxRoom(long messages, long bytes) {
-  static final MailboxRoom NONE = new MailboxRoom(0, 0);
+/**
+ * How much more a mailbox takes before it is past its high mark, and whether its process waits for
+ * mail.
+ */
+public record MailboxRoom(long messages, long bytes, boolean isIdle) {
+  static final MailboxRoom NONE = new MailboxRoom(0, 0, false);
 
   /** Where there is no mailbox to fill. */
-  static final MailboxRoom ENDLESS = new MailboxRoom(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  static final MailboxRoom ENDLESS = new MailboxRoom(Integer.MAX_VALUE, Integer.MAX_VALUE, true);
 }

@@ -12,6 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>Invariant: a mailbox's overdraft is no more than the messages that were announced for it, and
  * weighs 128 MiB or a quarter of the node's budget at most. It shrinks as the mailbox empties, and
  * ends once that is below its high mark. The node's budget counts these messages like any others.
+ *
+ * <p>Messages that can go on waiting get an overdraft only if the node has room for them too, or
+ * many mailboxes together would pass its budget. How much depends on their {@link Urgency}.
  */
 final class Overdrafts {
   private static final long MOST_BYTES = 128 << 20;
@@ -38,6 +41,7 @@ final class Overdrafts {
 
   private final Engine engine;
   private final long mostBytes;
+  private final Reservations reservations = new Reservations();
 
   /** Changed only under this object's lock. */
   private final Map<Mailbox<?>, Account> accounts = new ConcurrentHashMap<>();
@@ -48,11 +52,17 @@ final class Overdrafts {
   }
 
   /** Makes room for all of these messages, or for none. */
-  synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes) {
+  synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes, Urgency urgency) {
     var asked = new Amount(messages, bytes + (long) messages * Letter.OVERHEAD_BYTES);
     Account account = accounts.getOrDefault(mailbox, Account.NONE);
     if (account.total().plus(asked).bytes > mostBytes) {
       return false;
+    }
+    if (urgency != Urgency.ON_THEIR_WAY && !MailboxBudget.ignores(asked.bytes)) {
+      if (!nodeHasRoom(asked.bytes, urgency)) {
+        return false;
+      }
+      reservations.add(mailbox, asked.bytes);
     }
     if (accounts.isEmpty()) {
       reviewLater();
@@ -67,7 +77,15 @@ final class Overdrafts {
     return messages <= granted.messages && bytes <= granted.bytes;
   }
 
+  private boolean nodeHasRoom(long bytes, Urgency urgency) {
+    long wanted = reservations.outstandingBytes(engine.nanoTime()) + bytes;
+    long room =
+        urgency == Urgency.CAN_WAIT ? engine.roomInBudget() : engine.budget.roomBelowBrim(wanted);
+    return wanted <= room;
+  }
+
   private synchronized void review() {
+    reservations.onReview();
     accounts.replaceAll(
         (mailbox, account) ->
             new Account(stillUsed(mailbox, account.older).plus(account.recent), Amount.NONE));

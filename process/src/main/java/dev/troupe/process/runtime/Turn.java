@@ -176,7 +176,12 @@ final class Turn {
     int bytes = weigh(message);
     enter();
     try {
-      if (sequencer == null || !sequencer.takes(target, message, bytes, offered)) {
+      if (sequencer != null && sequencer.takes(target, message, bytes, offered)) {
+        return;
+      }
+      if (offered) {
+        target.deliverOffered(message, bytes);
+      } else {
         target.deliver(message, bytes);
       }
     } finally {

@@ -182,8 +182,11 @@ class UncountedMailTest {
       return new Behavior<>() {
         @Override
         public void onStart(Context<Object> self) {
-          done();
-          self.link(host);
+          try {
+            self.link(host);
+          } finally {
+            done(); // Not earlier, or any number of visitors could be waiting to link.
+          }
           self.stop();
         }
 

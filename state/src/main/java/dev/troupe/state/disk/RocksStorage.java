@@ -1,6 +1,9 @@
 package dev.troupe.state.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -45,6 +48,9 @@ public final class RocksStorage implements Storage, Table {
   /** It outlives a failure, after which the directory may be on another disk. */
   private long lastSynced;
 
+  /** That of the store which has come so far, or empty. It outlives a failure too. */
+  private String lastIdentity = "";
+
   private boolean closed;
 
   /** Touches nothing until it is opened. */
@@ -73,11 +79,15 @@ public final class RocksStorage implements Storage, Table {
 
   /** Whether a closed store was emptied, or replaced by an older one, since it was last open. */
   public static boolean isBehindItsMark(Path directory) {
-    String noted = readIdentity(notedIdentityOf(directory));
-    String present = readIdentity(directory.resolve(IDENTITY));
+    Path note = notedIdentityOf(directory);
     // Each new store counts its commits from the beginning, so another's count says nothing.
-    boolean isAnother = !noted.isEmpty() && !present.isEmpty() && !noted.equals(present);
+    boolean isAnother = Files.exists(note) && hasOtherIdentity(directory, readIdentity(note));
     return isAnother || progressOf(directory) < Watermark.read(outsideMarkOf(directory));
+  }
+
+  private static boolean hasOtherIdentity(Path directory, String known) {
+    String present = readIdentity(directory.resolve(IDENTITY));
+    return !present.isEmpty() && !present.equals(known);
   }
 
   private static Path notedIdentityOf(Path directory) {
@@ -94,9 +104,9 @@ public final class RocksStorage implements Storage, Table {
   }
 
   private void noteIdentity() throws IOException {
-    String present = readIdentity(directory.resolve(IDENTITY));
-    if (!present.equals(readIdentity(notedIdentityOf(directory)))) {
-      Files.writeString(notedIdentityOf(directory), present);
+    Path note = notedIdentityOf(directory);
+    if (!lastIdentity.equals(readIdentity(note))) {
+      Files.writeString(note, lastIdentity, CREATE, TRUNCATE_EXISTING, SYNC);
     }
   }
 
@@ -110,10 +120,12 @@ public final class RocksStorage implements Storage, Table {
       Files.createDirectories(directory);
       RocksLibrary.load();
       synced = new Watermark(directory);
-      if (synced.get() < lastSynced) {
+      boolean isAnother = !lastIdentity.isEmpty() && hasOtherIdentity(directory, lastIdentity);
+      if (isAnother || synced.get() < lastSynced) {
         throw damaged("it was emptied, or replaced by an older one, while its node was running");
       }
       database = openDatabase(synced.get());
+      lastIdentity = readIdentity(directory.resolve(IDENTITY));
       if (outsideMark != null) {
         noteIdentity();
         syncedOutside = Watermark.copyIn(outsideMark);
@@ -223,6 +235,7 @@ public final class RocksStorage implements Storage, Table {
     try {
       Files.move(directory, directory.resolveSibling(name));
       lastSynced = 0;
+      lastIdentity = "";
     } catch (IOException failure) {
       throw failed("set aside", failure);
     }

@@ -1,10 +1,12 @@
 package dev.troupe.state.fact;
 
+import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.State;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tombstone that says: every row that this entity wrote within this scope, before this point, is
@@ -16,12 +18,32 @@ import java.util.HexFormat;
  * survives restarts and travels by repair.
  *
  * @param before the point in the entity's history up to which rows are removed
+ * @param lens the rows of earlier runs count as within the scope also if they look so through this
+ * @param lineage that of the {@code set} that made it, which spares some rows of earlier runs
  */
-public record Fence(int shard, String key, Bytes scope, long entity, Point before) {
+public record Fence(
+    int shard,
+    String key,
+    Bytes scope,
+    long entity,
+    Point before,
+    Lens lens,
+    @Nullable Lineage lineage) {
   /** What the keys of all fences start with. */
   public static final String KEYS = State.RESERVED_PREFIX + "fence/";
 
   private static final int HEX_DIGITS = 16;
+
+  /** The place within which the fences with a lens lie, with one child for each vocabulary. */
+  public static final Bytes WITH_LENSES = Places.root("lens");
+
+  /** If the shard's number has this bit, a lens and a lineage come before the scope. */
+  private static final int HAS_MORE = Integer.MIN_VALUE;
+
+  /** One that has no lens and spares nothing. */
+  public Fence(int shard, String key, Bytes scope, long entity, Point before) {
+    this(shard, key, scope, entity, before, Lens.NONE, null);
+  }
 
   /** A point in an entity's history. Writes under one token come from one node, in dot order. */
   public record Point(long token, long writer, int counter) implements Comparable<Point> {
@@ -62,31 +84,96 @@ public record Fence(int shard, String key, Bytes scope, long entity, Point befor
     ByteBuffer in = row.value().asBuffer();
     int shard = in.getInt();
     var before = new Point(in.getLong(), in.getLong(), in.getInt());
-    byte[] scope = new byte[in.remaining()];
-    in.get(scope);
+    Lens lens = Lens.NONE;
+    Lineage lineage = null;
+    if ((shard & HAS_MORE) != 0) {
+      lens = new Lens(Vocabulary.decode(read(in, Varints.read(in))), Varints.read(in));
+      lineage = Lineage.decode(read(in, Varints.read(in)));
+    }
     return new Fence(
-        shard,
+        shard & ~HAS_MORE,
         row.key().substring(keyAt),
-        Bytes.copyOf(scope),
+        read(in, in.remaining()),
         HexFormat.fromHexDigitsToLong(row.key(), KEYS.length(), keyAt),
-        before);
+        before,
+        lens,
+        lineage);
+  }
+
+  private static Bytes read(ByteBuffer in, int length) {
+    byte[] bytes = new byte[length];
+    in.get(bytes);
+    return Bytes.copyOf(bytes);
   }
 
   /** This fence as a row. Fences are laid out like traces, so {@link Trace#around} finds them. */
   public Row toRow(Mint mint) {
-    var value = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES + scope.length());
-    value.putInt(shard).putLong(before.token).putLong(before.writer).putInt(before.counter);
-    value.put(scope.asBuffer());
+    boolean hasMore = !lens.isNone() || lineage != null;
+    var head = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
+    head.putInt(shard | (hasMore ? HAS_MORE : 0));
+    head.putLong(before.token).putLong(before.writer).putInt(before.counter);
+    var value = new ByteSink().write(head.array());
+    if (hasMore) {
+      Bytes known = lens.known().encode();
+      Bytes spares = lineage == null ? Bytes.EMPTY : lineage.encode();
+      value.writeVarint(known.length()).write(known).writeVarint(lens.stemLength());
+      value.writeVarint(spares.length()).write(spares);
+    }
     long serial = mint.next(shard);
-    return mint.row(
-        keyFor(entity, key), Trace.place(scope, serial), serial, Bytes.copyOf(value.array()));
+    Bytes place = among(lens.known(), Trace.place(scope, serial));
+    return mint.row(keyFor(entity, key), place, serial, value.write(scope).toBytes());
   }
 
-  /** Whether it removes a row of its key. */
+  /** A place of a trace, as it is among the fences whose lenses have a vocabulary. */
+  public static Bytes among(Vocabulary known, Bytes place) {
+    return known.isEmpty()
+        ? place
+        : new ByteSink()
+            .write(Places.child(WITH_LENSES, known.encode().toArray()))
+            .write(place)
+            .toBytes();
+  }
+
+  /** The same fence over another spelling of its scope. */
+  public Fence over(Bytes other) {
+    return new Fence(shard, key, other, entity, before, lens, lineage);
+  }
+
+  /** The collection within which all rows lie that it covers through its lens. */
+  public Bytes stem() {
+    return Bytes.copyOf(scope.toArray(), 0, lens.stemLength());
+  }
+
+  /** Whether it removes a row of its key, unless it {@link #spares} that. */
   public boolean covers(Row row) {
     return row.isStamped()
         && Stamp.of(row).entity() == entity
         && Point.of(row).compareTo(before) < 0
-        && Places.isWithin(row.place(), scope);
+        && (Places.isWithin(row.place(), scope)
+            || (!lens.isNone()
+                && isOfAnEarlierRun(row)
+                && Places.isWithin(row.place(), stem())
+                && Places.isWithin(Lens.leafSeenWith(lens.known(), row), scope)));
+  }
+
+  /** Whether it leaves a row that it covers to the readers, beside a later row of its entity. */
+  public boolean spares(Row row) {
+    return lineage != null && isOfAnEarlierRun(row) && lineage.spares(row);
+  }
+
+  /** Whether {@link #spares} depends on the row's value, which this does not need. */
+  public boolean maySpare(Row row) {
+    return lineage != null && isOfAnEarlierRun(row);
+  }
+
+  /** Whether it makes an earlier fence with the same scope and lens needless. */
+  public boolean supersedes(Fence earlier) {
+    return lineage == null
+        || (earlier.lineage != null && lineage.sparesNoMoreThan(earlier.lineage));
+  }
+
+  /** Writes under one token come from one start of a node, and so from one version. */
+  private boolean isOfAnEarlierRun(Row row) {
+    return Stamp.of(row).token() < before.token;
   }
 }

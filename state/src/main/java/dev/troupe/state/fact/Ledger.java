@@ -4,19 +4,26 @@ import dev.troupe.process.Bytes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The causal context of one shard at one replica: the dots that it has seen, and those among them
  * that are removed. The rest are live, and each of those has a row.
+ *
+ * <p>Invariant: a writer is either {@linkplain #pack packed} or among the dots seen, and no answer
+ * depends on which.
  */
 public final class Ledger {
   private static final long REMOVED_SALT = 0x5851f42d4c957f2dL;
 
   /** Nearly always a single run for each writer. */
-  private final Dots seen = new Dots();
+  private Dots seen = new Dots();
 
-  private final Dots removed = new Dots();
+  private Dots removed = new Dots();
+  private SpentWriters spent = SpentWriters.NONE;
   private long hash;
   private long liveCount;
 
@@ -41,9 +48,10 @@ public final class Ledger {
 
   /** Notes a row. Returns false if its dot is old news, whether live or removed. */
   public boolean see(long writer, int counter) {
-    if (seen.contains(writer, counter)) {
+    if (seen.contains(writer, counter) || counter < spent.end(writer)) {
       return false;
     }
+    unpack(writer);
     seen.add(writer, counter);
     hash += Runs.hash(Runs.mix(writer), counter, counter + 1);
     liveCount++;
@@ -52,7 +60,7 @@ public final class Ledger {
 
   /** Those of {@code dots} that are not known to be removed. */
   public Dots notRemovedAmong(Dots dots) {
-    return dots.without(removed);
+    return spent.takenFrom(dots.without(removed));
   }
 
   /**
@@ -62,6 +70,9 @@ public final class Ledger {
    */
   public Dots remove(Dots news) {
     assert removedAmong(news).isEmpty() : "a removal must be counted once";
+    for (int i = 0; i < news.writerCount(); i++) {
+      unpack(news.writerAt(i));
+    }
     Dots wereLive = news;
     Dots unseen = news.without(seen);
     if (!unseen.isEmpty()) {
@@ -75,6 +86,70 @@ public final class Ledger {
     return wereLive;
   }
 
+  /** Moves the writers that have no row and no gap to where they take the least room. */
+  public void pack() {
+    var keptSeen = new Dots();
+    var keptRemoved = new Dots();
+    var writers = LongStream.builder();
+    var ends = IntStream.builder();
+    forEachWriter(
+        writer -> {
+          Runs all = seenOf(writer);
+          Runs gone = removedOf(writer);
+          if (all.size() == 1 && all.start(0) == 0 && gone.count() == all.count()) {
+            writers.add(writer);
+            ends.add(all.end(0));
+          } else {
+            keptSeen.take(writer, all);
+            keptRemoved.take(writer, gone);
+          }
+        });
+    seen = keptSeen;
+    removed = keptRemoved;
+    spent = new SpentWriters(writers.build().toArray(), ends.build().toArray());
+  }
+
+  /** How many writers are packed. */
+  public int packedWriterCount() {
+    return spent.count();
+  }
+
+  private void unpack(long writer) {
+    int end = spent.take(writer);
+    if (end > 0) {
+      seen.take(writer, Runs.of(0, end));
+      removed.take(writer, Runs.of(0, end));
+    }
+  }
+
+  private Runs seenOf(long writer) {
+    return orSpent(seen.of(writer), writer);
+  }
+
+  private Runs removedOf(long writer) {
+    return orSpent(removed.of(writer), writer);
+  }
+
+  private Runs orSpent(Runs unpacked, long writer) {
+    return unpacked.isEmpty() ? Runs.of(0, spent.end(writer)) : unpacked;
+  }
+
+  /** In order, since dots are quick to add only so. */
+  private void forEachWriter(LongConsumer action) {
+    int next = 0;
+    for (int i = 0; i < spent.length(); i++) {
+      for (; next < seen.writerCount() && seen.writerAt(next) < spent.writerAt(i); next++) {
+        action.accept(seen.writerAt(next));
+      }
+      if (spent.endAt(i) > 0) {
+        action.accept(spent.writerAt(i));
+      }
+    }
+    for (; next < seen.writerCount(); next++) {
+      action.accept(seen.writerAt(next));
+    }
+  }
+
   private void count(Dots facts, long salt) {
     for (int i = 0; i < facts.writerCount(); i++) {
       hash += facts.countersAt(i).hash(Runs.mix(facts.writerAt(i) ^ salt));
@@ -86,6 +161,12 @@ public final class Ledger {
     long[] hashes = new long[buckets];
     count(seen, 0, hashes);
     count(removed, REMOVED_SALT, hashes);
+    for (int i = 0; i < spent.length(); i++) {
+      long writer = spent.writerAt(i);
+      hashes[Digest.bucket(writer, buckets)] +=
+          Runs.hash(Runs.mix(writer), 0, spent.endAt(i))
+              + Runs.hash(Runs.mix(writer ^ REMOVED_SALT), 0, spent.endAt(i));
+    }
     return hashes;
   }
 
@@ -100,24 +181,24 @@ public final class Ledger {
   /** What it has of some writers. That is only to be compared, and only until this one changes. */
   public Ledger only(LongPredicate writers) {
     var part = new Ledger();
-    for (int i = 0; i < seen.writerCount(); i++) {
-      long writer = seen.writerAt(i);
-      if (writers.test(writer)) {
-        part.seen.take(writer, seen.countersAt(i));
-        part.removed.take(writer, removed.of(writer));
-      }
-    }
+    forEachWriter(
+        writer -> {
+          if (writers.test(writer)) {
+            part.seen.take(writer, seenOf(writer));
+            part.removed.take(writer, removedOf(writer));
+          }
+        });
     return part;
   }
 
   /** Those of {@code dots} that are known to be removed. */
   public Dots removedAmong(Dots dots) {
-    return dots.intersection(removed);
+    return spent.count() == 0 ? dots.intersection(removed) : dots.without(notRemovedAmong(dots));
   }
 
   /** Those of {@code dots} that are neither live nor removed. */
   public Dots unseenAmong(Dots dots) {
-    return dots.without(seen);
+    return spent.takenFrom(dots.without(seen));
   }
 
   /** Those of {@code dots} that are live. */
@@ -127,21 +208,21 @@ public final class Ledger {
 
   /** How many {@link #writers} there are. */
   public int writerCount() {
-    return seen.writerCount();
+    return seen.writerCount() + spent.count();
   }
 
   /** The writers of whom anything was seen. */
   public List<Long> writers() {
     var writers = new ArrayList<Long>();
-    for (int i = 0; i < seen.writerCount(); i++) {
-      writers.add(seen.writerAt(i));
-    }
+    forEachWriter(writers::add);
     return List.copyOf(writers);
   }
 
   /** All that was seen, encoded. */
   public Bytes seen() {
-    return seen.encode();
+    var all = new Dots();
+    forEachWriter(writer -> all.take(writer, seenOf(writer)));
+    return all.encode();
   }
 
   /** The first live dots of one writer. */
@@ -165,8 +246,9 @@ public final class Ledger {
   public Bytes outline(Collection<Long> writers) {
     var out = new ByteSink();
     for (long writer : writers) {
-      if (!seen.of(writer).isEmpty()) {
-        Outline.write(out, writer, seen.of(writer), removed.of(writer));
+      Runs all = seenOf(writer);
+      if (!all.isEmpty()) {
+        Outline.write(out, writer, all, removedOf(writer));
       }
     }
     return out.toBytes();
@@ -180,10 +262,13 @@ public final class Ledger {
   /** The removals that the replica with that outline lacks, and a few of their neighbours. */
   public Dots removalsMissingFrom(Outline other) {
     var missing = new Dots();
-    for (int i = 0; i < removed.writerCount(); i++) {
-      long writer = removed.writerAt(i);
-      missing.take(writer, other.whereDifferent(writer, removed.countersAt(i)));
-    }
+    forEachWriter(
+        writer -> {
+          Runs gone = removedOf(writer);
+          if (!gone.isEmpty()) {
+            missing.take(writer, other.whereDifferent(writer, gone));
+          }
+        });
     return missing;
   }
 }

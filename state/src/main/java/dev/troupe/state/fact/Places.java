@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.troupe.process.Bytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A place is the name of a key's type, a NUL, and then one segment for each map key or set element
@@ -52,6 +54,16 @@ public final class Places {
     ByteBuffer in = place.asBuffer().position(parentLength);
     int end = Varints.read(in) + in.position();
     return end == place.length() ? place : Bytes.copyOf(place.toArray(), 0, end);
+  }
+
+  /** The root of a leaf's type, and each place on the way down from there, but not the leaf. */
+  public static List<Bytes> above(Bytes leaf) {
+    var above = new ArrayList<Bytes>(2);
+    Bytes place = Bytes.copyOf(leaf.toArray(), 0, rootLength(leaf));
+    for (; place.length() < leaf.length(); place = childToward(leaf, place.length())) {
+      above.add(place);
+    }
+    return above;
   }
 
   /** Whether {@code place} is {@code scope} or lies within it. */

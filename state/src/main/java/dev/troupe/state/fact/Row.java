@@ -3,6 +3,7 @@ package dev.troupe.state.fact;
 import dev.troupe.process.Bytes;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One write to one place under a key. Its dot is {@code (writer, counter)}, unique in the key's
@@ -22,6 +23,13 @@ public record Row(String key, Bytes place, long writer, int counter, Bytes value
   /** The same row, as written by an entity. */
   public Row stamped(Stamp by) {
     return new Row(key, place, writer, counter, value, by.encode());
+  }
+
+  /** The same row, as written by an entity's {@code set}. */
+  public Row stamped(Stamp by, @Nullable Lineage lineage) {
+    return lineage == null
+        ? stamped(by)
+        : new Row(key, place, writer, counter, value, by.encode(lineage));
   }
 
   /** Whether an entity wrote it. */

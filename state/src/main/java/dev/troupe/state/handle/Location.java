@@ -12,9 +12,11 @@ import dev.troupe.state.Page;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
 import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.read.Subject;
@@ -51,6 +53,8 @@ record Location(
     Bytes place,
     OmittedFields omitted,
     @Nullable Bytes stem) {
+  private static final int ROWS_PAST_HIDDEN = 1024;
+
   /** The location of a set's element or a map's entry. */
   Location child(Object segment) {
     Bytes below = Places.child(place, codec.encodeBriefly(segment));
@@ -72,15 +76,36 @@ record Location(
     return Omissions.below(place, omitted);
   }
 
-  /** Some rows, unless a field that an element or key above one has left out has another type. */
+  /**
+   * Those of some rows that this version {@linkplain #shown shows}. It throws if a field that an
+   * element or key above one has left out has another type.
+   */
   List<Row> checked(List<Row> rows) {
-    for (Row row : rows) {
+    List<Row> shown = shown(rows);
+    for (Row row : shown) {
       OmittedFields left = Omissions.of(row);
       if (!left.equals(omitted)) {
         codec.check(left);
       }
     }
-    return rows;
+    return shown;
+  }
+
+  /** Some rows without those under an element or key that has a constant of another version. */
+  List<Row> shown(List<Row> rows) {
+    return rows.stream().allMatch(this::shows) ? rows : rows.stream().filter(this::shows).toList();
+  }
+
+  private boolean shows(Row row) {
+    Bytes below = row.place();
+    int leafLength = Row.isEphemeral(row.writer()) ? 0 : Omissions.leafOf(below).length();
+    for (int end = Places.rootLength(below); end < leafLength; ) {
+      if (codec.hasUnknownConstant(Places.segment(below, end))) {
+        return false;
+      }
+      end = Places.childToward(below, end).length();
+    }
+    return true;
   }
 
   Subject subject() {
@@ -159,7 +184,9 @@ record Location(
       return null;
     }
     var collection = new Subject(key, stem, null);
-    return new SpellingSearch(foresees -> spellings.toReplace(place, collection, foresees));
+    return new SpellingSearch(
+        foresees -> spellings.toReplace(place, collection, foresees),
+        () -> Lens.of(codec, place, collection.scope().length()));
   }
 
   /** Has a subscriber warned of other spellings of this place, until the result is run. */
@@ -271,7 +298,7 @@ record Location(
                     row.writer(),
                     row.counter(),
                     row.value(),
-                    row.stamp()));
+                    spelling.equals(place) ? row.stamp() : Stamp.movedFrom(spelling, row)));
   }
 
   /** A child's place as this version spells it. */
@@ -293,26 +320,54 @@ record Location(
     Bytes from = after == null ? Bytes.EMPTY : Places.after(child(after).readable());
     var scan = new Scan(key, readable(), from, limit);
     return otherSpellings()
-        .thenCompose(others -> readInOrder(others, 1))
+        .thenCompose(this::someRowsAt)
         .thenCompose(
             others ->
                 others.isEmpty()
-                    ? gateway.read(scan, replica, slice -> page(type, slice, after == null))
+                    ? readPage(type, scan, limit, after == null)
                     : CompletableFuture.failedFuture(hasOtherSpellings("read in pages")));
   }
 
+  /** Empty only if no row is shown at any of some places. The first of each may be hidden. */
+  private CompletableFuture<List<Row>> someRowsAt(List<Bytes> places) {
+    return readInOrder(places, 1)
+        .thenCompose(
+            first ->
+                first.isEmpty() ? readInOrder(places, Integer.MAX_VALUE) : completedFuture(first));
+  }
+
+  /** A page ends with an item if there are more, so it reads on past rows that are not shown. */
+  private <T> CompletableFuture<Page<T>> readPage(
+      Class<T> type, Scan scan, int limit, boolean isFirst) {
+    return gateway
+        .read(
+            scan,
+            replica,
+            slice -> {
+              Slice shown = slice.withRows(checked(slice.rows()));
+              if (shown.rows().isEmpty() && shown.hasMore()) {
+                var rest = new Scan(key, place, shown.next(), Math.max(limit, ROWS_PAST_HIDDEN));
+                return readPage(type, rest, limit, isFirst);
+              }
+              return completedFuture(page(type, shown, limit, isFirst));
+            })
+        .thenCompose(page -> page);
+  }
+
   /** The next page starts after this version's bytes, which says nothing about any others. */
-  private <T> Page<T> page(Class<T> type, Slice slice, boolean isFirst) {
-    List<Bytes> children =
-        checked(slice.rows()).stream()
+  private <T> Page<T> page(Class<T> type, Slice slice, int limit, boolean isFirst) {
+    List<Bytes> all =
+        slice.rows().stream()
             .map(row -> Places.childToward(row.place(), place.length()))
             .distinct()
             .toList();
+    List<Bytes> children = all.subList(0, Math.min(limit, all.size()));
+    boolean hasMore = slice.hasMore() || all.size() > limit;
     List<T> segments = children.stream().map(child -> segment(child, type)).toList();
     if (!Spellings.mayDiffer(type)
         || children.stream().allMatch(child -> respell(child).equals(child))) {
-      return new Page<>(segments, slice.hasMore());
-    } else if (isFirst && !slice.hasMore()) {
+      return new Page<>(segments, hasMore);
+    } else if (isFirst && !hasMore) {
       return new Page<>(segments.stream().distinct().toList(), false);
     }
     throw hasOtherSpellings("read in pages");

@@ -6,13 +6,16 @@ import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
+import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Row;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Each row holds one value. */
+/**
+ * Each row holds one value, unless a later one of its entity has {@linkplain Lineage spared} it.
+ */
 final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegister<T> {
   private final Class<T> type;
 
@@ -44,8 +47,8 @@ final class RegisterHandle<T> extends WholeHandle<Set<T>> implements SharedRegis
 
   @Override
   Set<T> value(List<Row> rows) {
-    return Row.latest(rows).stream()
-        .map(row -> location.codec().decodeStored(row.value().toArray(), type))
+    return Lineage.values(rows).stream()
+        .map(value -> location.codec().decodeStored(value.toArray(), type))
         .collect(Collectors.toUnmodifiableSet());
   }
 }

@@ -136,16 +136,23 @@ final class Subscriber<C, M> implements Subscription, Follower, Lookouts.Ward, C
   }
 
   private void sendSnapshot(List<Row> rows) {
-    var _ = handle.location.checked(rows);
-    children = handle.mayRespellChildren() ? new Children(handle.location, rows) : null;
-    convertAndSend(handle.snapshot(rows));
+    List<Row> shown = handle.location.checked(rows);
+    children = handle.mayRespellChildren() ? new Children(handle.location, shown) : null;
+    convertAndSend(handle.snapshot(shown));
   }
 
   private void sendChange(List<Row> arrived, List<Difference> differences) {
     var _ = handle.location.checked(arrived);
-    handle
-        .change(children == null ? differences : children.inOneSpelling(differences))
-        .ifPresent(this::convertAndSend);
+    List<Difference> shown =
+        differences.stream()
+            .map(each -> each.as(handle.location::shown))
+            .filter(each -> !each.before().isEmpty() || !each.after().isEmpty())
+            .toList();
+    if (!shown.isEmpty()) {
+      handle
+          .change(children == null ? shown : children.inOneSpelling(shown))
+          .ifPresent(this::convertAndSend);
+    }
   }
 
   @Override

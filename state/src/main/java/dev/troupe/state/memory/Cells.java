@@ -16,6 +16,9 @@ public final class Cells {
   private static final int SMALL_SLAB_BITS = 14;
   private static final long LARGEST_BUDGET = 16L << 30;
 
+  /** A log can hold more for a while than its store did, and that is no reason to move rows. */
+  private static final long OVERDRAFT = 4 << 20;
+
   private final long budget;
   private final int slabBits;
   private final int[] firstFree = new int[MAX_BYTES / UNIT + 1];
@@ -55,6 +58,11 @@ public final class Cells {
   /** Whether less than a quarter of the budget is free. */
   public boolean isCrowded() {
     return used > budget - budget / 4;
+  }
+
+  /** Whether it has taken so much beyond its budget that it must take no more. */
+  public boolean isOverdrawn() {
+    return cut > budget + OVERDRAFT;
   }
 
   /** Whether a cell of this size would stay within the budget. */

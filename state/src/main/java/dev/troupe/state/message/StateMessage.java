@@ -48,8 +48,12 @@ public sealed interface StateMessage {
     public record Entry(int shard, Share share, Bytes laterDots) {}
   }
 
-  /** Tells what the sender may have that no home has, and asks for the same. */
-  record RollCall(long call, Cleared cleared) implements StateMessage {}
+  /**
+   * Tells what the sender may have that no home has, and asks for the same.
+   *
+   * @param bequest if the sender is about to go, the names of the disks that it has doubts about
+   */
+  record RollCall(long call, Cleared cleared, List<String> bequest) implements StateMessage {}
 
   /** Answers a {@link RollCall}. */
   record Present(long call, Cleared cleared) implements StateMessage {}
@@ -59,8 +63,9 @@ public sealed interface StateMessage {
    * write that all homes may lack.
    *
    * @param vouched the shards of which it has lost no acknowledged write that all homes may lack
+   * @param inherited the names of nodes that have gone and have left it the doubt about their disks
    */
-  record Cleared(long view, Bytes shards, Bytes vouched) {}
+  record Cleared(long view, Bytes shards, Bytes vouched, List<String> inherited) {}
 
   /** These former members hold no acknowledged write that all homes lack, and never will. */
   record Excused(List<NodeId> nodes) implements StateMessage {}

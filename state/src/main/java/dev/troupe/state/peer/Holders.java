@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +44,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A start after a crash cannot know that its disk has all that it once confirmed, since a folder
  * that was rolled back in place looks the same. So it counts as a missing disk, until it can
- * <em>vouch</em> for a shard: a conclusive roll call of its own has found no holder of that.
+ * <em>vouch</em> for a shard: a conclusive roll call of its own has found no holder of that. If it
+ * goes before that, it {@linkplain InheritedDoubts leaves its doubt to the members}.
  */
 public final class Holders {
   /** Whoever has not answered a reader's call by then counts as a holder. */
@@ -76,13 +78,6 @@ public final class Holders {
     }
   }
 
-  private static final class Word {
-    long view;
-    BitSet cleared = new BitSet();
-    BitSet vouched = new BitSet();
-    long answeredCall;
-  }
-
   /** Its callers bound what waits for it. */
   private record Call(long number, List<Runnable> waiting) {}
 
@@ -99,6 +94,7 @@ public final class Holders {
   private final Deque<Call> open = new ArrayDeque<>();
   private final Deque<Call> announcements = new ArrayDeque<>();
   private final FormerMembers former = new FormerMembers();
+  private final InheritedDoubts inherited;
   private final Alarm nextReview;
   private final Alarm nextInquiry;
 
@@ -119,6 +115,7 @@ public final class Holders {
     this.host = host;
     this.peers = peers;
     this.copies = copies;
+    inherited = new InheritedDoubts(copies);
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
     nextReview = new Alarm(host, BETWEEN_REVIEWS, this::callReview);
     nextInquiry = new Alarm(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
@@ -147,18 +144,26 @@ public final class Holders {
   private Roll roll(int shard, Call call) {
     int away = peers.view().members().size() - peers.membersInReach().size();
     int counted = former.counted().size();
+    int inDoubt = disksInDoubt(shard);
     // So many may have had a write among themselves, even if only their disks are missing.
-    int unasked = counted >= copies ? counted : former.countedAsRunning();
-    int missingDisks = counted - unasked + disksInDoubt(shard);
+    int unasked = counted + inDoubt >= copies ? counted : former.countedAsRunning();
+    int missingDisks = counted - unasked + inDoubt;
     return new Roll(holders(shard, call.number), away + unasked, copies - missingDisks);
   }
 
   /** The copies of a write are under distinct names, so none is counted twice. */
   private int disksInDoubt(int shard) {
-    return (int)
-        peers.membersInReach().stream()
-            .filter(member -> !vouches(member.id(), shard) && !former.counts(member.name()))
-            .count();
+    var doubted = new HashSet<>(inherited.names());
+    for (Member member : peers.membersInReach()) {
+      if (!vouches(member.id(), shard)) {
+        doubted.add(member.name());
+      }
+      if (words.get(member.id()) instanceof Word word) {
+        doubted.addAll(word.inherited);
+      }
+    }
+    doubted.removeIf(name -> former.counts(name) || peers.isAway(name));
+    return doubted.size();
   }
 
   private boolean vouches(NodeId node, int shard) {
@@ -169,9 +174,31 @@ public final class Holders {
     return word != null && word.vouched.get(shard);
   }
 
-  /** Whether this node is in no doubt about any shard. Thread-safe. */
+  /** Whether this node is in no doubt about any shard, and has inherited none. Thread-safe. */
   public boolean vouchesForAll() {
     return vouchesForAll;
+  }
+
+  /** Whether this node, which is about to go, takes no doubt with it. */
+  public boolean hasPassedOnDoubts() {
+    List<String> doubts = doubts();
+    Set<String> leaving = peers.view().leaving();
+    long heirs =
+        othersInReach().stream()
+            .filter(node -> !leaving.contains(node.name()))
+            .map(words::get)
+            .filter(word -> word != null && word.view == peers.view().number())
+            .filter(word -> inherited.wereTakenOn(doubts, word.answeredCall))
+            .count();
+    return doubts.isEmpty() || heirs >= copies;
+  }
+
+  private List<String> doubts() {
+    var doubts = new ArrayList<>(inherited.names());
+    if (vouched.cardinality() < homesSince.length) {
+      doubts.add(peers.self().name());
+    }
+    return doubts;
   }
 
   /**
@@ -192,7 +219,7 @@ public final class Holders {
   }
 
   private void planInquiry() {
-    vouchesForAll = vouched.cardinality() == homesSince.length;
+    vouchesForAll = doubts().isEmpty();
     if (!vouchesForAll) {
       nextInquiry.set();
     }
@@ -202,14 +229,24 @@ public final class Holders {
     Call call = nextCall();
     call.waiting.add(
         () -> {
-          for (int shard = vouched.nextClearBit(0);
-              shard < homesSince.length;
-              shard = vouched.nextClearBit(shard + 1)) {
-            Roll roll = roll(shard, call);
-            vouched.set(shard, roll.holders().isEmpty() && roll.isConclusive(0));
+          // A removed node is not told who else has been removed, so it can conclude nothing.
+          if (!peers.isRemoved()) {
+            endDoubts(call);
           }
           planInquiry();
         });
+  }
+
+  private void endDoubts(Call call) {
+    var clear = new BitSet();
+    for (int shard = 0; shard < homesSince.length; shard++) {
+      Roll roll = roll(shard, call);
+      clear.set(shard, roll.holders().isEmpty() && roll.isConclusive(0));
+    }
+    vouched.or(clear);
+    if (clear.cardinality() == homesSince.length) {
+      inherited.end();
+    }
   }
 
   /**
@@ -309,12 +346,9 @@ public final class Holders {
             .allMatch(shard -> holders(shard, call.number).isEmpty() && hasWitness(shard));
   }
 
-  /**
-   * Whether a member would have a copy of a former member's write, even if one disk in doubt was
-   * rolled back. To allow for more would leave one dead machine counted after each power cut.
-   */
+  /** Whether a member would have a copy of a former member's write, whatever is in doubt. */
   private boolean hasWitness(int shard) {
-    return former.counted().size() + Math.min(1, disksInDoubt(shard)) < copies;
+    return former.counted().size() + disksInDoubt(shard) < copies;
   }
 
   private List<NodeId> othersInReach() {
@@ -361,6 +395,10 @@ public final class Holders {
   /** Another node calls the roll. */
   public void onRollCall(NodeId from, RollCall call) {
     hear(from, call.cleared());
+    if (!call.bequest().isEmpty() && peers.hasJoined() && !peers.isAboutToGo()) {
+      inherited.inherit(call.bequest());
+      planInquiry();
+    }
     host.send(from, Lane.LIVE, new Present(call.call(), ownWord()));
   }
 
@@ -372,11 +410,7 @@ public final class Holders {
 
   private Word hear(NodeId from, Cleared told) {
     Word word = words.computeIfAbsent(from, _ -> new Word());
-    BitSet shards = BitSet.valueOf(told.shards().toArray());
-    word.vouched = BitSet.valueOf(told.vouched().toArray());
-    if (word.view != told.view() || !word.cleared.equals(shards)) {
-      word.view = told.view();
-      word.cleared = shards;
+    if (word.update(told)) {
       byShard.clear();
     }
     return word;
@@ -386,7 +420,8 @@ public final class Holders {
     return new Cleared(
         peers.view().number(),
         Bytes.copyOf(cleared.toByteArray()),
-        Bytes.copyOf(vouched.toByteArray()));
+        Bytes.copyOf(vouched.toByteArray()),
+        inherited.names());
   }
 
   private List<NodeId> holders(int shard, long sinceCall) {
@@ -425,7 +460,9 @@ public final class Holders {
   private void make(Call call) {
     lastMade = call.number;
     lastMadeAt = host.nanoTime();
-    var message = new RollCall(call.number, ownWord());
+    List<String> bequest = peers.isAboutToGo() ? doubts() : List.of();
+    inherited.onCall(call.number, bequest);
+    var message = new RollCall(call.number, ownWord(), bequest);
     othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
     host.schedule(PATIENCE, () -> endUpTo(open, call.number));
     endAnsweredCalls();

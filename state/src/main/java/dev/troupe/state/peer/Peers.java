@@ -100,6 +100,11 @@ public final class Peers {
     return member != null && member.id().equals(node);
   }
 
+  /** Whether a member has this name, and is out of reach. */
+  boolean isAway(String name) {
+    return view.members().containsKey(name) && !inReach.containsKey(name);
+  }
+
   /** Whichever start of a node is in reach, if any is. */
   public Optional<NodeId> named(String name) {
     return Optional.ofNullable(inReach.get(name)).map(Member::id);

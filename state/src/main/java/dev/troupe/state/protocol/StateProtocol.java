@@ -155,7 +155,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
     fenceCollector = new FenceCollector(host, peers, queue);
     surveys = new SurveyResponder(host, peers, queue, writer);
     attendance = new Attendance(host, peers, writer, watch);
-    mutator = new Mutator(host, peers, reader, writer, attendance, copies);
+    mutator = new Mutator(host, peers, reader, writer, attendance, reach, copies);
     admission = new Admission(host, mutator);
     review = new Alarm(host, BETWEEN_REVIEWS, this::review);
   }
@@ -226,6 +226,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   /** These former members have yet to hand over, and some of them may still run. */
   public void onAwaited(List<NodeId> removed, List<NodeId> running) {
     surveys.onAwaited(removed);
+    mutator.onAwaited(removed);
     holders.onFormerMembers(removed, running);
   }
 
@@ -421,6 +422,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   }
 
   private boolean isSettled() {
-    return catchUp.isDone() && (!peers.isAboutToGo() || offerer.hasHandedOver());
+    return catchUp.isDone()
+        && (!peers.isAboutToGo() || (offerer.hasHandedOver() && holders.hasPassedOnDoubts()));
   }
 }

@@ -3,6 +3,7 @@ package dev.troupe.state.read;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class RowSet {
   private static final int FEW = 64;
   private static final int HEADER = Character.BYTES;
+
+  /** If a row's counter has this bit, its stamp comes before its value. */
+  private static final int STAMPED = Integer.MIN_VALUE;
+
   private static final byte[][] NONE = {};
   private static final Comparator<byte[]> BY_POSITION =
       (one, other) ->
@@ -111,13 +116,16 @@ final class RowSet {
     return start(position, 0, 0);
   }
 
+  /** Only the readers of a register look at stamps, and only its rows have both one and a value. */
   private byte[] pack(Row row) {
     int valueLength = row.value().length();
-    byte[] packed = start(row.place(), Long.BYTES, Integer.BYTES + valueLength);
+    Bytes stamp = valueLength > 0 ? row.stamp() : Bytes.EMPTY;
+    byte[] packed = start(row.place(), Long.BYTES, Integer.BYTES + stamp.length() + valueLength);
     int writerAt = positionEnd(packed) - Long.BYTES;
     ByteBuffer.wrap(packed)
         .putLong(writerAt, row.writer())
-        .putInt(writerAt + Long.BYTES, row.counter());
+        .putInt(writerAt + Long.BYTES, row.counter() | (stamp.length() > 0 ? STAMPED : 0));
+    stamp.copyTo(packed, packed.length - valueLength - stamp.length());
     row.value().copyTo(packed, packed.length - valueLength);
     return packed;
   }
@@ -140,18 +148,21 @@ final class RowSet {
 
   private Row unpack(byte[] packed) {
     int writerAt = positionEnd(packed) - Long.BYTES;
-    int valueAt = writerAt + Long.BYTES + Integer.BYTES;
+    int stampAt = writerAt + Long.BYTES + Integer.BYTES;
     Bytes scope = subject.scope();
     byte[] place = new byte[scope.length() + writerAt - HEADER];
     scope.copyTo(place, 0);
     System.arraycopy(packed, HEADER, place, scope.length(), writerAt - HEADER);
     var in = ByteBuffer.wrap(packed);
+    int counter = in.getInt(writerAt + Long.BYTES);
+    int valueAt = stampAt + ((counter & STAMPED) != 0 ? Stamp.lengthAt(packed, stampAt) : 0);
     return new Row(
         subject.key(),
         Bytes.copyOf(place),
         in.getLong(writerAt),
-        in.getInt(writerAt + Long.BYTES),
-        Bytes.copyOf(packed, valueAt, packed.length - valueAt));
+        counter & ~STAMPED,
+        Bytes.copyOf(packed, valueAt, packed.length - valueAt),
+        valueAt == stampAt ? Bytes.EMPTY : Bytes.copyOf(packed, stampAt, valueAt - stampAt));
   }
 
   private static int positionEnd(byte[] packed) {

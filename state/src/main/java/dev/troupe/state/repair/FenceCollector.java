@@ -225,7 +225,9 @@ public final class FenceCollector {
 
   private static boolean removeIfAllSeen(Store store, int shard, Dots fences, Dots seen) {
     boolean needless =
-        store.hasEnforcedFences(shard) && store.ledger(shard).unseenAmong(seen).isEmpty();
+        store.hasEnforcedFences(shard)
+            && store.hasLookedThroughLenses(shard, fences)
+            && store.ledger(shard).unseenAmong(seen).isEmpty();
     if (needless) {
       store.merge(new Delta(shard, List.of(), fences.encode()));
     }

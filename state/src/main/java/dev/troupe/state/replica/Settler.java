@@ -2,21 +2,28 @@ package dev.troupe.state.replica;
 
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.state.peer.Alarm;
-import dev.troupe.state.store.Store;
 import java.time.Duration;
 
-/** Keeps room in memory for a burst of writes or a heal, by moving the oldest rows to the table. */
+/**
+ * Keeps room in memory for a burst of writes or a heal, by moving the oldest rows to the table. Its
+ * commits also take the fences over many rows further, while nothing else is written.
+ */
 public final class Settler {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+  private static final Duration WHILE_FENCES_ARE_UNFINISHED = Duration.ofMillis(10);
   private static final int WEIGHT = 512;
+
+  private record Left(boolean isCrowded, boolean hasUnfinishedFences) {}
 
   private final Line line;
   private final Alarm nextLook;
+  private final Alarm nextStep;
 
   /** It waits its turn among the clients. */
   public Settler(Host<?> host, StoreQueue queue) {
     line = queue.clients();
     nextLook = new Alarm(host, BETWEEN_LOOKS, this::settle);
+    nextStep = new Alarm(host, WHILE_FENCES_ARE_UNFINISHED, this::settle);
   }
 
   /** Sets the first look. */
@@ -25,12 +32,18 @@ public final class Settler {
   }
 
   private void settle() {
-    line.change(WEIGHT, Store::settle, this::settled, nextLook::set);
+    line.change(
+        WEIGHT,
+        store -> new Left(store.settle(), store.hasUnfinishedFences()),
+        this::settled,
+        nextLook::set);
   }
 
-  private void settled(boolean isStillCrowded) {
-    if (isStillCrowded) {
+  private void settled(Left left) {
+    if (left.isCrowded) {
       settle();
+    } else if (left.hasUnfinishedFences) {
+      nextStep.set();
     } else {
       nextLook.set();
     }

@@ -4,6 +4,7 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
@@ -64,7 +65,11 @@ public record Glimpse(List<Entry> entries, boolean more) {
     var values = rows.stream().map(Row::value);
     return switch (leaf) {
       case "counter" -> List.of("" + values.mapToLong(value -> value.asBuffer().getLong()).sum());
-      case "register" -> values.map(value -> text(value.toArray(), codec)).distinct().toList();
+      case "register" ->
+          Lineage.values(rows).stream()
+              .map(value -> text(value.toArray(), codec))
+              .distinct()
+              .toList();
       case "flag" -> List.of("true");
       default -> List.of();
     };

@@ -41,6 +41,11 @@ public final class StateHandover implements Handover, AutoCloseable {
   }
 
   @Override
+  public void onWholeDisk() {
+    protocolThread.execute(() -> protocol.holders().onWholeDisk());
+  }
+
+  @Override
   public void onView(View view) {
     protocolThread.execute(() -> protocol.onView(view));
   }

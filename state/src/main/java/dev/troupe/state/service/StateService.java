@@ -28,6 +28,9 @@ public final class StateService implements AutoCloseable {
   /** An entry has a row for each writer, so a counter may have very many. */
   private static final int SPARE_ROWS = 10_000;
 
+  /** A row may have 1 MiB, and a look at a key must not exhaust the heap. */
+  private static final long GLIMPSED_BYTES = 8 << 20;
+
   private final Storage storage;
   private final Gateway gateway;
   private final Executor protocolThread;
@@ -99,10 +102,10 @@ public final class StateService implements AutoCloseable {
     return state.withReservedKeys();
   }
 
-  /** Reads up to {@code limit} entries of a key of any type. */
+  /** Reads up to {@code limit} entries of a key of any type, or fewer if they are large. */
   public CompletableFuture<Glimpse> glimpse(String key, int limit) {
     var _ = ownState().flag(key); // Checks the key.
-    var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS);
+    var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS, GLIMPSED_BYTES);
     return gateway.read(scan, null, slice -> Glimpse.of(slice, limit, codec));
   }
 
@@ -159,6 +162,11 @@ public final class StateService implements AutoCloseable {
   /** The nodes without which some of this node's shards cannot be read, as of a moment ago. */
   public List<String> awaited() {
     return gateway.protocol().condition().awaited();
+  }
+
+  /** Fails what is in flight, and all that follows. Halt the hosts first. It needs no disk. */
+  public void failRequests() {
+    gateway.close();
   }
 
   /** Fails what is still in flight and closes the disk. Stop the hosts first. */

@@ -1,31 +1,37 @@
 package dev.troupe.state.store;
 
+import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Ledger;
+import dev.troupe.state.fact.Lens;
 import dev.troupe.state.fact.Mint;
+import dev.troupe.state.fact.Omissions;
+import dev.troupe.state.fact.Places;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Works out which rows the {@linkplain Fence fences} in a store remove, whichever arrives first.
  *
  * <p>Invariant: a row that a stored fence covers is removed before the commit that brought either
  * of them returns, so no reader or subscriber sees it. The exception is a new fence over more than
- * {@value #ROWS_PER_STEP} rows, which removes that many more at each later commit.
+ * {@value #ROWS_PER_STEP} rows, which removes that many more at each later commit; and one that
+ * covers a row only through its lens, in a collection that takes {@link Passes} several commits.
  */
 final class Fences {
   private static final int ROWS_PER_STEP = 4096;
@@ -42,6 +48,8 @@ final class Fences {
 
   private final Rows rows;
   private final Mint mint;
+  private final Passes passes;
+  private final Spared spared;
 
   /** The dots of each shard's fences, and of those removed since it was last asked for them. */
   private final Map<Integer, Dots> stored = new HashMap<>();
@@ -54,6 +62,13 @@ final class Fences {
   Fences(Rows rows, Mint mint) {
     this.rows = rows;
     this.mint = mint;
+    passes = new Passes(rows);
+    spared = new Spared(rows);
+  }
+
+  /** Facts have been merged into a shard. */
+  void onChanged(int shard) {
+    spared.onChanged(shard);
   }
 
   /** A row is new to the store. */
@@ -73,8 +88,13 @@ final class Fences {
     findStored();
     Unchecked.Note note = unchecked.read();
     live(note.arrivals(), shards).forEach(arrivals::add);
-    live(note.sweeps(), shards)
-        .forEach(fence -> unfinished.add(new Sweep(Fence.of(fence.row), fence.row, Bytes.EMPTY)));
+    for (Arrival noted : live(note.sweeps(), shards)) {
+      Fence fence = Fence.of(noted.row);
+      unfinished.add(new Sweep(fence, noted.row, Bytes.EMPTY));
+      if (!fence.lens().isNone()) {
+        passes.onFence(fence, noted.row);
+      }
+    }
   }
 
   /** There may be millions, so only their dots are kept. Those are quick to add only in order. */
@@ -111,7 +131,9 @@ final class Fences {
   void noteIn(Unchecked unchecked) {
     var note = new Unchecked.Note();
     arrivals.forEach(arrival -> add(note.arrivals(), arrival.shard, arrival.row));
+    spared.forEach((shard, row) -> add(note.arrivals(), shard, row));
     unfinished.forEach(sweep -> add(note.sweeps(), sweep.fence.shard(), sweep.row));
+    passes.noteIn(note.sweeps());
     unchecked.write(note);
   }
 
@@ -132,9 +154,20 @@ final class Fences {
         && unfinished.stream().noneMatch(sweep -> sweep.fence.shard() == shard);
   }
 
+  /** Whether some fences of a shard have found all that they cover through their lenses. */
+  boolean havePassed(int shard, Dots fences) {
+    return !passes.servesAny(shard, fences);
+  }
+
+  /** Whether a later commit has more rows to look at. */
+  boolean areUnfinished() {
+    return !unfinished.isEmpty() || !passes.isEmpty();
+  }
+
   /** The removals that the latest arrivals call for. Nothing may be uncommitted. */
   List<Delta> enforce() {
-    if (arrivals.isEmpty() && unfinished.isEmpty()) {
+    spared.takeDoubtful((shard, row) -> arrivals.add(new Arrival(shard, row)));
+    if (arrivals.isEmpty() && !areUnfinished()) {
       return List.of();
     }
     var removals = new ArrayList<Delta>();
@@ -147,11 +180,21 @@ final class Fences {
         Fence fence = Fence.of(row);
         sweep(new Sweep(fence, row, Bytes.EMPTY), removals);
         noteSuperseded(row, fence);
+        if (!fence.lens().isNone()) {
+          passes.onFence(fence, row);
+        }
       } else {
+        passes.onRow(row);
         check(arrival.shard, row.asWritten(), removals);
       }
     }
     arrivals.clear();
+    passes.step(
+        (fence, row) -> {
+          if (removesOutright(fence, row, removals)) {
+            removals.add(removal(fence, row));
+          }
+        });
     return removals;
   }
 
@@ -168,12 +211,12 @@ final class Fences {
         rows.stored(fence.shard(), fence.key(), fence.scope(), sweep.from, ROWS_PER_STEP, false);
     var covered = new ArrayList<Row>(0);
     for (Row row : slice.rows()) {
-      if (fence.covers(row)) {
+      if (removesOutright(fence, row, removals)) {
         covered.add(row);
       }
     }
     if (!covered.isEmpty()) {
-      removals.add(removal(fence, covered));
+      removals.add(removal(fence, fence.scope(), covered));
     }
     if (slice.hasMore()) {
       unfinished.add(new Sweep(fence, sweep.row, slice.next()));
@@ -183,28 +226,67 @@ final class Fences {
   private void check(int shard, Row row, List<Delta> removals) {
     String key = Fence.keyFor(Stamp.of(row).entity(), row.key());
     Slice few = rows.stored(shard, key, Bytes.EMPTY, Bytes.EMPTY, FEW, true);
-    List<Row> candidates =
-        few.hasMore()
-            ? Trace.around(row.place()).stream()
-                .flatMap(at -> all(shard, key, at).stream())
-                .toList()
-            : few.rows();
-    for (Row candidate : candidates) {
+    for (Row candidate : few.hasMore() ? around(shard, key, row) : few.rows()) {
       Fence fence = Fence.of(candidate);
-      if (fence.covers(row)) {
-        removals.add(removal(fence, List.of(row)));
+      if (fence.covers(row) && !(fence.spares(row) && spared.keeps(candidate, fence, row))) {
+        removals.add(removal(fence, row));
         return;
       }
     }
   }
 
-  /** One fence for each scope is enough, however often an entity sets a register. */
+  /** Those of the fences under a key whose scopes may hold a row, as it is or as they see it. */
+  private List<Row> around(int shard, String key, Row row) {
+    var places = new LinkedHashSet<>(Trace.around(row.place()));
+    for (Vocabulary known : vocabularies(shard, key)) {
+      Stream.of(Omissions.leafOf(row.place()), Lens.leafSeenWith(known, row))
+          .flatMap(leaf -> Trace.around(leaf).stream())
+          .forEach(place -> places.add(Fence.among(known, place)));
+    }
+    return places.stream().flatMap(at -> all(shard, key, at).stream()).toList();
+  }
+
+  /** Those of the lenses of the fences under a key, with one look for each. */
+  private List<Vocabulary> vocabularies(int shard, String key) {
+    var found = new ArrayList<Vocabulary>(1);
+    for (Bytes from = Bytes.EMPTY; ; ) {
+      List<Row> next = rows.stored(shard, key, Fence.WITH_LENSES, from, 1, true).rows();
+      if (next.isEmpty()) {
+        return found;
+      }
+      found.add(Fence.of(next.getFirst()).lens().known());
+      from = Places.after(Fence.among(found.getLast(), Bytes.EMPTY));
+    }
+  }
+
+  /** The row need not have its value. One that the fence may spare is checked as if it were new. */
+  private boolean removesOutright(Fence fence, Row row, List<Delta> removals) {
+    if (!fence.covers(row)) {
+      return false;
+    } else if (!fence.maySpare(row)) {
+      return true;
+    }
+    check(fence.shard(), rows.withValue(fence.shard(), row).asWritten(), removals);
+    return false;
+  }
+
+  /** One fence for each scope and version is enough, however often an entity sets a register. */
   private void noteSuperseded(Row row, Fence fence) {
-    List<Row> all = all(fence.shard(), row.key(), Trace.exactly(fence.scope()));
-    if (all.size() > 1) {
-      var older = new ArrayList<>(all);
-      older.remove(Collections.max(all, Comparator.comparing(each -> Fence.of(each).before())));
-      superseded.add(new Delta(fence.shard(), List.of(), Dots.of(older).encode()));
+    Bytes place = Fence.among(fence.lens().known(), Trace.exactly(fence.scope()));
+    var latestFirst = new ArrayList<>(all(fence.shard(), row.key(), place));
+    if (latestFirst.size() > 1) {
+      latestFirst.sort(Comparator.comparing((Row each) -> Fence.of(each).before()).reversed());
+      var standing = new ArrayList<Fence>(1);
+      var needless = new ArrayList<Row>();
+      for (Row each : latestFirst) {
+        Fence earlier = Fence.of(each);
+        if (standing.stream().anyMatch(later -> later.supersedes(earlier))) {
+          needless.add(each);
+        } else {
+          standing.add(earlier);
+        }
+      }
+      superseded.add(new Delta(fence.shard(), List.of(), Dots.of(needless).encode()));
     }
   }
 
@@ -212,11 +294,18 @@ final class Fences {
     return rows.stored(shard, key, place, Bytes.EMPTY, Integer.MAX_VALUE, true).rows();
   }
 
+  /** A row that was covered through the lens lies outside the fence's scope. */
+  private Delta removal(Fence fence, Row covered) {
+    boolean isWithin = Places.isWithin(covered.place(), fence.scope());
+    Bytes scope = isWithin ? fence.scope() : Omissions.leafOf(covered.place());
+    return removal(fence, scope, List.of(covered));
+  }
+
   /** Like every removal it leaves a trace, since the fence may be on this disk alone. */
-  private Delta removal(Fence fence, List<Row> covered) {
+  private Delta removal(Fence fence, Bytes scope, List<Row> covered) {
     int shard = fence.shard();
     Dots dots = Dots.of(covered);
-    Row trace = Trace.of(mint, shard, fence.key(), fence.scope(), dots, List.of());
+    Row trace = Trace.of(mint, shard, fence.key(), scope, dots, List.of());
     return new Delta(shard, List.of(trace), dots.encode());
   }
 }

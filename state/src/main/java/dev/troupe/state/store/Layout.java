@@ -112,7 +112,10 @@ final class Layout {
 
   static Row decodeRow(byte[] entry, byte[] value) {
     boolean stamped = (ByteBuffer.wrap(value).getInt() & STAMPED) != 0;
-    Bytes stamp = stamped ? Bytes.copyOf(value, Integer.BYTES, Stamp.BYTES) : Bytes.EMPTY;
+    Bytes stamp =
+        stamped
+            ? Bytes.copyOf(value, Integer.BYTES, Stamp.lengthAt(value, Integer.BYTES))
+            : Bytes.EMPTY;
     int valueAt = Integer.BYTES + stamp.length();
     return decodeRow(
         entry, counter(value), Bytes.copyOf(value, valueAt, value.length - valueAt), stamp);

@@ -100,6 +100,20 @@ final class Log {
         });
   }
 
+  /** Reads every page again, and commits the batch after each stretch of about this size. */
+  void reread(Reader reader, int stretch) {
+    long unsaved = 0;
+    for (long number = firstPage; number < nextPage; number++) {
+      byte[] page = batch.require(Layout.page(number));
+      read(number, page, reader);
+      unsaved += page.length;
+      if (unsaved >= stretch || number == nextPage - 1) {
+        batch.commit();
+        unsaved = 0;
+      }
+    }
+  }
+
   /** Deletes the oldest committed pages, of at least this size if there are any, and shows them. */
   void dropOldest(long size, Reader reader) {
     long[] left = {size};

@@ -110,6 +110,23 @@ public final class Rows {
     return new Slice(found.rows, found.next, "");
   }
 
+  /** Whether a dot or its removal has arrived. */
+  boolean hasSeen(int shard, long writer, int counter) {
+    var dot = new Dots();
+    dot.add(writer, counter);
+    return shards.get(shard).ledger().unseenAmong(dot).isEmpty();
+  }
+
+  /** Whether each of some dots has a row here. */
+  boolean areLive(int shard, Dots dots) {
+    return shards.get(shard).ledger().liveAmong(dots).size() == dots.size();
+  }
+
+  /** A live row as it is stored. */
+  Row withValue(int shard, Row row) {
+    return shards.get(shard).row(row.writer(), row.counter());
+  }
+
   /**
    * Takes up to {@code limit} out of some live dots, and returns those of their rows that lie
    * within a scope, without their values.

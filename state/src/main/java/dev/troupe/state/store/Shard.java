@@ -26,6 +26,7 @@ final class Shard {
   final Settled settled;
   private Ledger ledger;
   private int seenBytes;
+  private @Nullable Overflow overflow;
 
   /** The table's note of the dots seen covers the removals in all pages before this one. */
   private long seenCoversUpTo;
@@ -61,27 +62,55 @@ final class Shard {
 
   void replayForgetting(long page, Dots settledDots) {
     forgottenUpTo = page;
+    overflow = null;
     recent.clear();
     ledger = Ledger.of(settledDots);
   }
 
   /** A row that was displaced is in the log again, unless it was settled on that occasion. */
-  void replayRow(byte[] entry, byte[] value) {
+  void replayRow(byte[] entry, byte[] value, boolean hasRoom) {
     long writer = Layout.writer(entry);
     int counter = Layout.counter(value);
-    if (ledger.see(writer, counter) || recent.remove(writer, counter) != null) {
+    boolean isNew = ledger.see(writer, counter);
+    if (isNew || recent.remove(writer, counter) != null || hasOverflowed(writer, counter)) {
       byte[] displaced = recent.get(entry);
       if (displaced != null) {
         recent.remove(writer, Layout.counter(displaced));
       }
-      recent.add(entry, value);
+      if (hasRoom) {
+        recent.add(entry, value);
+      } else {
+        overflow = overflow != null ? overflow : new Overflow();
+        overflow.add(writer, counter, !isNew);
+      }
     }
+  }
+
+  private boolean hasOverflowed(long writer, int counter) {
+    return overflow != null && overflow.has(writer, counter);
+  }
+
+  /** After the replay: moves a record's row to the table, if memory had no room for it. */
+  void settleIfOverflowed(long page, byte[] entry, byte[] value) {
+    long writer = Layout.writer(entry);
+    int counter = Layout.counter(value);
+    if (overflow != null
+        && page >= forgottenUpTo
+        && overflow.takes(writer, counter)
+        && !ledger.liveAmong(Dots.of(writer, counter)).isEmpty()) {
+      settled.add(entry, value);
+    }
+  }
+
+  void endReplay() {
+    overflow = null;
   }
 
   /** Recovers the older removals, after the log: what was seen and has no row is removed. */
   void replaySeen(byte[] seen) {
     ledger.remove(ledger.unseenAmong(Dots.decode(Bytes.copyOf(seen))));
     seenBytes = seen.length;
+    ledger.pack();
   }
 
   /** The row of a live dot. */

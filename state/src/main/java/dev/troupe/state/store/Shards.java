@@ -30,6 +30,9 @@ final class Shards {
   /** After a mass of removals, no commit reads more of the log on their account than this. */
   private static final int MOST_CATCHING_UP = 256 << 10;
 
+  /** The rows that had no room in memory are committed after so much of the log. */
+  private static final int BYTES_PER_COMMIT = 2 << 20;
+
   private final Cells cells;
   private final Batch batch;
   private final Watched watched;
@@ -75,6 +78,12 @@ final class Shards {
           get(Layout.shard(entry)).replaySeen(seen);
           seenBytes += seen.length;
         });
+    if (cells.isOverdrawn()) {
+      log.reread(new SettlingOverflow(), BYTES_PER_COMMIT);
+      all.forEach(Shard::endReplay);
+    }
+    // Those that have no note of the dots seen yet have not been packed.
+    all.forEach(shard -> shard.ledger().pack());
   }
 
   /** A shard, unless nothing has ever been asked of it. */
@@ -147,7 +156,7 @@ final class Shards {
 
     @Override
     public void onRow(int shard, long page, byte[] entry, byte[] value) {
-      get(shard).replayRow(entry, value);
+      get(shard).replayRow(entry, value, !cells.isOverdrawn());
     }
 
     @Override
@@ -159,6 +168,19 @@ final class Shards {
     public void onForgotten(int shard, long page) {
       get(shard).replayForgetting(page, settled.getOrDefault(shard, new Dots()));
     }
+  }
+
+  private final class SettlingOverflow implements Log.Reader {
+    @Override
+    public void onRow(int shard, long page, byte[] entry, byte[] value) {
+      get(shard).settleIfOverflowed(page, entry, value);
+    }
+
+    @Override
+    public void onRemoval(int shard, long page, Bytes dots) {}
+
+    @Override
+    public void onForgotten(int shard, long page) {}
   }
 
   /** Which of the live rows in a page that is dropped move to the table. */

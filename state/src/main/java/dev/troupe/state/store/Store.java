@@ -98,6 +98,7 @@ public final class Store {
    */
   public int merge(Delta delta, Dots displaced) {
     Shard shard = shard(delta.shard());
+    fences.onChanged(delta.shard());
     if (delta.removed().length() > 0) {
       shard.remove(delta.removed());
     }
@@ -162,6 +163,16 @@ public final class Store {
   /** Whether no fence of a shard has anything left to remove here. */
   public boolean hasEnforcedFences(int shard) {
     return fences.areEnforced(shard);
+  }
+
+  /** Whether these fences of a shard have found all that they cover through their lenses. */
+  public boolean hasLookedThroughLenses(int shard, Dots some) {
+    return fences.havePassed(shard, some);
+  }
+
+  /** Whether some fence has more rows to look at, which it does at each commit. */
+  public boolean hasUnfinishedFences() {
+    return fences.areUnfinished();
   }
 
   private void sync() {

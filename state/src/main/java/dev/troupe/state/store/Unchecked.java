@@ -17,7 +17,7 @@ final class Unchecked {
   /**
    * Dots by shard.
    *
-   * @param arrivals the fences and the stamped rows that the commit brought
+   * @param arrivals the fences and the stamped rows that the commit brought, and those spared
    * @param sweeps the earlier fences whose scopes have been checked only in part
    */
   record Note(Map<Integer, Dots> arrivals, Map<Integer, Dots> sweeps) {

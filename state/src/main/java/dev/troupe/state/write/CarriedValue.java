@@ -2,10 +2,13 @@ package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
+import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Row;
+import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
 import java.util.ArrayList;
@@ -15,21 +18,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a register's {@code set} stores: its value, and the fields and constants of the values it
  * replaces that only another version of the application knows. So no upgrade erases a new field.
+ *
+ * @param replaced the rows that it has taken those from
  */
-final class CarriedValue {
-  private CarriedValue() {}
-
+record CarriedValue(Bytes value, List<Row> replaced) {
   /**
-   * The bytes to store.
+   * What to store.
    *
    * @param own this node's last row there, if that has unknown parts. The write replaces it even
    *     while it is out of reach, so it counts unless {@code seen} says that it has been removed
    * @throws DecodeException if something would be erased
    */
-  static Bytes of(Mutation.Replace replace, Answer seen, @Nullable Row own) {
+  static CarriedValue of(Mutation.Replace replace, Answer seen, @Nullable Row own) {
     Codec codec = replace.codec();
     if (codec == null) {
-      return replace.value();
+      return new CarriedValue(replace.value(), List.of());
     }
     // A replica that lags may still show a row that a later write has replaced.
     var removed = new Dots();
@@ -40,9 +43,22 @@ final class CarriedValue {
     }
     List<Row> live =
         rows.stream().filter(row -> !removed.contains(row.writer(), row.counter())).toList();
-    List<Bytes> replaced =
-        Row.latest(live.isEmpty() ? rows : live).stream().map(Row::value).distinct().toList();
-    return codec.withUnknownPartsOf(replaced, replace.value());
+    List<Row> replaced = Row.latest(live.isEmpty() ? rows : live);
+    return new CarriedValue(
+        codec.withUnknownPartsOf(Lineage.values(replaced), replace.value()), replaced);
+  }
+
+  /**
+   * The lineage of an entity's {@code set}, if its value holds a record.
+   *
+   * @param origin that of the run's last {@code set} there, which this one need not have observed
+   */
+  @Nullable Lineage lineage(Mutation.Replace replace, Stamp by, Lineage.Origin origin) {
+    Codec codec = replace.codec();
+    Vocabulary known = codec == null ? Vocabulary.NONE : codec.vocabularyOf(replace.value());
+    return known.isEmpty()
+        ? null
+        : Lineage.of(known, origin, known.lacksPartsOf(value), by.entity(), replaced);
   }
 
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {

@@ -42,6 +42,11 @@ final class Delivery {
     /** Whether the node, unless it is a home, has been asked to tell everybody of this copy. */
     boolean isAnnounced;
 
+    /**
+     * Whether the node had stored it before it was sent again for that, and has not failed since.
+     */
+    boolean wasStored;
+
     Copy(Delivery delivery, Member node) {
       this.delivery = delivery;
       this.node = node;
@@ -93,6 +98,15 @@ final class Delivery {
     int count = 0;
     for (Copy copy : copies) {
       count += copy.counts && copy.status == status ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** How many nodes have synced it, whether or not they have yet to announce that. */
+  int onDisks() {
+    int count = 0;
+    for (Copy copy : copies) {
+      count += copy.counts && (copy.status == Status.STORED || copy.wasStored) ? 1 : 0;
     }
     return count;
   }

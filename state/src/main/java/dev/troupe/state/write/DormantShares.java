@@ -58,14 +58,19 @@ final class DormantShares {
   /** Returns whether the share was dormant. {@code counter} is that of any of its rows. */
   boolean forget(int shard, Share share, int counter) {
     InShard dormant = byShard.get(shard);
-    if (dormant == null || !dormant.firstRows.contains(share.writer(), first(share))) {
+    if (dormant == null) {
       return false;
     }
-    // A dot that is left behind still takes its room.
-    count -= dormant.newestRows.contains(share.writer(), counter) ? 1 : 0;
-    dormant.firstRows.removeAll(Dots.of(share.writer(), first(share)));
-    dormant.newestRows.removeAll(Dots.of(share.writer(), counter));
-    return true;
+    // A share that was closed from an older row keeps its room until its newest is removed too.
+    if (dormant.newestRows.contains(share.writer(), counter)) {
+      dormant.newestRows.removeAll(Dots.of(share.writer(), counter));
+      count--;
+    }
+    boolean wasDormant = dormant.firstRows.contains(share.writer(), first(share));
+    if (wasDormant) {
+      dormant.firstRows.removeAll(Dots.of(share.writer(), first(share)));
+    }
+    return wasDormant;
   }
 
   /** A share's place ends with the serial number of its first row. */

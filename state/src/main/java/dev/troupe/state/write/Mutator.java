@@ -9,6 +9,8 @@ import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Lens;
+import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Mint;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
@@ -19,6 +21,7 @@ import dev.troupe.state.message.Query.Purpose;
 import dev.troupe.state.message.StateMessage;
 import dev.troupe.state.message.StateMessage.CloseShares;
 import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.Reach;
 import dev.troupe.state.read.Reader;
 import dev.troupe.state.read.Scan;
 import dev.troupe.state.store.Slice;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -61,6 +65,7 @@ public final class Mutator {
   private final Reader reader;
   private final Writer writer;
   private final Attendance attendance;
+  private final Rechecks rechecks;
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
@@ -76,6 +81,7 @@ public final class Mutator {
       Reader reader,
       Writer writer,
       Attendance attendance,
+      Reach reach,
       int copies) {
     this.host = host;
     this.peers = peers;
@@ -87,6 +93,7 @@ public final class Mutator {
     traces = new Traces(host, writer, mint);
     tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
+    rechecks = new Rechecks(host, peers, reach, writer, mint);
   }
 
   /** The size of all deltas so far, each counted once. */
@@ -97,6 +104,11 @@ public final class Mutator {
   /** A home asks for some of this node's shares of counters to be closed. */
   public void onCloseShares(NodeId from, CloseShares request) {
     tallies.close(from, request.baselines());
+  }
+
+  /** These former members have yet to hand over. */
+  public void onAwaited(List<NodeId> removed) {
+    rechecks.onAwaited(removed);
   }
 
   void apply(Mutation mutation, Attempt attempt) {
@@ -202,28 +214,35 @@ public final class Mutator {
       @Nullable Row carrying,
       Attempt attempt) {
     Answer all = others.values().stream().reduce(seen, Answer::join);
-    Bytes value;
+    CarriedValue carried;
     try {
-      value = CarriedValue.of(replace, all, carrying);
+      carried = CarriedValue.of(replace, all, carrying);
     } catch (DecodeException wouldErase) {
       attempt.finish(CarriedValue.refusal(replace, wouldErase));
       return;
     }
-    Optional<Stamp> stamp = attempt.stamp();
     long serial = mint.next(shard);
     var register = new Spot(replace.key(), replace.place());
     Bytes lastPlace = ownValues.lastPlace(register);
     Bytes place = seen.caughtUp() ? OtherSpellings.placeFor(replace, all) : lastPlace;
-    Row row = mint.row(replace.key(), place, serial, value);
+    Row row = mint.row(replace.key(), place, serial, carried.value());
     var replacedAt = new TreeMap<Bytes, Dots>();
     others.forEach((other, answer) -> replacedAt.put(other, Dots.of(answer.slice().rows())));
     replacedAt.put(Omissions.leafOf(replace.place()), Dots.of(seen.slice().rows()));
     replacedAt.computeIfAbsent(Omissions.leafOf(lastPlace), _ -> new Dots()).addAll(own);
-    var rows = new ArrayList<>(List.of(stamp.map(row::stamped).orElse(row)));
-    stamp.ifPresent(
-        by -> replacedAt.keySet().forEach(at -> rows.add(fence(shard, row.key(), at, by, serial))));
+    var rows = new ArrayList<>(List.of(row));
+    Lineage lineage = null;
+    if (attempt.stamp().orElse(null) instanceof Stamp by) {
+      lineage = carried.lineage(replace, by, ownValues.origin(register, by));
+      rows.set(0, row.stamped(by, lineage));
+      Lens lens = SpellingSearch.lensOf(replace.others());
+      Bytes leaf = Omissions.leafOf(replace.place());
+      var fence = new Fence(shard, row.key(), leaf, by.entity(), point(by, serial), lens, lineage);
+      rows.addAll(fences(fence, replacedAt.keySet(), replace.others()));
+    }
     own.add(row.writer(), row.counter());
-    ownValues.put(shard, register, own, row, !value.equals(replace.value()), stamp.orElse(null));
+    boolean carries = !carried.value().equals(replace.value());
+    ownValues.put(shard, register, own, rows.getFirst(), carries, lineage);
     Delta delta = traces.completing(shard, rows, all.traces());
     var replaced = new Dots();
     for (var each : replacedAt.entrySet()) {
@@ -273,8 +292,10 @@ public final class Mutator {
     boolean hasMore = slices.values().stream().anyMatch(Slice::hasMore);
     var fences = new ArrayList<Row>(0);
     if (!hasMore && attempt.stamp().orElse(null) instanceof Stamp by) {
-      long serial = mint.peek(shard);
-      slices.keySet().forEach(at -> fences.add(fence(shard, remove.key(), at, by, serial)));
+      Fence.Point before = point(by, mint.peek(shard));
+      Lens lens = SpellingSearch.lensOf(remove.others());
+      var fence = new Fence(shard, remove.key(), remove.scope(), by.entity(), before, lens, null);
+      fences.addAll(fences(fence, slices.keySet(), remove.others()));
     }
     Answer all = others.values().stream().reduce(seen, Answer::join);
     Delta delta = traces.completing(shard, fences, all.traces());
@@ -286,10 +307,18 @@ public final class Mutator {
     send(new Resend(remove.key(), delta, Optional.of(rest).filter(_ -> hasMore)), attempt);
   }
 
-  /** The fence over all that an entity wrote within a scope before this node's {@code serial}. */
-  private Row fence(int shard, String key, Bytes scope, Stamp by, long serial) {
-    var before = new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
-    return new Fence(shard, key, scope, by.entity(), before).toRow(mint);
+  /** The rows of a fence over each of the spellings of its scope that are known so far. */
+  private List<Row> fences(Fence fence, Set<Bytes> spellings, @Nullable SpellingSearch search) {
+    List<Row> rows = spellings.stream().map(at -> fence.over(at).toRow(mint)).toList();
+    if (search != null) {
+      rechecks.onFenced(fence, spellings, rows.getFirst(), search);
+    }
+    return rows;
+  }
+
+  /** Where this node's {@code serial} lies in an entity's history. */
+  private Fence.Point point(Stamp by, long serial) {
+    return new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
   }
 
   private static String doubt(Mutation mutation, Answer seen) {
@@ -433,6 +462,7 @@ public final class Mutator {
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
+            rechecks.onAcknowledged(delta);
             done.accept(outcome);
           } else {
             var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());

@@ -2,6 +2,8 @@ package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Lineage;
+import dev.troupe.state.fact.Lineage.Origin;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import java.util.BitSet;
@@ -18,7 +20,7 @@ final class OwnValues {
   private static final int REMEMBERED = 100_000;
 
   private record Standing(
-      int shard, Dots dots, Bytes at, @Nullable Row carrying, @Nullable Stamp by) {}
+      int shard, Dots dots, Bytes at, @Nullable Row carrying, @Nullable Stamp by, Origin origin) {}
 
   private final LinkedHashMap<Spot, Standing> registers = new LinkedHashMap<>();
   private final BitSet shardsWithForgotten = new BitSet();
@@ -43,15 +45,25 @@ final class OwnValues {
     return registers.get(register) instanceof Standing standing && run.equals(standing.by);
   }
 
+  /** Where the unknown parts of the latest came from, if this run of an entity has written it. */
+  Origin origin(Spot register, Stamp run) {
+    return registers.get(register) instanceof Standing standing && run.equals(standing.by)
+        ? standing.origin
+        : Origin.NONE;
+  }
+
   /** Where the latest was written, which may be under another spelling of the register's key. */
   Bytes lastPlace(Spot register) {
     return registers.get(register) instanceof Standing standing ? standing.at : register.place();
   }
 
   /** {@code carries} tells whether the row has fields that only another version knows. */
-  void put(int shard, Spot register, Dots dots, Row row, boolean carries, @Nullable Stamp by) {
+  void put(
+      int shard, Spot register, Dots dots, Row row, boolean carries, @Nullable Lineage lineage) {
+    Stamp by = row.isStamped() ? Stamp.of(row) : null;
+    Origin origin = lineage == null ? Origin.NONE : lineage.origin();
     Bytes at = row.place().equals(register.place()) ? register.place() : row.place();
-    registers.putLast(register, new Standing(shard, dots, at, carries ? row : null, by));
+    registers.putLast(register, new Standing(shard, dots, at, carries ? row : null, by, origin));
     if (registers.size() > REMEMBERED) {
       shardsWithForgotten.set(registers.pollFirstEntry().getValue().shard);
     }

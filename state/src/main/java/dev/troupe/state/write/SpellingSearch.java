@@ -1,8 +1,10 @@
 package dev.troupe.state.write;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.state.fact.Lens;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,23 @@ public final class SpellingSearch {
   }
 
   private final Finder finder;
+  private final Supplier<Lens> lens;
   private @Nullable CompletableFuture<List<Bytes>> places;
 
   /** It does not begin yet. */
-  public SpellingSearch(Finder finder) {
+  public SpellingSearch(Finder finder, Supplier<Lens> lens) {
     this.finder = finder;
+    this.lens = lens;
+  }
+
+  /** What an entity's fences need to cover the places that no search can find yet. */
+  static Lens lensOf(@Nullable SpellingSearch search) {
+    return search == null ? Lens.NONE : search.lens.get();
+  }
+
+  /** What a new search finds stored. */
+  CompletableFuture<List<Bytes>> again() {
+    return finder.find(false);
   }
 
   /** What it finds. A search that has failed is begun again. */

@@ -188,6 +188,7 @@ public final class Writer {
     peers.setLate(from, true);
     for (Copy copy : answered(from, failure.batch())) {
       copy.status = Status.FAILED;
+      copy.wasStored = false;
       advance(copy.delivery);
     }
   }
@@ -224,10 +225,10 @@ public final class Writer {
     if (delivery.ended) {
       return;
     }
-    if (delivery.count(Status.STORED) >= copies && !delivery.isAtHome(false)) {
+    if (needsAnnouncing(delivery)) {
       announce(delivery);
     }
-    if (delivery.count(Status.STORED) >= copies) {
+    if (confirmations(delivery) >= copies) {
       end(delivery, Ending.ACKNOWLEDGED.outcome());
     } else if (!delivery.clash.isEmpty() && delivery.checked && mayAllClash(delivery)) {
       if (delivery.copies.stream().allMatch(copy -> copy.status == Status.CLASHED)) {
@@ -242,12 +243,24 @@ public final class Writer {
     }
   }
 
+  /** An announcement can take seconds, so none waits for another once no home is expected. */
+  private boolean needsAnnouncing(Delivery delivery) {
+    return (delivery.isStranded && !delivery.isAtHome(true))
+        || (delivery.onDisks() >= copies && !delivery.isAtHome(false));
+  }
+
+  /** No announcement is waited for if a home has answered after all. */
+  private static int confirmations(Delivery delivery) {
+    return delivery.isAtHome(false) ? delivery.onDisks() : delivery.count(Status.STORED);
+  }
+
   /** The copies that were sent while a home was still expected to answer are sent once more. */
   private void announce(Delivery delivery) {
     delivery.isStranded = true;
     for (Copy copy : delivery.copies) {
       if (copy.counts && copy.status == Status.STORED && !copy.isAnnounced) {
         delivery.checked = false;
+        copy.wasStored = true;
         send(copy);
       }
     }
@@ -362,7 +375,7 @@ public final class Writer {
     }
     boolean silent = now - link.quietSince > Peers.PATIENCE.toNanos();
     boolean overdue = now - copy.sentAt > LONG_PATIENCE.toNanos();
-    if (copy.delivery.count(Status.STORED) > 0 ? silent || overdue : silent && overdue) {
+    if (copy.delivery.onDisks() > 0 ? silent || overdue : silent && overdue) {
       copy.status = Status.SLOW;
       if (silent) {
         peers.setLate(copy.node.id(), true);

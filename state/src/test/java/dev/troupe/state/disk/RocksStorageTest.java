@@ -91,6 +91,40 @@ class RocksStorageTest {
     assertThat(RocksStorage.isBehindItsMark(state)).isFalse();
   }
 
+  /** D30. A power cut while the note is written can leave it empty. */
+  @Test
+  void soIsItIfTheNoteOfTheNewOnesIdentityIsTorn() throws IOException {
+    Path state = folder.resolve("state");
+    commitAndClose(state, 300);
+    Files.move(state, folder.resolve("backup"));
+    commitAndClose(state, 3);
+    Files.writeString(folder.resolve("state.identity"), "");
+
+    Files.move(state, folder.resolve("newer"));
+    Files.move(folder.resolve("backup"), state);
+
+    assertThat(RocksStorage.isBehindItsMark(state)).isTrue();
+  }
+
+  /** D30. The node went on with the other store, and still vouched for it. */
+  @Test
+  void anotherStoreThatIsFoundAtAReopeningIsDamagedHoweverFarItHasCome() throws IOException {
+    Path state = folder.resolve("state");
+    commitAndClose(folder.resolve("backup"), 300);
+    var storage = RocksStorage.markedOutside(state);
+    storage.open().commit(entries(3));
+    Files.move(state, folder.resolve("newer"));
+    Files.move(folder.resolve("backup"), state);
+
+    assertThatThrownBy(storage::open)
+        .isInstanceOfSatisfying(
+            StorageException.class, failure -> assertThat(failure.isDamaged()).isTrue());
+    storage.setAside();
+    storage.open().commit(entries(3));
+    assertThat(keys(storage.open())).hasSize(3);
+    storage.close();
+  }
+
   private static void commitAndClose(Path state, int count) {
     var storage = RocksStorage.markedOutside(state);
     storage.open().commit(entries(count));

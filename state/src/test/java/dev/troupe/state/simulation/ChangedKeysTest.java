@@ -12,7 +12,6 @@ import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Kind;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -323,14 +322,12 @@ class ChangedKeysTest {
 
   /** S25. The remover cannot guess the nick. */
   @Test
-  @KnownBug("S25")
   void andOfOneThatHadAFieldMore() throws Exception {
     addLateAndRemove(OLD_MEMBERS.apply(7), upgradedMembers().apply(7));
   }
 
   /** S25. */
   @Test
-  @KnownBug("S25")
   void andOfOneThatOnlyAConstructorMakesEqual() throws Exception {
     addLateAndRemove(Version1.TAG, upgradedTag());
   }

@@ -8,11 +8,15 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Records that serve as elements and keys, in two versions of an application. */
-final class ChangedRecords {
+public final class ChangedRecords {
   private ChangedRecords() {}
 
   /** Before the deploy. */
@@ -28,6 +32,17 @@ final class ChangedRecords {
     record Room(String name) {}
 
     record Tag(String text) {}
+
+    enum Role {
+      GUEST,
+      HOST
+    }
+
+    record Profile(String title, Set<Role> roles) {}
+
+    record Grant(String user, Role role) {}
+
+    record Limits(String title, Role role, Map<Role, Integer> quota) {}
 
     public static final Object TAG = new Tag("Java");
 
@@ -55,6 +70,18 @@ final class ChangedRecords {
 
     record Desk(int number, String label) {}
 
+    enum Role {
+      GUEST,
+      HOST,
+      ADMIN
+    }
+
+    record Profile(String title, Set<Role> roles, String owner) {}
+
+    record Grant(String user, Role role) {}
+
+    record Limits(String title, Role role, Map<Role, Integer> quota) {}
+
     record Tag(String text) {
       Tag {
         text = text.toLowerCase(Locale.ROOT);
@@ -80,6 +107,38 @@ final class ChangedRecords {
     @Override
     public Object get() {
       return new UserId(7);
+    }
+  }
+
+  /** Makes the records and constants of one version by their names. */
+  public record Maker(ClassLoader loader) {
+    public static final Maker OLD = new Maker(ChangedRecords.class.getClassLoader());
+    public static final Maker NEW = new Maker(new Upgrade());
+
+    @SuppressWarnings("unchecked") // Only this version's values are put in.
+    public Class<Object> type(String name) {
+      try {
+        return (Class<Object>) loader.loadClass(Version1.class.getName() + "$" + name);
+      } catch (ClassNotFoundException failure) {
+        throw new IllegalArgumentException(failure);
+      }
+    }
+
+    public Object make(String name, @Nullable Object... fields) {
+      try {
+        var constructor = type(name).getDeclaredConstructors()[0];
+        constructor.setAccessible(true);
+        return constructor.newInstance(fields);
+      } catch (ReflectiveOperationException failure) {
+        throw new IllegalArgumentException(failure);
+      }
+    }
+
+    Object role(String name) {
+      return Stream.of(type("Role").getEnumConstants())
+          .filter(role -> role.toString().equals(name))
+          .findFirst()
+          .orElseThrow();
     }
   }
 

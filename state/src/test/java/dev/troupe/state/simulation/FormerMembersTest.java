@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L1. Machines and disks die over the years, and no operator gives them up. */
 class FormerMembersTest {
@@ -98,6 +100,38 @@ class FormerMembersTest {
     for (Machine machine : List.of(reader, others().getLast())) {
       assertThat(read(machine)).isNotEqualTo(new Agreed<>(Set.of(), true));
     }
+  }
+
+  /** S10. Nobody has heard anything that the snapshots lack, so both only seem to have crashed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneWhoseOtherStandInsWereBothRolledBackUnnoticed(boolean onlyItsDiskIsMissing) {
+    start();
+    List<Machine> side = others().subList(0, 3);
+    List<Machine> rolledBack = side.subList(1, 3);
+    Machine reader = homes().getFirst();
+    NodeId dead = side.getFirst().node().id();
+    Damage cut = simulation.network().isolate(side.toArray(Machine[]::new));
+    simulation.runFor(ofSeconds(5));
+    rolledBack.forEach(Machine::backUpDisk);
+    await(rooms(side.getFirst()).add("hall"));
+    side.forEach(Machine::kill);
+    rolledBack.forEach(Machine::restoreOldDisk);
+    cut.heal();
+    rolledBack.forEach(Machine::start);
+    if (onlyItsDiskIsMissing) {
+      side.getFirst().emptyDisk();
+      side.getFirst().start();
+    } else {
+      simulation.replace(side.getFirst()).start();
+    }
+    simulation.runFor(ofSeconds(90));
+    assertThat(read(reader)).isEqualTo(new Agreed<>(Set.of(), false));
+
+    await(reader.node().part(Membership.class).declareDown(dead.toString()));
+    simulation.runFor(ofSeconds(5));
+
+    assertThat(read(reader).byAllHomes()).isTrue();
   }
 
   /** D5. The others have heard of each folder since its snapshot. */

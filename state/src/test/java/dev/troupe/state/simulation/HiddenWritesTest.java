@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
@@ -109,9 +108,8 @@ class HiddenWritesTest {
         .isNotEqualTo(new Agreed<>(Set.of(), true));
   }
 
-  /** L11. A node refuses to begin such a drain. Here it is under way when the doubt arises. */
+  /** L11. A node refuses to begin such a drain, but the doubt may arise when it is under way. */
   @Test
-  @KnownBug("L11")
   void norIsItOnceThatStandInHasLeft() {
     List<String> seats = cluster.seats.view().group(0).seats();
     List<Machine> side = others.stream().filter(it -> !seats.contains(it.name())).toList();

@@ -56,7 +56,16 @@ class OldWritersTest {
     assertThat(repairBytes() - before).isLessThan(50_000);
   }
 
-  /** S8. Each takes about 300 bytes of heap on the homes of every shard that it wrote to. */
+  /** S8. */
+  @Test
+  void writersThatHaveLeftNoRowArePackedAtAStart() {
+    restartWithOldWriters();
+
+    assertThat(storeOf(story.homes("set").getFirst()).ledger(0).packedWriterCount())
+        .isGreaterThanOrEqualTo(WRITERS);
+  }
+
+  /** S8. Each still takes 12 bytes of heap on the homes of every shard that it wrote to. */
   @Test
   @KnownBug("S8")
   void writersThatHaveEndedAndLeftNoRowAreForgotten() {

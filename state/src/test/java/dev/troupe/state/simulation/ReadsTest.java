@@ -14,6 +14,8 @@ import dev.troupe.state.State;
 import dev.troupe.state.StateMetrics;
 import dev.troupe.state.Write;
 import dev.troupe.state.disk.MemoryStorage;
+import dev.troupe.state.service.Glimpse;
+import dev.troupe.state.service.StateService;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +45,21 @@ class ReadsTest {
         assertThat(story.await(map.apply(0).read())).containsKey(firstOfSecondSlice);
       }
     }
+  }
+
+  /** D29. It gathered 10,000 rows whatever their size, which exhausted the heap. */
+  @Test
+  void aGlimpseOfLargeValuesReadsOnlyAFewMegabytes() {
+    var story = new Story(1, 3);
+    var map = story.on(0).map(KEY, Integer.class, Kind.register(String.class));
+    String large = "x".repeat(500_000);
+    IntStream.range(0, 40).forEach(entry -> story.await(map.at(entry).set(large)));
+
+    StateService service = story.simulation.machine(0).node().part(StateService.class);
+    Glimpse glimpse = story.await(service.glimpse(KEY, 1_000));
+
+    assertThat(glimpse.entries().size()).isBetween(10, 20);
+    assertThat(glimpse.more()).isTrue();
   }
 
   @Test

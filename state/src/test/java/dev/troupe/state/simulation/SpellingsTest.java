@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.Kind;
 import dev.troupe.state.SharedRegister;
@@ -247,7 +246,6 @@ class SpellingsTest {
 
   /** S25. The entity has many fences, and only its own late add of that member is covered. */
   @Test
-  @KnownBug("S25")
   void aFenceCoversOnlyWhatItsWriterWouldHaveReadAsEqual() {
     cluster.start(5);
     var members = members(0, newMembers);
@@ -267,7 +265,6 @@ class SpellingsTest {
 
   /** S25. The add gets to the homes after the remove has searched, and before its fence. */
   @Test
-  @KnownBug("S25")
   void aLateAddThatOvertakesTheFenceIsRemovedToo() {
     cluster.start(7);
     membersKey = keyWithHomes(false, 0, 1);
@@ -289,7 +286,6 @@ class SpellingsTest {
 
   /** S25. */
   @Test
-  @KnownBug("S25")
   void anEntitysSetHoldsAgainstItsLateSetUnderAKeyWithAFieldMore() {
     cluster.start(7);
     String key = keyWithHomes(false, 0, 1, 2);
@@ -310,7 +306,6 @@ class SpellingsTest {
 
   /** S25. The third run's fence has the same scope as the second's, but its version differs. */
   @Test
-  @KnownBug("S25")
   void aFenceOfTheOtherVersionDoesNotLiftAnEarlierOne() {
     cluster.start(5);
     var members = members(0, newMembers);
@@ -328,7 +323,6 @@ class SpellingsTest {
 
   /** S25. Only the third home has the fence before the add, and it is away. */
   @Test
-  @KnownBug("S25")
   void homesThatHadTheLateAddFirstDropItToo() {
     cluster.start(5);
     membersKey = keyWithHomes(true, 1, 2, 3);

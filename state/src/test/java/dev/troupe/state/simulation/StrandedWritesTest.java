@@ -8,10 +8,13 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.WriteOutcome;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of an acknowledged write that none of its homes has yet. */
 class StrandedWritesTest {
@@ -104,6 +107,26 @@ class StrandedWritesTest {
     story.awaitRest();
 
     assertThat(story.await(orders(remover).read())).isEmpty();
+  }
+
+  /**
+   * S41. Each announcement waits for the members that have just fallen silent. The first stand-in
+   * was chosen while two homes were expected to answer, and must not begin its own after the rest.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aWriteIsAcknowledgedThoughItsHomesFallSilentAndThenAnotherMember(int silent) {
+    var story = new Story(1, 7);
+    List<Machine> homes = story.homes(KEY);
+    List<Machine> others = story.others(KEY);
+    story.isolate(homes.subList(0, 1));
+    story.pass(5_000);
+    story.isolate(homes.subList(1, 3));
+    var outcome = orders(others.getFirst()).add("paid").outcome();
+    story.pass(2_600);
+    story.isolate(List.of(others.get(silent)));
+
+    assertThat(story.await(outcome)).isInstanceOf(WriteOutcome.Acknowledged.class);
   }
 
   private static Set<String> afterAZoneIsReplaced(boolean oldNodesRestart) {

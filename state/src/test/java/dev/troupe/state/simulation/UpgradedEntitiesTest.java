@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
@@ -75,9 +74,11 @@ class UpgradedEntitiesTest {
     assertKept(2);
   }
 
-  /** The homes answer, but the earlier run's last value is only on stand-ins beyond the cut. */
+  /**
+   * The homes answer, but the earlier run's last value is only on stand-ins beyond the cut. The
+   * mode is a field that the last run knows and has written, so it is that run's, like the count.
+   */
   @Test
-  @KnownBug("S22")
   void fieldsThatOnlyStandInsHaveAreKeptToo() {
     await(on(3).set(Release.OLD.create()));
     cluster.author = new User(2);
@@ -89,7 +90,10 @@ class UpgradedEntitiesTest {
     await(on(3).set(device.withCount(2)).outcome());
     heal.run();
 
-    assertThat(read(0)).extracting(Device::novelties).contains(NOVELTIES);
+    assertThat(read(0))
+        .singleElement()
+        .returns(2, Device::count)
+        .returns(List.of("alice", "ON", "volts", "amperes", "lux"), Device::novelties);
   }
 
   private void assertKept(int count) {

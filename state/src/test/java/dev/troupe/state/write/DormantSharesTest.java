@@ -33,6 +33,18 @@ class DormantSharesTest {
     assertThatTheLastWakesOf(8_000_000);
   }
 
+  @Test
+  void aShareThatTwoResetsHaveRemovedGivesItsRoomBack() {
+    int older = 9_000_000;
+    var reset = new Share("unread", place(older), mint.writer(older));
+    dormant.add(SHARD, reset, older + 1);
+
+    dormant.forget(SHARD, reset, older);
+    dormant.forget(SHARD, reset, older + 1);
+
+    assertThatTheLastWakesOf(8_000_000);
+  }
+
   private void assertThatTheLastWakesOf(int shares) {
     for (int serial = 0; serial < shares; serial++) {
       dormant.add(SHARD, new Share("unread", place(serial), mint.writer(serial)), serial);

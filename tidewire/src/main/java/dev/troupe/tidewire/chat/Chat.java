@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -43,7 +44,7 @@ public final class Chat {
   public static final List<Class<?>> MESSAGES =
       List.of(Room.Publish.class, UserMessage.class, FromUser.class, Notice.Answer.class);
 
-  /** The most characters in the name of a user or a room. */
+  /** The most characters, as code points, in the name of a user or a room. */
   public static final int MAX_NAME_LENGTH = 64;
 
   /** The most members that are listed. */
@@ -64,12 +65,12 @@ public final class Chat {
   /** Long enough for a recovery to end, and for a client that only looks in to leave. */
   private static final Duration BEFORE_A_MOVE = Duration.ofSeconds(15);
 
+  private static final Duration TO_ENROLL = Duration.ofMinutes(1);
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
   private static final String ROOM = "room";
   private static final String USER = "user";
   private static final String ROOMS_OF = "rooms/";
-  private static final int THREE_ARE_MOST_OF = 5;
 
   /** A client that cannot keep up loses its session, instead of filling the node's memory. */
   private static final SpawnOptions SESSION =
@@ -131,7 +132,10 @@ public final class Chat {
         node.keepAlive(
             USER,
             name -> new User(this, name),
-            options.withoutRebalancing().withOwner(Revival.owner(node, this, limit.period())));
+            options
+                .withoutRebalancing()
+                .withRevival()
+                .withOwner(Revival.owner(node, this, limit.period())));
     colocator =
         new Colocator<>(
             node,
@@ -204,7 +208,7 @@ public final class Chat {
    */
   CompletableFuture<Boolean> outlastsACut(String user, String leftRoom) {
     var holds = CompletableFuture.completedFuture(true);
-    if (nodes() <= THREE_ARE_MOST_OF) {
+    if (nodes() <= Losses.THREE_ARE_MOST_OF) {
       return holds;
     }
     for (String home : state().homes(ROOMS_OF + user)) {
@@ -224,10 +228,29 @@ public final class Chat {
   }
 
   /**
-   * Imports a membership, in one write and without asking the room or the hooks. Start the
-   * {@linkplain #user user} afterwards, since it is listed as a member only once it has run.
+   * Imports a membership without asking the hooks. A new member may read all that the room retains.
+   * One who has joined before keeps that start, and may do so if the join was unconfirmed. This
+   * starts the user, here unless it is running.
+   *
+   * @return completes once the user is listed as a member. It fails if the user has too many rooms,
+   *     or after a minute, in which case it may take effect all the same
+   * @throws IllegalArgumentException unless both {@linkplain #isName are names}
    */
-  public Write enroll(String user, String room) {
+  public CompletableFuture<Void> enroll(String user, String room) {
+    if (!isName(user) || !isName(room)) {
+      throw new IllegalArgumentException(
+          "A name has 1 to " + MAX_NAME_LENGTH + " characters and no control characters");
+    }
+    var done = new CompletableFuture<Void>();
+    node.spawn(new Enrolment(this, user, room, done));
+    return done.orTimeout(TO_ENROLL.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /**
+   * Stores a membership in one write, to fill a cluster that has no clients yet. It checks nothing.
+   * Start every such {@linkplain #user user} before the first client comes.
+   */
+  public Write preload(String user, String room) {
     return roomsOf(user).at(room).add(Joins.LONG_AGO);
   }
 
@@ -248,7 +271,7 @@ public final class Chat {
         return false;
       }
     }
-    return !text.isEmpty() && text.length() <= MAX_NAME_LENGTH;
+    return !text.isEmpty() && text.codePointCount(0, text.length()) <= MAX_NAME_LENGTH;
   }
 
   /** The members whose users have a feed of the room. */

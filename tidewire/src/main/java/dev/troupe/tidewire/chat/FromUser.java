@@ -14,6 +14,9 @@ sealed interface FromUser extends SessionMessage {
    */
   record Rooms(Map<String, Position> joinedAt) implements FromUser {}
 
+  /** The same list, which all the user's homes have just confirmed. */
+  record Vouched(Map<String, Position> joinedAt) implements FromUser {}
+
   /** An update of a room, which the user passes on as it is. */
   record Forwarded(Update<Post> update) implements FromUser, UserMessage {}
 

@@ -115,6 +115,18 @@ final class Memberships {
     }
   }
 
+  /** {@code then} runs only if a read that lacks no acknowledged leave shows what is believed. */
+  void ifAllHomesAgree(Context<UserMessage> self, Runnable then) {
+    self.onComplete(
+        joins.readAgreed(),
+        agreed -> {
+          if (agreed.byAllHomes() && Joins.firstByRoom(agreed.value()).equals(believed)) {
+            then.run();
+          }
+        },
+        _ -> {});
+  }
+
   void onStored(Context<UserMessage> self, Stored news) {
     var rooms = new HashMap<>(Objects.requireNonNullElse(heard, Map.of()));
     var changed = new HashSet<>(news.left());
@@ -156,6 +168,11 @@ final class Memberships {
     String room = save.room();
     Position head = save.head();
     boolean isMember = heard().containsKey(room);
+    if (head != null && !isMember && unconfirmed.awaitsFirstJoin(room)) {
+      // Where this join begins depends on that one's outcome.
+      self.sendAfter(BEFORE_ASKING_AGAIN, new UserMessage.Propose(save));
+      return;
+    }
     if (head != null && !isMember && isFullWithout(room)) {
       save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
       return;

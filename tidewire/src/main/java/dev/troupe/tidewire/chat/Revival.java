@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts a user that was given up again after its rest, also if no session asks for it. A room's
- * members are listed by their feeds, so until then no list is called complete.
+ * Waits for a user that was given up to run again after its rest. A room's members are listed by
+ * their feeds, so until then no list is called complete.
  */
 record Revival(Chat chat, String user, Duration betweenTries) implements Behavior<Boolean> {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);

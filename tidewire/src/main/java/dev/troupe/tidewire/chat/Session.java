@@ -61,7 +61,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
-  private static final Duration PRESENCE_PATIENCE = Duration.ofMinutes(5);
   private static final Duration BETWEEN_LOOKS_AT_HOMES = Duration.ofMillis(500);
 
   /** Messages that never leave the node. */
@@ -129,8 +128,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   @Override
   public void onMessage(Context<SessionMessage> self, SessionMessage message) throws Exception {
     switch (message) {
-      // The user may have left that room meanwhile.
-      case Forwarded(Update.Page<Post> _) when stage != Stage.SIGNED_IN -> self.postpone();
+      // The user may have left that room meanwhile. Only a feed's news is told again afterwards.
+      case Forwarded(Update.Page<Post> _), Forwarded(Update.Delayed<Post> _)
+          when stage != Stage.SIGNED_IN ->
+          self.postpone();
       case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
       case Local.Receipted(long tag, var receipt) -> {
@@ -139,13 +140,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       }
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
-      case FromUser.Rooms(var joinedAt) -> {
-        boolean wasSignedIn = isSignedIn();
-        onRooms(self, credible(self, joinedAt));
-        if (isWithholding || withheld != Withheld.NONE) {
-          withheld = withheld.tellChanges(client, joinedAt.keySet(), reader, wasSignedIn);
-        }
-      }
+      case FromUser.Rooms(var joinedAt) -> take(self, joinedAt.keySet(), credible(self, joinedAt));
+      case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
+      case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen(var room, var head, var reply) ->
           reply.send(changes.get(room) instanceof Change change && change.awaitsSave(head));
@@ -172,6 +169,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
           open(self, user); // If that node is only slow, its answer signs the session in again.
         }
       }
+      case Attendance _ -> Attendance.store(self, chat, client.user());
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
         client.onClose();
@@ -330,13 +328,18 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     isWithholding = chat.mayLackALeave(client.user());
     if (isWithholding) {
       self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
+      if (user != null && withheld.isTimeToAsk()) {
+        user.send(new UserMessage.Vouch(self.pid())); // Its node may reach them all.
+      }
     } else if (user != null) {
       open(self, user);
     }
   }
 
-  private void onRooms(Context<SessionMessage> self, Map<String, Position> joinedAt)
+  /** Reads the rooms in {@code joinedAt}, and withholds the rest of {@code all}. */
+  private void take(Context<SessionMessage> self, Set<String> all, Map<String, Position> joinedAt)
       throws Exception {
+    boolean wasSignedIn = isSignedIn();
     Optional<Map<String, Position>> brought = client.positions();
     boolean fromNow = stage == Stage.NEW && brought.isEmpty();
     reader.follow(
@@ -358,13 +361,15 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     for (Change change : List.copyOf(changes.values())) {
       change.review();
     }
+    if (isWithholding || withheld != Withheld.NONE) {
+      withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
+    }
   }
 
   private void onFirstRooms(Context<SessionMessage> self, Set<String> rooms, Set<String> brought) {
     Objects.requireNonNull(signIn).end();
     signIn = null;
-    var presence = chat.presenceOf(client.user()); // The entry goes when this process does.
-    WorkClass.RECOVERY.run(() -> presence.track(self.pid(), true).retrying(PRESENCE_PATIENCE));
+    Attendance.store(self, chat, client.user());
     if (!rooms.containsAll(brought)) {
       omitted = new Omitted(chat, client, new HashSet<>(brought));
       omitted.forget(rooms);

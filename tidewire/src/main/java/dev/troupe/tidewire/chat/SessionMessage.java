@@ -7,5 +7,6 @@ public sealed interface SessionMessage
         Session.Local,
         Watches.Changed,
         Change.Expired,
+        Attendance,
         Omitted.Check,
         SignIn.Look {}

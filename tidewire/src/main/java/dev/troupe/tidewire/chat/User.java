@@ -72,12 +72,15 @@ final class User implements Behavior<UserMessage> {
       case Open(var session, var expected) -> open(self, session, expected);
       case Local.Admit _ when memberships.isInDoubt() -> self.postpone();
       case Local.Admit(var session) -> admit(self, session);
+      case UserMessage.Vouch(var session) ->
+          memberships.ifAllHomesAgree(self, () -> vouch(self, session));
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save, answer -> onSaved(self, save, answer));
       case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
       case Local.TellHeads _ -> sessions.tellHeads();
       case Stored news -> onStored(self, news);
       case Confirm confirm -> memberships.confirm(self, confirm, () -> follow(self));
+      case UserMessage.Follows(var room, var reply) -> tellWhetherItFollows(self, room, reply);
       case BelongsHere(var reply) ->
           reply.send(
               !sessions.all().isEmpty()
@@ -106,6 +109,22 @@ final class User implements Behavior<UserMessage> {
     }
     sessions.send(self, session, new Rooms(feeds.limits()));
     feeds.repeatHeads();
+  }
+
+  private void vouch(Context<UserMessage> self, Pid<SessionMessage> session) {
+    if (sessions.all().contains(session) && feeds.limits().equals(memberships.believed())) {
+      sessions.send(self, session, new FromUser.Vouched(feeds.limits()));
+      feeds.repeatHeads();
+    }
+  }
+
+  /** The head comes by way of this node's attachment to the room. */
+  private void tellWhetherItFollows(Context<UserMessage> self, String room, Pid<Boolean> reply) {
+    if (feeds.limits().containsKey(room)) {
+      self.onComplete(chat.rooms().get(room).head(), _ -> reply.send(true), _ -> reply.send(false));
+    } else {
+      reply.send(false);
+    }
   }
 
   private void onSaved(Context<UserMessage> self, Save save, Notice.Answer answer) {

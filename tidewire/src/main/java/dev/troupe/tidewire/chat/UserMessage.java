@@ -14,8 +14,10 @@ sealed interface UserMessage
         UserMessage.Propose,
         UserMessage.Save,
         UserMessage.BelongsHere,
+        UserMessage.Follows,
         UserMessage.Blocked,
         UserMessage.Stored,
+        UserMessage.Vouch,
         User.Local {
   /**
    * Asks for {@link FromUser.Rooms} now and at every change, and for all updates.
@@ -43,9 +45,15 @@ sealed interface UserMessage
   /** Asks whether the user has sessions, and all of them on the asker's node. */
   record BelongsHere(Pid<Boolean> reply) implements UserMessage {}
 
+  /** Asks whether the user has a feed of the room, and the room knows of its node. */
+  record Follows(String room, Pid<Boolean> reply) implements UserMessage {}
+
   /** The session is behind because of its client; see {@link Blockages}. */
   record Blocked(Pid<SessionMessage> session) implements UserMessage {}
 
   /** News from shared state. */
   record Stored(Map<String, Position> joinedAt, Set<String> left) implements UserMessage {}
+
+  /** Asks for {@link FromUser.Vouched}. Nothing comes unless all the user's homes agree. */
+  record Vouch(Pid<SessionMessage> session) implements UserMessage {}
 }

@@ -9,10 +9,24 @@ import java.util.Set;
 final class Withheld {
   static final Withheld NONE = new Withheld(Set.of());
 
-  private final Set<String> told;
+  private static final int MOST_LOOKS_BETWEEN_QUESTIONS = 20;
 
-  private Withheld(Set<String> told) {
+  private final Set<String> told;
+  private int looks;
+
+  Withheld(Set<String> told) {
     this.told = told;
+  }
+
+  /** Counts a look at the homes. One may be dead for long, so the user is asked ever less often. */
+  boolean isTimeToAsk() {
+    if (told.isEmpty()) {
+      return false;
+    }
+    looks++;
+    return looks < MOST_LOOKS_BETWEEN_QUESTIONS
+        ? Integer.bitCount(looks) == 1
+        : looks % MOST_LOOKS_BETWEEN_QUESTIONS == 0;
   }
 
   /** A room that is left out is suspended, until it turns live or proves to have been left. */

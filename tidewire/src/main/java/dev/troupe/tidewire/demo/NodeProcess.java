@@ -20,10 +20,14 @@ final class NodeProcess {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final Duration POLL = Duration.ofMillis(100);
 
+  /** A node that has made no report for so long is paused, and is given no clients. */
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
   private final LocalNode machine;
   private final JavaCommand command;
   private final Path temporary;
   private @Nullable NodeReport report;
+  private long reportedAt;
 
   NodeProcess(LocalNode machine, JavaCommand command) {
     this.machine = machine;
@@ -59,9 +63,10 @@ final class NodeProcess {
     machine.kill();
   }
 
-  /** Its latest, unless it is down or has yet to make one. */
+  /** Its latest, unless it is down or silent, or has yet to make one. */
   synchronized Optional<NodeReport> report() {
-    return Optional.ofNullable(machine.isAlive() ? report : null);
+    boolean isHeard = machine.isAlive() && System.nanoTime() - reportedAt < SILENCE.toNanos();
+    return Optional.ofNullable(isHeard ? report : null);
   }
 
   void awaitReady(Instant deadline) throws InterruptedException {
@@ -100,6 +105,7 @@ final class NodeProcess {
   private synchronized void heard(Jvm jvm, NodeReport latest) {
     if (jvm == machine.jvm()) {
       report = latest;
+      reportedAt = System.nanoTime();
     }
   }
 

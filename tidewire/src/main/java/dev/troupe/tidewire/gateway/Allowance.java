@@ -20,8 +20,10 @@ final class Allowance {
     countedAt = now;
   }
 
-  void spend(int bytes, long now) {
-    balance = Math.min(most, balance + (now - countedAt) * perNanosecond);
+  /** A client may save up for longer by {@code stallNanos}, in which its frames were not read. */
+  void spend(int bytes, long now, long stallNanos) {
+    balance =
+        Math.min(most + stallNanos * perNanosecond, balance + (now - countedAt) * perNanosecond);
     balance -= 1 + bytes / BYTES_PER_FRAME;
     countedAt = now;
   }

@@ -1,5 +1,7 @@
 package dev.troupe.tidewire.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.troupe.topics.Position;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -47,6 +49,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (!(frame instanceof TextWebSocketFrame)) {
       outbox.close(Farewell.NOT_TEXT);
+    } else if (!ByteBufUtil.isText(frame.content(), UTF_8)) {
+      outbox.close(Farewell.BAD_FRAME);
     }
     if (outbox.isClosing()) {
       return;
@@ -61,6 +65,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         signIn(context.channel(), message, frame.content().readableBytes());
       } else if (allowance.isOverdrawn()) {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
+      } else if (message.isPing()) {
+        outbox.send(Outbound.done(message.tag()));
       } else if (!client.pass(message.request(service.node().nanoTime()))) {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }

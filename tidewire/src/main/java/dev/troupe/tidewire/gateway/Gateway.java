@@ -148,9 +148,10 @@ public final class Gateway implements AutoCloseable {
     var channel = (DirectChannel) pipeline.channel();
     var outbox = new Outbox(channel, service);
     var allowance = new Allowance(service.limits().framesPerSecond(), System.nanoTime());
-    var meter = new Meter(outbox, allowance, service.limits().maxSilence());
+    Sweep sweep = Objects.requireNonNull(sweeps.get(channel.eventLoop()));
+    var meter = new Meter(outbox, allowance, sweep, service.limits().maxSilence());
     service.roster().onUpgraded(channel);
-    Objects.requireNonNull(sweeps.get(channel.eventLoop())).add(meter);
+    sweep.add(meter);
     pipeline.addLast(meter, new Connection(service, outbox, allowance));
   }
 }

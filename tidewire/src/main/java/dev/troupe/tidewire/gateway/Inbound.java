@@ -126,6 +126,11 @@ final class Inbound {
     }
   }
 
+  /** A browser can neither send WebSocket's pings nor see them. */
+  boolean isPing() throws Invalid {
+    return string("type").equals("ping");
+  }
+
   Request request(long now) throws Invalid {
     return switch (string("type")) {
       case "join" -> new Request.Join(tag(), name("room"));
@@ -134,17 +139,18 @@ final class Inbound {
       case "members" -> new Request.ListMembers(tag(), name("room"));
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
-      default -> throw new Invalid("'type' must be join, leave, post, members, watch or unwatch");
+      default ->
+          throw new Invalid("'type' must be join, leave, post, members, watch, unwatch or ping");
     };
   }
 
-  private long tag() throws Invalid {
+  long tag() throws Invalid {
     return id().orElseThrow(() -> new Invalid("'id' must be a whole number"));
   }
 
   private String text() throws Invalid {
     String text = string("text");
-    if (text.isEmpty() || text.length() > MAX_TEXT_LENGTH) {
+    if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_TEXT_LENGTH) {
       throw new Invalid("'text' must have 1 to " + MAX_TEXT_LENGTH + " characters");
     }
     return text;

@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param framesPerSecond in the long run; a frame counts once more for each KiB that it holds
  * @param signInWithin from the moment that it connects
  * @param maxSilence after half of this it is pinged
- * @param maxStall how long it may read nothing while much waits for it
+ * @param maxStall how long it may read nothing while much waits for it, and six times that in a
+ *     replay
  * @param maxUnread bytes that may wait for one client, beyond what the kernel holds
  * @param maxUnreadOfAll past this, clients are allowed next to nothing unread
  */

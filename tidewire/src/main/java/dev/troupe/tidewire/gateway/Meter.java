@@ -10,12 +10,11 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.time.Duration;
 
-/** Holds a client to its pace: charges for every frame, pings too, and notices when it stops. */
+/** Holds a client to its pace: charges for its frames, pings too, and notices when it stops. */
 final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
-  private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
-
   private final Outbox outbox;
   private final Allowance allowance;
+  private final Sweep sweep;
   private final long pingAfterNanos;
 
   /** When the last frame came, or else when the client was pinged for its silence. */
@@ -23,17 +22,21 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private boolean isPinged;
 
-  Meter(Outbox outbox, Allowance allowance, Duration maxSilence) {
+  Meter(Outbox outbox, Allowance allowance, Sweep sweep, Duration maxSilence) {
     pingAfterNanos = maxSilence.toNanos() / 2;
     this.outbox = outbox;
     this.allowance = allowance;
+    this.sweep = sweep;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     quietSince = System.nanoTime();
     isPinged = false;
-    allowance.spend(frame.content().readableBytes(), quietSince);
+    if (frame instanceof PongWebSocketFrame && outbox.onPong()) {
+      return; // It is free, or a quick reader of much would be a flood.
+    }
+    allowance.spend(frame.content().readableBytes(), quietSince, sweep.recentStall(quietSince));
     if (allowance.isFlooded()) {
       outbox.close(Farewell.FLOOD);
       outbox.stopListening();
@@ -63,14 +66,15 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
     return outbox.isOpen();
   }
 
-  /** Pings or closes, if a deadline has passed. */
+  /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
   void checkDeadlines(long now) {
-    if (now - quietSince <= pingAfterNanos) {
+    boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
+    if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {
       outbox.closeIfStalled(now);
     } else if (isPinged) {
       outbox.close(Farewell.SILENT);
     } else {
-      outbox.send(PING);
+      outbox.ping();
       isPinged = true;
       quietSince = now;
     }

@@ -56,6 +56,10 @@ final class Outbound {
         });
   }
 
+  static byte[] done(long id) {
+    return JSON.writeValueAsBytes(typed("done").put("id", id));
+  }
+
   static byte[] error(OptionalLong id, String reason, String message) {
     ObjectNode error = typed("error").put("reason", reason).put("message", message);
     id.ifPresent(value -> error.put("id", value));

@@ -32,6 +32,12 @@ final class Outbox {
   /** How far a replay may run ahead of what the kernel has taken. */
   private static final int REPLAY_BYTES = 32 << 10;
 
+  /**
+   * A replay may stand still for so many stalls. The two kernels make room in steps of up to 160
+   * KB, so a client that reads slowly but steadily looks for long like one that reads nothing.
+   */
+  private static final int STALLS_OF_A_REPLAY = 6;
+
   private static final long SHORTEST_WAIT_NANOS = 1_000_000;
   private static final long LONGEST_WAIT_NANOS = 50_000_000;
 
@@ -40,6 +46,17 @@ final class Outbox {
 
   /** Netty is given so much of a backlog, to learn when the kernel has room again. */
   private static final int PROBE_BYTES = 1 << 10;
+
+  /**
+   * The kernels hold up to 250 KB for a client, and do not show how far it has read in that. So a
+   * ping follows so many bytes, and the pongs show that a slow client is still reading.
+   */
+  private static final int BYTES_BETWEEN_PINGS = 16 << 10;
+
+  /** They span more than can be on its way to a client. */
+  private static final int MOST_PONGS_DUE = 1024;
+
+  private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
 
   private static final class Backlog {
     final Queue<Frame> frames = new ArrayDeque<>();
@@ -56,8 +73,13 @@ final class Outbox {
   /** Null unless something waits. */
   private @Nullable Backlog backlog;
 
+  private int bytesSincePing;
+  private int pongsDue;
   private volatile long unread;
   private volatile boolean isClosing;
+
+  /** When the kernel last took more after it had been full, which shows that the client reads. */
+  private volatile long madeRoomAt = System.nanoTime();
 
   Outbox(DirectChannel channel, Service service) {
     this.channel = channel;
@@ -74,7 +96,22 @@ final class Outbox {
     }
     if (!isClosing) {
       append(frame);
+      bytesSincePing += frame.length();
+      if (bytesSincePing >= BYTES_BETWEEN_PINGS && !isClosing) {
+        append(nextPing()); // It goes with that frame, also if that has used up what may wait.
+      }
     }
+  }
+
+  synchronized void ping() {
+    send(nextPing());
+  }
+
+  /** A pong has come. Returns whether a ping has asked for it. */
+  synchronized boolean onPong() {
+    boolean wasDue = pongsDue > 0;
+    pongsDue -= wasDue ? 1 : 0;
+    return wasDue;
   }
 
   /**
@@ -83,8 +120,9 @@ final class Outbox {
    */
   void awaitCapacity() {
     long began = System.nanoTime();
+    long patience = STALLS_OF_A_REPLAY * service.limits().maxStall().toNanos();
     while (unread > Math.min(REPLAY_BYTES, allowedBytes() / 2) && !isClosing) {
-      if (System.nanoTime() - began > service.limits().maxStall().toNanos()) {
+      if (System.nanoTime() - Math.max(began, madeRoomAt) > patience) {
         close(Farewell.TOO_SLOW);
       }
       // The longer the client has taken, the less often it is worth a look.
@@ -134,6 +172,10 @@ final class Outbox {
     return isClosing;
   }
 
+  long madeRoomAt() {
+    return madeRoomAt;
+  }
+
   /** Closes if much waits, and the client has read nothing for too long. */
   void closeIfStalled(long now) {
     if (unread > MUCH_BYTES) {
@@ -143,6 +185,12 @@ final class Outbox {
         }
       }
     }
+  }
+
+  private Frame nextPing() {
+    bytesSincePing = 0;
+    pongsDue = Math.min(MOST_PONGS_DUE, pongsDue + 1);
+    return PING;
   }
 
   private void append(Frame frame) {
@@ -164,6 +212,11 @@ final class Outbox {
     }
   }
 
+  private void onRoom() {
+    madeRoomAt = System.nanoTime();
+    flush();
+  }
+
   /** Writes as much of the backlog as the kernel takes, and runs again when it has taken more. */
   private synchronized void flush() {
     Backlog waiting = backlog;
@@ -181,7 +234,7 @@ final class Outbox {
           channel
               .writeAndFlush(Unpooled.wrappedBuffer(probe))
               .addListener(
-                  written -> onEventLoop(written.isSuccess() ? this::flush : this::closeNow));
+                  written -> onEventLoop(written.isSuccess() ? this::onRoom : this::closeNow));
           return;
         }
         release(waiting.frames.remove());

@@ -19,6 +19,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,8 +101,8 @@ public final class Tokens {
       if (!token.verify(new MACVerifier(secret))) {
         return Optional.empty();
       }
-      JWTClaimsSet claims = token.getJWTClaimsSet();
-      return Optional.ofNullable(claims.getSubject()).filter(user -> isName(user) && isDue(claims));
+      return Optional.ofNullable(token.getJWTClaimsSet().getSubject())
+          .filter(user -> isName(user) && isDue(token.getPayload().toJSONObject()));
     } catch (ParseException | JOSEException | RuntimeException _) {
       return Optional.empty(); // The parser has more than one way to say that it is no token.
     }
@@ -111,10 +112,10 @@ public final class Tokens {
     return Chat.isName(user) && Inbound.isUnicode(user);
   }
 
-  private static boolean isDue(JWTClaimsSet claims) {
-    var now = new Date();
-    Date from = claims.getNotBeforeTime();
-    Date until = claims.getExpirationTime();
-    return (from == null || !now.before(from)) && until != null && now.before(until);
+  /** The library's own dates are milliseconds in a long, where a time that is far off overflows. */
+  private static boolean isDue(Map<String, Object> claims) {
+    double now = System.currentTimeMillis() / 1000.0;
+    boolean isEarly = claims.get("nbf") instanceof Number from && now < from.doubleValue();
+    return !isEarly && claims.get("exp") instanceof Number until && now < until.doubleValue();
   }
 }

@@ -61,7 +61,7 @@ record SetUp(Stage stage, Traffic traffic, Barrier barrier) {
     for (int membership = 0; membership < share.size(); membership++) {
       String user = Ids.user(share.user(membership));
       String room = Ids.room(share.room(membership));
-      window.run(() -> stage.chat().enroll(user, room).retrying(PATIENCE));
+      window.run(() -> stage.chat().preload(user, room).retrying(PATIENCE));
     }
     window.finish();
     LOG.info("{} memberships are saved", share.size());

@@ -159,7 +159,7 @@ class ChatTest {
     chat.roomsOf("sam").remove("old").join();
     assertThat(sam.next(Notice.class)).isEqualTo(new Left("old"));
     sam.events.clear();
-    chat.enroll("sam", "new").join();
+    chat.preload("sam", "new").join();
     await().until(() -> sam.events.stream().anyMatch(Event.Live.class::isInstance));
   }
 

@@ -15,7 +15,6 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -56,9 +55,7 @@ class LateJoinTest {
     Chat chat = delayingTheFirstJoin();
     Person ada = withHerLastJoinUnconfirmed(chat);
 
-    Pid<?> user = chat.user("ada").reach().join();
-    node.kill(user);
-    node.whenDown(user).join();
+    restartHerUser(chat);
 
     assertThatAnotherJoinDoesNotPassTheLimit(ada);
   }
@@ -76,7 +73,8 @@ class LateJoinTest {
   void aClientKeepsItsPositionIfAnUnconfirmedJoinIsLostAndMadeAgain() {
     var outcome = new CompletableFuture<WriteOutcome>();
     Chat chat =
-        changingJoins("add", real -> firstJoin.complete(real) ? new Unknown(outcome) : real.call());
+        changingJoins(
+            "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
     var ada = new Person(chat, "ada");
     ada.send(new Request.Join(1, "attic"));
     assertThat(firstJoin).succeedsWithin(PATIENCE);
@@ -145,11 +143,21 @@ class LateJoinTest {
         .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
   }
 
-  private Person withHerLastJoinUnconfirmed(Chat chat) {
+  private void restartHerUser(Chat chat) {
+    Pid<?> user = chat.user("ada").reach().join();
+    node.kill(user);
+    node.whenDown(user).join();
+  }
+
+  private void fillAllPlacesButOne() {
     IntStream.range(1, Chat.MAX_ROOMS_OF_USER)
         .mapToObj(room -> rooms.at("room " + room).add(Joins.LONG_AGO).retrying(PATIENCE))
         .toList()
         .forEach(Write::join);
+  }
+
+  private Person withHerLastJoinUnconfirmed(Chat chat) {
+    fillAllPlacesButOne();
     var ada = new Person(chat, "ada");
     ask(ada, new Request.Join(1, "attic"));
     return ada;
@@ -163,7 +171,7 @@ class LateJoinTest {
   private Chat delayingTheFirstJoin() {
     var outcome = CompletableFuture.completedFuture(UNKNOWN);
     return changingJoins(
-        "add", real -> firstJoin.complete(real) ? new Unknown(outcome) : real.call());
+        "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
   }
 
   private Chat changingJoins(String method, Detour.Change change) {
@@ -171,28 +179,5 @@ class LateJoinTest {
     Detour.Change map = real -> Detour.of(SharedMap.class, real.call(), "at", at);
     State state = Detour.of(State.class, node.state(), "map", map);
     return new Chat(Detour.of(Node.class, node, "state", _ -> state), RestartLimit.DEFAULT);
-  }
-
-  private static final class Unknown extends Write {
-    private final CompletableFuture<WriteOutcome> outcome;
-
-    Unknown(CompletableFuture<WriteOutcome> outcome) {
-      this.outcome = outcome;
-    }
-
-    @Override
-    public CompletableFuture<WriteOutcome> outcome() {
-      return outcome;
-    }
-
-    @Override
-    public Write retry() {
-      return this;
-    }
-
-    @Override
-    public Write retrying(Duration patience) {
-      return this;
-    }
   }
 }

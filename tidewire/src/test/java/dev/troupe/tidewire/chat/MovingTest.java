@@ -61,7 +61,7 @@ class MovingTest {
     Listener(int node, String name, List<String> rooms) {
       this.name = name;
       rooms.forEach(room -> chats.get(2).room(room).start(Placement.NEAR_CALLER).join());
-      rooms.forEach(room -> chats.get(1).enroll(name, room).retrying(PATIENCE).join());
+      rooms.forEach(room -> chats.get(1).preload(name, room).retrying(PATIENCE).join());
       chats.get(1).user(name).start(Placement.NEAR_CALLER).join();
       chats.get(node).open(this).join();
       awaitLive(rooms);

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.SharedMap;
@@ -64,7 +63,6 @@ class SlowRestartTest {
   }
 
   @Test
-  @KnownBug("L8")
   void norIsOneThatWasImportedAndHasNeverRun() {
     var chat = new Chat(node, RestartLimit.DEFAULT);
     var host = new Person(chat, "host", "hall");
@@ -73,6 +71,23 @@ class SlowRestartTest {
     chat.enroll("ada", "hall").join();
 
     assertThatNoCompleteListLacksAda(host);
+  }
+
+  /** T31. Her user's last run is remembered for 2 s, and stands in for her. */
+  @Test
+  void oneWhoLeavesJustAfterARestartIsNotOnACompleteList() {
+    var chat = new Chat(node, RestartLimit.DEFAULT);
+    var host = new Person(chat, "host", "hall");
+    var ada = new Person(chat, "ada", "hall");
+    await().atMost(PATIENCE).until(() -> members(host).complete());
+    node.kill(chat.user("ada").reach().join());
+
+    ada.send(new Request.Leave(1, "hall"));
+    ada.next(Notice.Done.class);
+
+    Notice.Members list =
+        await().atMost(PATIENCE).until(() -> members(host), Notice.Members::complete);
+    assertThat(list.users()).containsExactly("host");
   }
 
   /** It watches for longer than a user that has crashed is remembered, and until she is back. */

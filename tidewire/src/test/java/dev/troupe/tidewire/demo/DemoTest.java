@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -128,8 +129,31 @@ class DemoTest {
     }
   }
 
+  /** W26. A paused node closes no connection, and sends nothing. */
   @Test
   @Order(4)
+  void thePageLeavesANodeThatHasFallenSilent(@TempDir Path profile) throws Exception {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "dora");
+      String mine = browser.see("#connection", "Connected to ").replace("Connected to ", "");
+      String cluster = http("GET", "/api/cluster", page.getAuthority(), "");
+      var jvm = Pattern.compile("\"" + mine + "\"[^\\[\\]{}]*\"JVM (\\d+)").matcher(cluster);
+      assertThat(jvm.find()).as(cluster).isTrue();
+
+      signal("STOP", jvm.group(1));
+      try {
+        await()
+            .atMost(PATIENCE)
+            .until(() -> browser.see("#connection", ""), it -> isElsewhere(it, mine));
+      } finally {
+        signal("CONT", jvm.group(1));
+      }
+    }
+  }
+
+  @Test
+  @Order(5)
   void stoppingItLeavesNoProcessAndNoFile() {
     List<ProcessHandle> nodes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
     assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);
@@ -141,6 +165,15 @@ class DemoTest {
     assertThat(nodes).noneMatch(ProcessHandle::isAlive);
     assertThat(temporary).isEmptyDirectory();
     assertThat(demo.log()).content().doesNotContain("Exception");
+  }
+
+  private static boolean isElsewhere(String connection, String node) {
+    return connection.startsWith("Connected to ") && !connection.contains(node);
+  }
+
+  private static void signal(String name, String pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
   }
 
   private static void visit(Browser browser, String name) {

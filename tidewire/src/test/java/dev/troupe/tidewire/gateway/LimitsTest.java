@@ -314,7 +314,7 @@ class LimitsTest {
   }
 
   private void enroll(String user, List<String> rooms) {
-    rooms.stream().map(room -> server.chat().enroll(user, room)).toList().forEach(Write::join);
+    rooms.stream().map(room -> server.chat().preload(user, room)).toList().forEach(Write::join);
   }
 
   private Talker resume(String user, Map<String, String> positions) {

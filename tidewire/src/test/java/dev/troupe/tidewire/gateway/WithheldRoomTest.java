@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Hooks;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,42 +36,101 @@ class WithheldRoomTest {
     joinOnTheLaptop("gap", Set.of("n1", "n3", "n4"), 3, 4);
   }
 
-  private void joinOnTheLaptop(String expected, Set<String> homes, Integer... away)
-      throws Exception {
-    try (var servers = new StallingServers(folder, 5, Hooks.none())) {
+  /** W31. To n0 all homes were long away together, and one is not back. */
+  @Test
+  void thePhoneGetsThemAmongSixNodesAfterALongCutThatHealsButForOneLink() throws Exception {
+    joinOnTheLaptop(6, Duration.ofSeconds(3), "post", Set.of("n1", "n2", "n4"), 4);
+  }
+
+  /** W31. To n0 two homes were away while it had the third in reach. Her user reaches all three. */
+  @Test
+  void andIfThatLinkFailedSecondsAfterTheOthers() throws Exception {
+    joinAfterAStaggeredCut(1);
+  }
+
+  @Test
+  @KnownBug(value = "W31", failsWith = ConditionTimeoutException.class)
+  void alsoIfHerUserRunsOnThePhonesNode() throws Exception {
+    joinAfterAStaggeredCut(0);
+  }
+
+  private void joinAfterAStaggeredCut(int nodeOfUser) throws Exception {
+    try (var servers = new StallingServers(folder, 6, Hooks.none())) {
       var node = servers.server(0).node();
       await()
           .atMost(PATIENCE)
-          .until(() -> node.cluster().view().orElseThrow().members().size() == 5);
-      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 4);
-      View view = node.cluster().view().orElseThrow();
-      Predicate<String> isInReach =
-          name -> view.group(view.shardOf(name)).seats().containsAll(List.of("n0", "n1", "n2"));
-      String room = name("hall", it -> isInReach.test("room/" + it));
-      String user =
-          name(
-              "ada",
-              it ->
-                  isInReach.test("user/" + it)
-                      && homes.containsAll(node.state().homes("rooms/" + it)));
+          .until(() -> node.cluster().view().orElseThrow().members().size() == 6);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 5);
+      String room = name("hall", it -> isInReach(node, "room/" + it));
+      String user = userWith(node, Set.of("n1", "n2", "n4"));
 
-      servers.stall(PATIENCE, 0, away);
-      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 4 - away.length);
-      servers.stall(PATIENCE, 0, 1, 2, 3, 4);
+      servers.stall(PATIENCE, 0, 1, 2, 3, 5);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 1);
+      servers.stall(PATIENCE, 0, 1, 2, 3, 4, 5);
       await().atMost(PATIENCE).until(() -> node.cluster().reachable().isEmpty());
       servers.heal();
+      servers.stall(PATIENCE, 0, 4);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 4);
+
+      Talker first = servers.signIn(nodeOfUser, user);
+      Talker second = servers.signIn(1 - nodeOfUser, user);
+      Talker phone = nodeOfUser == 0 ? first : second;
+      joinAndPost(nodeOfUser == 0 ? second : first, room, phone, "post");
+    }
+  }
+
+  private void joinOnTheLaptop(String expected, Set<String> homes, Integer... away)
+      throws Exception {
+    joinOnTheLaptop(5, Duration.ZERO, expected, homes, away);
+  }
+
+  private void joinOnTheLaptop(
+      int nodes, Duration cutOff, String expected, Set<String> homes, Integer... away)
+      throws Exception {
+    int inReach = nodes - 1 - away.length;
+    try (var servers = new StallingServers(folder, nodes, Hooks.none())) {
+      var node = servers.server(0).node();
+      await()
+          .atMost(PATIENCE)
+          .until(() -> node.cluster().view().orElseThrow().members().size() == nodes);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == nodes - 1);
+      String room = name("hall", it -> isInReach(node, "room/" + it));
+      String user = userWith(node, homes);
+
       servers.stall(PATIENCE, 0, away);
-      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 4 - away.length);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == inReach);
+      servers.stall(PATIENCE, 0, IntStream.range(1, nodes).boxed().toArray(Integer[]::new));
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().isEmpty());
+      Thread.sleep(cutOff);
+      servers.heal();
+      servers.stall(PATIENCE, 0, away);
+      await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == inReach);
 
       Talker laptop = servers.signIn(1, user);
       Talker phone = servers.signIn(0, user);
-      await().atMost(PATIENCE).until(() -> type(laptop.ask("join", room)).equals("done"));
-      laptop.say(room, "hello");
-
-      await()
-          .atMost(Duration.ofSeconds(5))
-          .untilAsserted(() -> assertThat(phone.heard(expected)).isNotEmpty());
+      joinAndPost(laptop, room, phone, expected);
     }
+  }
+
+  private static void joinAndPost(Talker laptop, String room, Talker phone, String expected) {
+    await().atMost(PATIENCE).until(() -> type(laptop.ask("join", room)).equals("done"));
+    laptop.say(room, "hello");
+
+    await()
+        .atMost(Duration.ofSeconds(5))
+        .untilAsserted(() -> assertThat(phone.heard(expected)).isNotEmpty());
+  }
+
+  private static String userWith(Node node, Set<String> homes) {
+    return name(
+        "ada",
+        it ->
+            isInReach(node, "user/" + it) && homes.containsAll(node.state().homes("rooms/" + it)));
+  }
+
+  private static boolean isInReach(Node node, String name) {
+    View view = node.cluster().view().orElseThrow();
+    return view.group(view.shardOf(name)).seats().containsAll(List.of("n0", "n1", "n2"));
   }
 
   /** The first such name that fits. */

@@ -20,7 +20,6 @@ import dev.troupe.topics.wire.TopicMessage;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,6 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
    * What all kinds of a node share.
    *
    * @param random makes epochs and seeds
-   * @param timeOfDay gives the milliseconds since 1970
    */
   public record Parts(
       Engine engine,
@@ -38,8 +36,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
       Links links,
       LogStore store,
       Submissions submissions,
-      LongSupplier random,
-      LongSupplier timeOfDay) {}
+      LongSupplier random) {}
 
   private static final int TOPICS_A_STEP = 256;
 
@@ -56,6 +53,9 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     this.parts = parts;
     sealedLogs = new SealedLogs(clock());
     heirs = new Heirs(clock());
+    if (numbering == Numbering.FROM_TIME_OF_DAY) {
+      parts.links().time().share();
+    }
   }
 
   /** For a new run of a topic's entity. */
@@ -168,7 +168,7 @@ public final class OwnedKind implements Resource.Factory<OwnedTopic>, OwnedTopic
     long start =
         switch (numbering) {
           case FROM_ONE -> 0;
-          case FROM_TIME_OF_DAY -> TimeUnit.MILLISECONDS.toMicros(parts.timeOfDay().getAsLong());
+          case FROM_TIME_OF_DAY -> parts.links().time().micros();
         };
     return new TopicLog(
         parts.store(), new Position(parts.random().getAsLong(), start), parts.random().getAsLong());

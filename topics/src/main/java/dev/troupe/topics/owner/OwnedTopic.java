@@ -243,7 +243,7 @@ public final class OwnedTopic implements Resource {
     // A successor may be publishing already, so without the lease no head or page can be trusted.
     if (isSealed || !ownership.isValid()) {
       detachIf(attachment -> attachment == known);
-      from.send(new TopicMessage.Ended(number, null, !isSealed));
+      from.send(new TopicMessage.Ended(number, null, !isSealed && ownership.isLost()));
       return;
     }
     switch (message) {
@@ -343,7 +343,7 @@ public final class OwnedTopic implements Resource {
     attachment.isInLine = false;
     if (!isSealed && !ownership.isValid()) {
       detachIf(each -> each == attachment);
-      attachment.link.send(new TopicMessage.Ended(attachment.number, null, true));
+      attachment.link.send(new TopicMessage.Ended(attachment.number, null, ownership.isLost()));
     }
     return answerFetch(attachment, line);
   }

@@ -33,15 +33,25 @@ public final class Cursor {
   private long epoch;
   private long offset = UNPLACED;
 
+  /**
+   * The newest offset that the feed has shown, and that no page is known to cover. It is beyond all
+   * if the feed is in another epoch.
+   */
+  private long shownByFeed = UNPLACED;
+
   /** Whether the position is known to be genuine. A client may have made it up. */
   private boolean verified;
 
   /** Whether the feed has spoken since it was last suspended. */
   private boolean attached;
 
+  /** Whether it is to begin when it turns live, and has a position that it has not been told. */
+  private boolean isStartUntold;
+
   private boolean caughtUp;
   private boolean needsFetch;
   private boolean fetching;
+  private boolean isInLine;
   private boolean delayed;
   private boolean isPagePutBack;
   private boolean toldLive;
@@ -97,7 +107,7 @@ public final class Cursor {
 
   /** Nothing if it is to begin when it turns live, and has not yet. */
   public Optional<Position> reached() {
-    return offset == UNPLACED
+    return offset == UNPLACED || isStartUntold
         ? Optional.empty()
         : Optional.of(denied != null ? denied : position());
   }
@@ -109,18 +119,22 @@ public final class Cursor {
 
   /** The feed stands at this position. */
   public void onHead(Position head, @Nullable Succession succession) {
+    dropUntoldStart();
     // The page of an open fetch is for the present position, and will bring the same news.
     if (succession != null && succession.endedEpoch() == epoch && verified && !fetching) {
       skipTo(new Position(head.epoch(), succession.floor()), Event.Cause.NEW_EPOCH);
     }
     onFeedAt(head.epoch(), head.offset());
+    noteShown(head);
   }
 
   /**
    * The feed brings a message. Pass on the events, and then see whether to {@link #advanceTo} it.
    */
   public void onMessage(Position position) {
+    dropUntoldStart();
     onFeedAt(position.epoch(), position.offset() - 1);
+    noteShown(position);
   }
 
   /**
@@ -132,7 +146,7 @@ public final class Cursor {
   }
 
   public boolean isNext(Position position) {
-    return verified && position.epoch() == epoch && position.offset() == offset + 1;
+    return isInEpochOf(position) && position.offset() == offset + 1 && !isStartUntold;
   }
 
   /**
@@ -197,6 +211,7 @@ public final class Cursor {
    */
   public void onPageEnd(long head) {
     fetching = false;
+    shownByFeed = needsFetch ? shownByFeed : UNPLACED;
     caughtUp = offset >= head && !(isPagePutBack && needsFetch);
     isPagePutBack = false;
     needsFetch |= !caughtUp;
@@ -225,7 +240,7 @@ public final class Cursor {
   }
 
   public boolean isBehindUntold() {
-    return toldLive && !(attached && caughtUp);
+    return toldLive && !(attached && hasAllThatIsKnown());
   }
 
   /** Whether the reader believes that it is live, and the fetch that it needs has not begun. */
@@ -246,7 +261,7 @@ public final class Cursor {
       toldLive = false;
       return new Event.Gap<>(topic, position(), cause);
     }
-    if (delayed && !caughtUp && suspend()) {
+    if (delayed && !hasAllThatIsKnown() && suspend()) {
       return new Event.Suspended<>(topic, Reason.NO_CONNECTION);
     }
     if (toldLive || !attached || !caughtUp) {
@@ -254,6 +269,7 @@ public final class Cursor {
     }
     toldLive = true;
     toldSuspended = false;
+    isStartUntold = false;
     return new Event.Live<>(topic, position());
   }
 
@@ -262,9 +278,22 @@ public final class Cursor {
     if (!needsFetch || fetching) {
       return null;
     }
+    dropUntoldStart();
     needsFetch = false;
+    isInLine = false;
     fetching = true;
     return offset == UNPLACED ? TopicMessage.Fetch.HEAD_ONLY : position();
+  }
+
+  /** The reader has no place for another fetch. Returns whether one has only now begun to wait. */
+  public boolean getInLine() {
+    boolean isNew = needsFetch && !fetching && !isInLine;
+    isInLine |= isNew;
+    return isNew;
+  }
+
+  public boolean isInLine() {
+    return isInLine;
   }
 
   /** The class in which to fetch. What a reader lacks while it believes that it is live is late. */
@@ -289,10 +318,33 @@ public final class Cursor {
     needsFetch |= !caughtUp;
   }
 
+  private void noteShown(Position position) {
+    shownByFeed = position.epoch() == epoch ? position.offset() : Long.MAX_VALUE;
+  }
+
+  /**
+   * A reader turns live at the head of a page, or on a busy topic it never would. But the feed may
+   * have overtaken that page, and then the next fetch must not be late in silence.
+   */
+  private boolean hasAllThatIsKnown() {
+    return caughtUp && offset >= shownByFeed;
+  }
+
   private void beginAt(Position head) {
     moveTo(head);
     verified = true;
     delayed = false;
+    isStartUntold = true;
+  }
+
+  /** It could not turn live there, so it begins anew. No message may come before it is live. */
+  private void dropUntoldStart() {
+    if (isStartUntold) {
+      isStartUntold = false;
+      offset = UNPLACED;
+      verified = false;
+      caughtUp = false;
+    }
   }
 
   private boolean suspend() {

@@ -13,13 +13,15 @@ final class PageBudget {
   /** A page also has one message at least, however large that is. */
   private static final int SMALLEST = 4 << 10;
 
-  /** Pages are halved for each such share of the mailboxes' budget that is held, but the first. */
-  private static final int SHARES = 16;
-
   private final Engine engine;
+
+  /** Pages are halved for each such share of the mailboxes' budget that is held, but the first. */
+  private final int shares;
+
   private final AtomicLong held = new AtomicLong();
 
-  PageBudget(Engine engine) {
+  PageBudget(Engine engine, int shares) {
+    this.shares = shares;
     this.engine = engine;
   }
 
@@ -36,7 +38,7 @@ final class PageBudget {
   int largestPage() {
     long budget = engine.mailboxBudgetBytes();
     long pressure = held.get() + Math.max(0, engine.mailboxBytes() - budget / 4);
-    int halvings = Math.clamp(pressure / Math.max(1, budget / SHARES) - 1, 0, Integer.SIZE - 1);
+    int halvings = Math.clamp(pressure / Math.max(1, budget / shares) - 1, 0, Integer.SIZE - 1);
     return Math.max(SMALLEST, TopicLog.LARGEST_PAGE >> halvings);
   }
 }

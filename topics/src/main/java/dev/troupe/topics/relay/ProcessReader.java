@@ -32,8 +32,14 @@ final class ProcessReader extends Cursors implements Reader<Object> {
 
   private static final long LONGEST_WAIT_TO_FETCH = Duration.ofSeconds(3).toNanos();
 
-  /** Live topics wait behind all open fetches' pages, and must hear of a loss within 5 s. */
+  /** Live topics wait while a page is read, and must hear of a loss within 5 s. */
   private static final long LONGEST_ON_A_PAGE = Duration.ofMillis(200).toNanos();
+
+  /** A slow client's socket takes less than this at once. */
+  private static final int PROVES_QUICK_BYTES = 1 << 20;
+
+  /** By then a new relay has attached, or has called its owner out of reach. */
+  private static final long BETWEEN_WAKINGS = Duration.ofSeconds(5).toNanos();
 
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
@@ -49,11 +55,25 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   /** The pages in its mailbox that hold a message. */
   private volatile int waitingPages;
 
+  /** So many of those still have to let the mail pass that came during a slow turn of a page. */
+  private int pagesToPassOver;
+
+  /** How much it has got through since its last slow turn, up to {@link #PROVES_QUICK_BYTES}. */
+  private int quickBytes;
+
+  /**
+   * The budget that has last allowed it a larger page than all readers get, and counts its pages.
+   */
+  private @Nullable PageBudget lender;
+
   /** That of new cursors. It rises when one is removed whose page is on its way. */
   private int generation;
 
   /** Since when live topics have been waiting for their turn to fetch, if any are. */
   private @Nullable Long crowdedSince;
+
+  /** When it last had a relay begin to attach for a topic in line, if it has. */
+  private @Nullable Long wokeRelayAt;
 
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     this.kind = kind;
@@ -136,6 +156,9 @@ final class ProcessReader extends Cursors implements Reader<Object> {
       throws Exception {
     if (update instanceof Update.Page<Object> page && !page.messages().isEmpty()) {
       WAITING_PAGES.updateAndGet(this, count -> Math.max(0, count - 1));
+      if (passesOver(page)) {
+        return;
+      }
     }
     // Nearly every update is the next message of a live topic.
     if (update instanceof Event.Published<Object> published
@@ -202,7 +225,10 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         deliverIfNext(cursor, update, then);
       }
       case Update.Head<Object> head -> cursor.onHead(head.position(), head.succession());
-      case Update.Delayed<Object> _ -> cursor.onDelayed();
+      case Update.Delayed<Object> _ -> {
+        cursor.onDelayed();
+        wakeRelaysAfterACut();
+      }
       case Event.Suspended<Object> suspended -> {
         if (cursor.onSuspended()) {
           then.accept(suspended);
@@ -212,21 +238,42 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         // A page that was asked for under an earlier limit may be of an epoch before this one's.
         if (page.generation() == cursor.generation()
             && cursor.onPage(page.asked(), page.after(), page.head())) {
+          long began = kind.engine.nanoTime();
           int taken = deliver(cursor, page, then);
           if (taken == page.messages().size() || !isRead(cursor) || !putBack(page, taken)) {
             cursor.onPageEnd(page.head());
           } else {
             cursor.onPagePutBack();
           }
+          if (kind.engine.nanoTime() - began >= LONGEST_ON_A_PAGE) {
+            pagesToPassOver = waitingPages;
+            quickBytes = 0;
+          } else if (taken > 0) {
+            quickBytes = Math.min(PROVES_QUICK_BYTES, quickBytes + page.weight());
+          }
         }
       }
     }
   }
 
+  /**
+   * One message can take a slow client far longer than a page may. So after such a turn all pages
+   * go behind the other mail once, and keep their order. That of a live topic is news itself.
+   */
+  private boolean passesOver(Update.Page<Object> page) {
+    if (pagesToPassOver == 0) {
+      return false;
+    }
+    pagesToPassOver--;
+    return contains(page.topic()) && !isLive(page.topic()) && sendAgain(page);
+  }
+
   /** Returns how many messages it has got through. It stops early if they take long. */
   private int deliver(Cursor cursor, Update.Page<Object> page, Context.Callback<Event<Object>> then)
       throws Exception {
-    kind.table.pages.hold(page.weight());
+    List<PageBudget> budgets =
+        lender == null ? List.of(kind.table.pages) : List.of(kind.table.pages, lender);
+    budgets.forEach(budget -> budget.hold(page.weight()));
     try {
       tellEvents(cursor, then);
       long began = kind.engine.nanoTime();
@@ -237,7 +284,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
       }
       return taken;
     } finally {
-      kind.table.pages.release(page.weight());
+      budgets.forEach(budget -> budget.release(page.weight()));
     }
   }
 
@@ -246,22 +293,23 @@ final class ProcessReader extends Cursors implements Reader<Object> {
    * of another fetch. Returns false if the mailbox has no room for it.
    */
   private boolean putBack(Update.Page<Object> page, int taken) {
+    Position after = positionOf(page.messages().get(taken - 1));
+    List<Update<Object>> rest = List.copyOf(page.messages().subList(taken, page.messages().size()));
+    return sendAgain(
+        new Update.Page<>(
+            page.topic(), after, page.generation(), after, page.head(), rest, page.weight()));
+  }
+
+  private boolean sendAgain(Update.Page<Object> page) {
     Mailboxes mailboxes = kind.table.mailboxes;
-    int weight = page.weight();
-    if (mailboxes.claim(process, weight) != Fit.NOW) {
+    if (mailboxes.claim(process, page.weight()) != Fit.NOW) {
       return false;
     }
-    Position after = positionOf(page.messages().get(taken - 1));
-    List<Update<Object>> messages =
-        List.copyOf(page.messages().subList(taken, page.messages().size()));
-    Update<Object> rest =
-        new Update.Page<>(
-            page.topic(), after, page.generation(), after, page.head(), messages, weight);
     WAITING_PAGES.incrementAndGet(this);
     var delivery = new Delivery(kind.engine);
-    delivery.send(process, rest, weight, () -> rest, toMessage);
+    delivery.send(process, page, page.weight(), () -> page, toMessage);
     delivery.finish();
-    mailboxes.release(weight);
+    mailboxes.release(page.weight());
     return true;
   }
 
@@ -281,13 +329,48 @@ final class ProcessReader extends Cursors implements Reader<Object> {
     int most = cursor.isLive() ? 2 * MOST_OPEN_FETCHES : MOST_OPEN_FETCHES;
     if (openFetches < most && cursor.beginFetch() instanceof Position after) {
       openFetches++;
-      var fetch = new Fetch(cursor.generation());
+      var fetch = new Fetch(cursor.generation(), budgetOfNextPage());
       cursor
           .workClass()
           .run(() -> kind.fetch(cursor.topic(), after, fetch, cursor.doubtsItsEpoch()));
-    } else if (crowdedSince == null && cursor.isLiveButYetToFetch()) {
-      crowdedSince = kind.engine.nanoTime();
+    } else if (cursor.isLive()) {
+      if (crowdedSince == null && cursor.isLiveButYetToFetch()) {
+        crowdedSince = kind.engine.nanoTime();
+      }
+    } else if (cursor.getInLine()) {
+      wakeRelayOf(cursor);
     }
+  }
+
+  /** A relay takes seconds to call its owner out of reach, so those in line all begin at once. */
+  private void wakeRelayOf(Cursor cursor) {
+    wokeRelayAt = kind.engine.nanoTime();
+    var _ = kind.head(cursor.topic());
+  }
+
+  /** The relays of topics that have long been in line have retired. */
+  private void wakeRelaysAfterACut() {
+    if (wokeRelayAt instanceof Long last
+        && kind.engine.nanoTime() - last >= BETWEEN_WAKINGS
+        && !kind.links.reachAllMembers()) {
+      wokeRelayAt = null;
+      cursors().stream().filter(Cursor::isInLine).forEach(this::wakeRelayOf);
+    }
+  }
+
+  /**
+   * While stuck readers keep all pages small, a quick one could fall behind a busy topic for good.
+   * So it may have larger ones. It may yet get stuck too, so they have a budget of their own.
+   */
+  private PageBudget budgetOfNextPage() {
+    RelayTable table = kind.table;
+    PageBudget own =
+        quickBytes < PROVES_QUICK_BYTES ? table.pagesOfTheQuick : table.pagesOfTheProven;
+    if (quickBytes == 0 || own.largestPage() <= table.pages.largestPage()) {
+      return table.pages;
+    }
+    lender = own;
+    return own;
   }
 
   /** No relay knows of a topic that waits for its turn to fetch, so the reader itself must tell. */
@@ -333,10 +416,12 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   /** One fetch. Its cursor may have been replaced by the time that its page is taken. */
   private final class Fetch implements PageWaiter {
     private final int generation;
+    private final PageBudget budget;
     private volatile boolean isDelayed;
 
-    Fetch(int generation) {
+    Fetch(int generation, PageBudget budget) {
       this.generation = generation;
+      this.budget = budget;
     }
 
     @Override
@@ -374,7 +459,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
 
     @Override
     public int enoughBytes() {
-      return kind.table.pages.largestPage();
+      return budget.largestPage();
     }
 
     @Override

@@ -33,6 +33,13 @@ public final class RelayTable {
   final LongAdder subscribers = new LongAdder();
   final Mailboxes mailboxes = new Mailboxes();
   final PageBudget pages;
+
+  /** For larger pages than that allows, to readers that have been quick so far. */
+  final PageBudget pagesOfTheQuick;
+
+  /** The same for those that have been quick with more than the buffers of a socket can hide. */
+  final PageBudget pagesOfTheProven;
+
   final LookUpLine liveLookUps;
   final LookUpLine lookUpsOfRecovery;
 
@@ -40,7 +47,9 @@ public final class RelayTable {
     this.engine = engine;
     liveLookUps = new LookUpLine(engine.nanoTime());
     lookUpsOfRecovery = new LookUpLine(engine.nanoTime());
-    pages = new PageBudget(engine);
+    pages = new PageBudget(engine, 16);
+    pagesOfTheQuick = new PageBudget(engine, 64);
+    pagesOfTheProven = new PageBudget(engine, 64);
   }
 
   public void onFrame(long attachment, Entry entry) {

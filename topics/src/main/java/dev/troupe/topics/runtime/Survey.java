@@ -9,11 +9,14 @@ import dev.troupe.topics.wire.Link;
 import dev.troupe.topics.wire.Links;
 import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicName;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +32,13 @@ import java.util.stream.Stream;
  *
  * <p>A subscriber that is moving or restarting is on no node for a moment. Its old node reports it
  * as absent, and it is counted unless a second round finds that it has arrived somewhere. One that
- * moved over 2 s ago is not counted, but for a while the list is complete only if it is found.
+ * moved over 2 s ago is not counted. Either may have left the topic since, or be about to
+ * subscribe, so the list is complete only if it is found.
+ *
+ * <p>The nodes answer at different times, so one that moves in between is in two answers. But so is
+ * a local name that two processes go by. A last round asks which nodes still have such a name. If
+ * the answers are too short to show all repeats, it also asks who has gone since, and the list is
+ * complete only if nobody has.
  */
 record Survey(Engine engine, Links links, TopicName topic, int limit) {
   private static final int MOST_NAMES = 10_000;
@@ -58,7 +67,7 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
   }
 
   private CompletableFuture<Subscribers> survey(List<NodeId> nodes) {
-    return askAll(nodes, Set.of())
+    return askAll(nodes, limit, Set.of())
         .thenCompose(
             first -> {
               var sought = new LinkedHashSet<>(all(first, Answer.Listed::overdue));
@@ -66,13 +75,49 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
               sought.addAll(all(first, Answer.Listed::absent));
               return sought.isEmpty()
                   ? CompletableFuture.completedFuture(first)
-                  : askAll(nodes, Set.copyOf(sought));
+                  : askAll(nodes, limit, Set.copyOf(sought));
             })
-        .thenApply(this::merge);
+        .thenCompose(answers -> confirm(nodes, answers));
   }
 
-  private CompletableFuture<List<Answer.Listed>> askAll(List<NodeId> nodes, Set<String> sought) {
-    var question = new Question.ListSubscribers(topic, limit, sought);
+  private CompletableFuture<Subscribers> confirm(List<NodeId> nodes, List<Answer.Listed> answers) {
+    Subscribers list = merge(answers, all(answers, Answer.Listed::names));
+    Set<String> repeated = namesOnSeveralNodes(answers);
+    boolean needsAllToStay = list.complete() && mayHideARepeat(answers);
+    if (repeated.isEmpty() && !needsAllToStay) {
+      return CompletableFuture.completedFuture(list);
+    }
+    return askAll(nodes, 0, repeated)
+        .thenApply(
+            later -> {
+              Subscribers once = merge(answers, namesWhereTheyStay(answers, later));
+              boolean isSure = !needsAllToStay || haveAllStayed(answers, later);
+              return new Subscribers(once.total(), once.names(), once.complete() && isSure);
+            });
+  }
+
+  private boolean mayHideARepeat(List<Answer.Listed> answers) {
+    return answers.stream().filter(answer -> answer.total() > 0).count() > 1
+        && answers.stream().anyMatch(it -> it.total() > limit && it.names().size() == limit);
+  }
+
+  private static boolean haveAllStayed(List<Answer.Listed> earlier, List<Answer.Listed> later) {
+    return IntStream.range(0, later.size())
+        .allMatch(
+            node ->
+                later.get(node).settled()
+                    && gone(earlier.get(node)).containsAll(gone(later.get(node))));
+  }
+
+  private static Set<String> gone(Answer.Listed answer) {
+    var gone = new HashSet<>(answer.absent());
+    gone.addAll(answer.overdue());
+    return gone;
+  }
+
+  private CompletableFuture<List<Answer.Listed>> askAll(
+      List<NodeId> nodes, int mostNames, Set<String> sought) {
+    var question = new Question.ListSubscribers(topic, mostNames, sought);
     var answers =
         nodes.stream()
             .map(node -> ask(node, question).thenApply(answer -> listed(node, answer)))
@@ -102,22 +147,52 @@ record Survey(Engine engine, Links links, TopicName topic, int limit) {
         "Node %s has not said who subscribes to topic %s; try again".formatted(node.name(), topic));
   }
 
-  private Subscribers merge(List<Answer.Listed> answers) {
-    List<String> names = all(answers, Answer.Listed::names);
+  private Subscribers merge(List<Answer.Listed> answers, List<String> names) {
+    int repeats = all(answers, Answer.Listed::names).size() - names.size();
     var absent = new LinkedHashSet<>(all(answers, Answer.Listed::absent));
     names.forEach(absent::remove);
     all(answers, Answer.Listed::found).forEach(absent::remove);
     var missing = new LinkedHashSet<>(all(answers, Answer.Listed::overdue));
     names.forEach(missing::remove);
     all(answers, Answer.Listed::found).forEach(missing::remove);
-    missing.removeAll(absent);
-    int total = absent.size() + answers.stream().mapToInt(Answer.Listed::total).sum();
+    int total = absent.size() + answers.stream().mapToInt(Answer.Listed::total).sum() - repeats;
     return new Subscribers(
         total,
         Stream.concat(names.stream(), absent.stream()).limit(limit).toList(),
-        missing.isEmpty()
+        absent.isEmpty()
+            && missing.isEmpty()
             && links.areSettled()
             && answers.stream().allMatch(Answer.Listed::settled));
+  }
+
+  private static Set<String> namesOnSeveralNodes(List<Answer.Listed> answers) {
+    var repeated = new HashSet<String>();
+    var onEarlierNodes = new HashSet<String>();
+    for (Answer.Listed answer : answers) {
+      answer.names().stream().filter(onEarlierNodes::contains).forEach(repeated::add);
+      onEarlierNodes.addAll(answer.names());
+    }
+    return Set.copyOf(repeated);
+  }
+
+  /** A repeated name counts on each node that gave it and still has it, or else on the first. */
+  private static List<String> namesWhereTheyStay(
+      List<Answer.Listed> earlier, List<Answer.Listed> later) {
+    var names = new ArrayList<String>();
+    var placed = new HashSet<String>();
+    for (int node = 0; node < earlier.size(); node++) {
+      var given = new HashSet<>(earlier.get(node).names());
+      later.get(node).found().stream().filter(given::contains).forEach(placed::add);
+    }
+    for (int node = 0; node < earlier.size(); node++) {
+      var stillHere = new HashSet<>(later.get(node).found());
+      List<String> given = earlier.get(node).names();
+      given.stream()
+          .filter(name -> stillHere.contains(name) || !placed.contains(name))
+          .forEach(names::add);
+      placed.addAll(given);
+    }
+    return names;
   }
 
   private static List<String> all(

@@ -80,17 +80,16 @@ public final class TopicsService implements PubSub, AutoCloseable {
       LongSupplier timeOfDay) {
     this.names = names;
     var links =
-        new Links(engine, codec.register(PlainEntity.Publish.class), view, names::isReviving);
+        new Links(
+            engine,
+            codec.register(PlainEntity.Publish.class),
+            view,
+            names::isReviving,
+            timeOfDay.getAsLong());
     var submissions = new Submissions(engine, links);
     parts =
         new OwnedKind.Parts(
-            engine,
-            codec,
-            links,
-            new LogStore(retention, engine.clock()),
-            submissions,
-            random,
-            timeOfDay);
+            engine, codec, links, new LogStore(retention, engine.clock()), submissions, random);
     relays = new RelayTable(engine);
     surveys = new SharedSurveys(engine);
     links.serve(streams, new Dispatcher(kinds, relays, submissions, links, new OwedLists(engine)));

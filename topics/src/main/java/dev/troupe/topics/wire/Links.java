@@ -30,6 +30,7 @@ public final class Links {
   private final Supplier<Optional<View>> view;
   private final AtomicLong bytesPromised = new AtomicLong();
   private final Searches searches;
+  private final LatestTime time;
 
   /** Until then this node has not recovered from a member's link that has ended or come back. */
   private volatile long recoversAt;
@@ -43,11 +44,16 @@ public final class Links {
   private volatile @Nullable Long drainingSince;
 
   public Links(
-      Engine engine, Codec codec, Supplier<Optional<View>> view, BooleanSupplier isReviving) {
+      Engine engine,
+      Codec codec,
+      Supplier<Optional<View>> view,
+      BooleanSupplier isReviving,
+      long millisSince1970) {
     this.view = view;
     recoversAt = engine.nanoTime();
     this.engine = engine;
     searches = new Searches(engine, byNode.values(), isReviving);
+    time = new LatestTime(engine, byNode.values(), millisSince1970);
     this.codec = codec.register(TopicMessage.class, Key.class, Update.class);
   }
 
@@ -57,7 +63,8 @@ public final class Links {
     streams.serve(
         Channel.TOPICS,
         stream -> {
-          var link = new StreamLink(stream, engine, codec, listener, bytesPromised, this::onEnded);
+          var link =
+              new StreamLink(stream, engine, codec, listener, bytesPromised, time, this::onEnded);
           if (lost.remove(link.node().name())) {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }
@@ -66,6 +73,7 @@ public final class Links {
             engine.execute(() -> link.send(new TopicMessage.Draining()));
           }
           searches.onOpened(link);
+          time.onOpened(link);
           listener.onOpened(link);
           return link;
         });
@@ -123,6 +131,10 @@ public final class Links {
         || engine.nanoTime() - since >= TO_ANNOUNCE_A_DRAIN
         || byNode.values().stream()
             .allMatch(link -> !(link instanceof StreamLink other) || other.peerHasHeardOfDrain());
+  }
+
+  public LatestTime time() {
+    return time;
   }
 
   public Searches searches() {

@@ -43,7 +43,10 @@ final class LocalLink implements Link {
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.ToOwner toOwner -> later.add(() -> listener.onToOwner(this, toOwner));
       case TopicMessage.Copied copied -> listener.onCopied(copied);
-      case TopicMessage.Draining _, TopicMessage.DrainHeard _, TopicMessage.Searching _ -> {}
+      case TopicMessage.Draining _,
+          TopicMessage.DrainHeard _,
+          TopicMessage.Searching _,
+          TopicMessage.Time _ -> {}
       case TopicMessage.Asked _, TopicMessage.Answered _ ->
           throw new IllegalArgumentException("Questions go through ask()");
     }

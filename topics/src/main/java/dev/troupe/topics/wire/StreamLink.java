@@ -46,6 +46,7 @@ final class StreamLink implements Link, Receiver {
   private final Engine engine;
   private final Codec codec;
   private final Listener listener;
+  private final LatestTime time;
   private final Consumer<StreamLink> onEnd;
   private final Input in = new Input();
   private final AtomicLong questions = new AtomicLong();
@@ -68,12 +69,14 @@ final class StreamLink implements Link, Receiver {
       Codec codec,
       Listener listener,
       AtomicLong bytesPromised,
+      LatestTime time,
       Consumer<StreamLink> onEnd) {
     this.stream = stream;
     this.engine = engine;
     this.codec = codec;
     this.listener = listener;
     this.bytesPromised = bytesPromised;
+    this.time = time;
     this.onEnd = onEnd;
     heirAnsweredAt = engine.nanoTime();
     for (Line line : Line.values()) {
@@ -208,6 +211,7 @@ final class StreamLink implements Link, Receiver {
       }
       case TopicMessage.DrainHeard _ -> peerHasHeardOfDrain = true;
       case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
+      case TopicMessage.Time(long micros) -> time.onHeard(micros);
       case TopicMessage.Asked(long number, Question question) ->
           listener.onQuestion(question, new StreamReply(this, number));
       case TopicMessage.Answered(long number, Answer answer) -> {

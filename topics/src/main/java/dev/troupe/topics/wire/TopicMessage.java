@@ -85,6 +85,9 @@ public sealed interface TopicMessage {
   /** Whether the sender has relays that are not attached. See {@link Searches}. */
   record Searching(boolean isSearching) implements TopicMessage {}
 
+  /** See {@link LatestTime}. */
+  record Time(long micros) implements TopicMessage {}
+
   /** See {@link Link#ask}. */
   record Asked(long number, Question question) implements TopicMessage {}
 

@@ -92,6 +92,46 @@ class CursorTest {
         .isEqualTo(new Event.Live<String>("news", new Position(9, 5)));
   }
 
+  /** T34. The owner's answer comes while there is no feed, so it cannot turn live there. */
+  @Test
+  void aReaderThatBeginsNowGetsNoMessageBeforeItIsLive() {
+    var cursor = new Cursor("news", From.now().notBefore(new Position(6, 0)));
+    cursor.onHead(HEAD, null);
+    assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
+    cursor.onSuspended();
+    answerWithTheHead(cursor, 3);
+    assertThat(cursor.<String>nextEvent()).isNull();
+    assertThat(cursor.reached()).isEmpty();
+
+    cursor.onHead(new Position(7, 5), null);
+
+    assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
+    answerWithTheHead(cursor, 5);
+    assertThat(cursor.<String>nextEvent())
+        .isEqualTo(new Event.Live<String>("news", new Position(7, 5)));
+  }
+
+  /** T34. A frame has come during its fetch, so it fetches again while it is suspended. */
+  @Test
+  void norDoesItFetchAnyBeforeThen() {
+    var cursor = new Cursor("news", From.now().notBefore(new Position(6, 0)));
+    cursor.onHead(HEAD, null);
+    assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
+    cursor.onMessage(new Position(7, 4));
+    cursor.onSuspended();
+    answerWithTheHead(cursor, 3);
+
+    assertThat(cursor.isNext(new Position(7, 4))).isFalse();
+    assertThat(cursor.beginFetch()).isEqualTo(TopicMessage.Fetch.HEAD_ONLY);
+    answerWithTheHead(cursor, 4);
+    assertThat(cursor.beginFetch()).isNull();
+  }
+
+  private static void answerWithTheHead(Cursor cursor, long head) {
+    assertThat(cursor.onPage(TopicMessage.Fetch.HEAD_ONLY, new Position(7, 0), head)).isTrue();
+    cursor.onPageEnd(head);
+  }
+
   private static Cursor liveWithoutAFeed() {
     var cursor = new Cursor("news", From.now());
     cursor.onHead(HEAD, null);

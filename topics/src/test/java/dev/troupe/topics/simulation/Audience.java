@@ -132,6 +132,7 @@ final class Audience {
               cluster.addSubscriber(
                   node, topic, from, Duration.ofMillis(simulation.pick(List.of(1, 20))));
           case 1, 2, 3 -> cluster.addSubscriber(node, topic, from, Duration.ZERO);
+          case 4, 5 -> cluster.addReader(node, topic, from).hearingLateHeads();
           default -> cluster.addReader(node, topic, from);
         });
   }

@@ -11,6 +11,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.topics.From;
+import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Update;
 import java.time.Duration;
@@ -41,9 +42,20 @@ public final class ForwardedReader extends Subscriber {
   /** See {@link dev.troupe.cluster.Cluster#onOverdue}. */
   record Overdue(NodeId node) implements Message {}
 
+  private boolean hearsLateHeads;
+
   ForwardedReader(TopicCluster cluster, TopicName topic, SimulatedNode node, From from) {
     super(cluster, topic, node, from, true);
     spawn(new Following(), null);
+  }
+
+  /**
+   * Once it is live in a new epoch, it hears a head of the old one again, as from a forwarder that
+   * has fallen behind. Random faults hardly ever delay an update for that long.
+   */
+  ForwardedReader hearingLateHeads() {
+    hearsLateHeads = true;
+    return this;
   }
 
   private final class Following implements Behavior<Message> {
@@ -51,6 +63,7 @@ public final class ForwardedReader extends Subscriber {
     private int emptyPagesInARow;
     private final Set<Pid<?>> monitored = new HashSet<>();
     private @Nullable Pid<Forwarder.Request> followed;
+    private Update.@Nullable Head<Post> oldHead;
 
     @Override
     public void onStart(Context<Message> self) {
@@ -75,6 +88,9 @@ public final class ForwardedReader extends Subscriber {
           }
           checkItComesToRest(update);
           Objects.requireNonNull(reader).onUpdate(update, ForwardedReader.this::onEvent);
+          if (hearsLateHeads) {
+            hearLateHead(update);
+          }
         }
         case FindForwarder _ -> findForwarder(self);
         case Overdue(var node) -> {
@@ -102,6 +118,19 @@ public final class ForwardedReader extends Subscriber {
       reading.onNewForwarder(null);
       if (followed != null) {
         followed.send(new Forwarder.Follow(self.pid()));
+      }
+    }
+
+    private void hearLateHead(Update<Post> update) throws Exception {
+      Update.Head<Post> old = oldHead;
+      if (old == null) {
+        oldHead = update instanceof Update.Head<Post> head ? head : null;
+      } else if (reading.isLive()
+          && reading.position() instanceof Position now
+          && now.epoch() != old.position().epoch()) {
+        oldHead = null;
+        cluster.simulation().count("late heads of another epoch");
+        Objects.requireNonNull(reader).onUpdate(old, ForwardedReader.this::onEvent);
       }
     }
 

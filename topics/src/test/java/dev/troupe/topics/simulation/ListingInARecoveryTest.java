@@ -11,6 +11,7 @@ import dev.troupe.names.resource.Resources;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.supervision.Backoff;
 import dev.troupe.state.author.Author;
@@ -62,6 +63,81 @@ class ListingInARecoveryTest {
     var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
 
     assertThatNoCompleteListLacksIt();
+  }
+
+  /** T33. */
+  @Test
+  void oneWhoMovesBetweenTheAnswersOfTwoNodesIsCountedOnce() {
+    assertThat(listDuringAMove(10)).isEqualTo(new Subscribers(3, List.of("listener/ada"), true));
+  }
+
+  @Test
+  void norIsItCountedTwiceInACompleteListThatIsTooShortToNameIt() {
+    assertThat(listDuringAMove(0)).matches(list -> list.total() == 3 || !list.complete());
+    cluster.runFor(ofSeconds(1));
+    assertThat(cluster.nodes.await(cluster.topic(0, "lobby").subscribers(0)))
+        .isEqualTo(new Subscribers(3, List.of(), true));
+  }
+
+  /** T35. */
+  @Test
+  void thoseWithTheSameLocalNameOnSeveralNodesAreAllCounted() {
+    subscribeCaches();
+
+    assertThat(list().names()).containsExactlyInAnyOrder("listener/ada", "cache", "cache", "cache");
+    assertThat(list()).matches(list -> list.total() == 5 && list.complete());
+  }
+
+  @Test
+  void alsoBesideOneWhoMoves() {
+    subscribeCaches();
+
+    assertThat(listDuringAMove(10)).matches(list -> list.total() == 6 && list.complete());
+  }
+
+  /** Nodes 2 and 3 name it, and by the time that node 4 has answered it is on node 1. */
+  @Test
+  void oneWhoMovesTwiceDuringASurveyIsCountedOnceToo() {
+    cluster.subscribeAndAwait(4, "lobby", From.now());
+    var stall =
+        cluster
+            .simulation()
+            .network()
+            .cutOneWay(List.of(cluster.nodes.machine(0)), List.of(cluster.nodes.machine(4)));
+    cluster.simulation().after(ofMillis(2200), stall::heal);
+    cluster
+        .simulation()
+        .after(
+            ofMillis(1700),
+            () -> {
+              var _ = cluster.node(3).kept("listener", "ada").moveTo("n1");
+            });
+
+    assertThat(listDuringAMove(10)).isEqualTo(new Subscribers(4, List.of("listener/ada"), true));
+  }
+
+  private void subscribeCaches() {
+    for (int node = 2; node < 5; node++) {
+      Pid<Object> cache = cluster.processes(node).spawn((_, _) -> {});
+      cluster.processes(node).localName("cache", Object.class).register(cache);
+      var _ = cluster.topic(node, "lobby").subscribe(cache, From.now(), event -> event);
+    }
+    cluster.runFor(ofSeconds(5));
+  }
+
+  /** Node 2 answers at once, and node 3 when the subscriber has moved there. */
+  private Subscribers listDuringAMove(int limit) {
+    cluster.subscribeAndAwait(3, "lobby", From.now());
+    var stall =
+        cluster
+            .simulation()
+            .network()
+            .cutOneWay(List.of(cluster.nodes.machine(0)), List.of(cluster.nodes.machine(3)));
+    cluster.simulation().after(ofSeconds(1), stall::heal);
+    var listing = cluster.topic(0, "lobby").subscribers(limit);
+    cluster.runFor(ofMillis(100));
+    var _ = cluster.node(2).kept("listener", "ada").moveTo("n3");
+    return cluster.nodes.await(listing);
   }
 
   /** T25. */

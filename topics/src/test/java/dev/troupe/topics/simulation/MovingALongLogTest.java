@@ -103,6 +103,7 @@ class MovingALongLogTest {
     }
     cluster.simulation().network().delay(cluster.nodes.machine(0), ofMillis(50));
     assertThat(cluster.nodes.await(cluster.startMove(LOBBY, 1))).isTrue();
+    cluster.place(LOBBY, 1); // Or the subscriber may find the name free, and place it elsewhere.
 
     List<String> events = cluster.subscribe(2, LOBBY, From.after(start));
     cluster.runFor(ofSeconds(4));

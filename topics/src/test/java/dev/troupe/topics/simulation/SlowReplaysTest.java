@@ -7,7 +7,6 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.topics.Event;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -31,6 +31,9 @@ class SlowReplaysTest {
   private static final int POSTS = 100;
 
   private final BareTopics cluster = new BareTopics(5, new Retention(128 << 20, RETAINED));
+
+  /** How many the readers of each topic have been sent. */
+  private final Map<String, Integer> pages = new LinkedHashMap<>();
 
   /** T22. */
   @Test
@@ -46,26 +49,69 @@ class SlowReplaysTest {
         .isEqualTo(IntStream.range(0, POSTS).mapToObj(number -> "hall " + number).toList());
   }
 
-  /** T23. */
+  /** T23. The link's random delays vary the time much, so the pages are counted too. */
   @Test
   void stuckReadersDoNotSlowAPlainSubscriberOfAnotherTopic() {
-    Position start = fillBesideStuckReaders();
+    Position start = fillBesideStuckReaders(true);
 
     List<String> heard = cluster.subscribe(1, "attic", From.after(start));
-    cluster.runFor(ofSeconds(2));
+    var sizes = new TreeSet<>(List.of(0));
+    for (int step = 0; step < 200 && !heard.contains("Live"); step++) {
+      cluster.runFor(ofMillis(10));
+      sizes.add(heard.size());
+    }
 
     assertThat(heard).hasSize(POSTS + 1).endsWith("Live");
+    assertThat(sizes.tailSet(1)).as("events after each page").hasSizeLessThanOrEqualTo(2);
   }
 
+  /** One small page shows that it is quick, and the rest takes the two that anybody needs. */
   @Test
-  @KnownBug("T23")
   void norAQuickReader() {
-    Position start = fillBesideStuckReaders();
+    Position start = fillBesideStuckReaders(true);
 
     List<String> heard = read(Map.of("attic", From.after(start)), Duration.ZERO);
-    cluster.runFor(ofSeconds(2));
+    cluster.simulation().runUntil(ofSeconds(3), () -> heard.contains("attic Live"));
 
     assertThat(heard.size()).isEqualTo(POSTS + 1);
+    assertThat(pages.get("attic")).isLessThanOrEqualTo(3);
+  }
+
+  /** T23. Without the link's delays, any time that the stuck readers cost would show. */
+  @Test
+  void neitherHasToWaitForItsPages() {
+    Position start = fillBesideStuckReaders(false);
+
+    List<String> subscribed = cluster.subscribe(1, "attic", From.after(start));
+    List<String> read = read(Map.of("attic", From.after(start)), Duration.ZERO);
+    cluster.runFor(ofMillis(200));
+
+    assertThat(List.of(subscribed.size(), read.size())).containsOnly(POSTS + 1);
+  }
+
+  /** W15. Each post takes the client longer than a page may, as when its socket is full. */
+  @Test
+  void aLiveTopicWaitsForOneTurnOfAPageAndNotForOneOfEach() {
+    var topics = new LinkedHashMap<String, From>();
+    for (int number = 0; number < 8; number++) {
+      topics.put("room" + number, From.after(fill("room" + number, 5, 100)));
+    }
+    cluster.place("live", 2);
+    topics.put("live", From.now());
+    List<String> heard = read(topics, ofSeconds(1));
+    cluster.runFor(ofSeconds(10));
+
+    cluster.post(2, "live", "news");
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(heard).contains("live news");
+    assertThat(heard).as("the pages take turns").filteredOn(it -> it.endsWith(" 0")).hasSize(8);
+    cluster.runFor(ofMinutes(1));
+    for (int number = 0; number < 8; number++) {
+      String room = "room" + number + " ";
+      assertThat(heard.stream().filter(it -> it.startsWith(room)).map(it -> it.replace(room, "")))
+          .containsExactly("0", "1", "2", "3", "4", "Live");
+    }
   }
 
   /** T27. */
@@ -97,14 +143,16 @@ class SlowReplaysTest {
     assertThat(heard).filteredOn(event -> event.matches("room\\d+ 0")).doesNotHaveDuplicates();
   }
 
-  private Position fillBesideStuckReaders() {
+  private Position fillBesideStuckReaders(boolean overASlowLink) {
     Position hall = fill("hall", POSTS, 5000);
     Position attic = fill("attic", POSTS, 10_000);
     for (int count = 0; count < 1500; count++) {
       read(Map.of("hall", From.after(hall)), ofMinutes(10));
     }
     cluster.runFor(ofSeconds(1));
-    cluster.simulation().network().delay(cluster.nodes.machine(1), ofMillis(100));
+    if (overASlowLink) {
+      cluster.simulation().network().delay(cluster.nodes.machine(1), ofMillis(100));
+    }
     return attic;
   }
 
@@ -145,6 +193,7 @@ class SlowReplaysTest {
 
     @Override
     public void onMessage(Context<Update<String>> self, Update<String> update) throws Exception {
+      pages.merge(update.topic(), update instanceof Update.Page ? 1 : 0, Integer::sum);
       requireNonNull(reader).onUpdate(update, event -> pass(self, event));
     }
 

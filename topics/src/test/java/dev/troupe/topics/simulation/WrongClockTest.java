@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** W13. The chat's numbers of posts rise from one epoch of a room to the next. */
@@ -26,7 +28,6 @@ class WrongClockTest {
   private final List<Integer> machines = new ArrayList<>();
 
   @Test
-  @KnownBug("W13")
   void offsetsRiseAlthoughTheLastOwnersClockWasAhead() {
     loseTheOwner(Duration.ofMinutes(5));
   }
@@ -34,6 +35,38 @@ class WrongClockTest {
   @Test
   void control_withTrueClocks() {
     loseTheOwner(Duration.ZERO);
+  }
+
+  @Test
+  void andAlthoughTheNextOwnerHasStartedSinceThatOneDied() {
+    var nodes = SimulatedCluster.start(1, 5, whole -> declare(whole, Duration.ofMinutes(5)));
+    nodes.await(hallOn(1).entity().start(Placement.NEAR_CALLER));
+    long before = nodes.await(hallOn(0).head()).offset();
+    nodes.machine(1).kill();
+
+    for (int machine : List.of(0, 2, 3, 4)) {
+      nodes.machine(machine).kill();
+      nodes.machine(machine).start();
+      nodes.simulation().runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(nodes.await(hallOn(0).head()).offset()).isGreaterThan(before);
+  }
+
+  @Test
+  @KnownBug("W13")
+  void andAlthoughAllNodesRestartWithThatClockPutRight() {
+    var ahead = new AtomicReference<>(Duration.ofMinutes(5));
+    var nodes = SimulatedCluster.start(1, 5, whole -> declare(whole, ahead.get()));
+    nodes.await(hallOn(1).entity().start(Placement.NEAR_CALLER));
+    long before = nodes.await(hallOn(0).head()).offset();
+
+    ahead.set(Duration.ZERO);
+    IntStream.range(0, 5).forEach(machine -> nodes.machine(machine).kill());
+    IntStream.range(0, 5).forEach(machine -> nodes.machine(machine).start());
+    nodes.simulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(nodes.await(hallOn(0).head()).offset()).isGreaterThan(before);
   }
 
   private void loseTheOwner(Duration ahead) {
@@ -48,7 +81,7 @@ class WrongClockTest {
   }
 
   private EntityTopic<String, String> hallOn(int machine) {
-    return rooms.get(machines.indexOf(machine)).get("hall");
+    return rooms.get(machines.lastIndexOf(machine)).get("hall");
   }
 
   private void declare(WholeNode whole, Duration ahead) {

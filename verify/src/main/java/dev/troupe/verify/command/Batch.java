@@ -10,9 +10,8 @@ import java.util.function.LongFunction;
 
 /** Runs many seeds of one scenario on all cores, and reports on them. */
 final class Batch {
-  private static final int MOST_FAILURES = 10;
-
   private final String name;
+  private final int mostFailures;
   private final LongFunction<Simulation> trial;
   private final LongFunction<String> replayCommand;
   private final TreeMap<Long, Throwable> failures = new TreeMap<>();
@@ -20,8 +19,13 @@ final class Batch {
   private long passed;
   private long digest;
 
-  Batch(String name, LongFunction<Simulation> trial, LongFunction<String> replayCommand) {
+  Batch(
+      String name,
+      int mostFailures,
+      LongFunction<Simulation> trial,
+      LongFunction<String> replayCommand) {
     this.name = name;
+    this.mostFailures = mostFailures;
     this.trial = trial;
     this.replayCommand = replayCommand;
   }
@@ -68,7 +72,7 @@ final class Batch {
   }
 
   private synchronized boolean hasFailedEnough() {
-    return failures.size() >= MOST_FAILURES;
+    return failures.size() >= mostFailures;
   }
 
   private void reportFailures(PrintWriter out) {

@@ -57,6 +57,12 @@ final class Simulate implements Callable<Integer> {
       description = "Nodes at the start. Default: 3 to 9, by the seed.")
   private @Nullable Integer nodes;
 
+  @Option(
+      names = "--failures",
+      paramLabel = "N",
+      description = "Begin no more seeds once so many have failed. Default: ${DEFAULT-VALUE}.")
+  private int failures = 10;
+
   // This shows how a seed came to its violation, and is off because it prints far too much for a
   // batch. Use it to replay one seed that has failed. There is no gain to measure
   // (journal/simulating-the-cluster.md).
@@ -77,6 +83,7 @@ final class Simulate implements Callable<Integer> {
     long first = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000_000L);
     List<String> names = scenarios != null ? scenarios : List.copyOf(known.keySet());
     require(count > 0 && seconds > 0, "--seeds and --seconds must be at least 1");
+    require(failures > 0, "--failures must be at least 1");
     require(nodes == null || nodes > 0, "--nodes must be at least 1");
     require(!trace || count == 1, "--trace needs a single --seed");
     for (String name : names) {
@@ -85,7 +92,8 @@ final class Simulate implements Callable<Integer> {
     PrintWriter out = command.commandLine().getOut();
     boolean held = true;
     for (String name : names) {
-      var batch = new Batch(name, each -> runOne(name, each, out), each -> replay(name, each));
+      var batch =
+          new Batch(name, failures, each -> runOne(name, each, out), each -> replay(name, each));
       held &= batch.run(first, count, out);
     }
     return held ? 0 : 1;

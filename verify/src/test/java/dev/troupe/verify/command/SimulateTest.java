@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -44,7 +43,6 @@ class SimulateTest {
   }
 
   @Test
-  @KnownBug(value = "S41", race = true)
   void aWriteAmongThreeLinkedNodesIsAcknowledged() {
     Run run = run(new Simulate(), "--scenario zones --seed 75000058 --nodes 3");
 

@@ -148,6 +148,11 @@ public final class MembershipScenario implements Scenario {
     }
 
     @Override
+    public void onWholeDisk() {
+      ofTenants.onWholeDisk();
+    }
+
+    @Override
     public void onView(View view) {
       ofTenants.onView(view);
     }

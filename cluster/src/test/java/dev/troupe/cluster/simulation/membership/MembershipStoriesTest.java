@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenario's own checks of the history of views run throughout. */
 class MembershipStoriesTest {
@@ -399,6 +401,24 @@ class MembershipStoriesTest {
 
     assertThat(restarted.node().view()).isPresent();
     assertThat(voters(leader)).doesNotContainAnyElementsOf(hung);
+  }
+
+  /** D33. It had nobody to take its place, and with its vote no majority of disks was left. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void oneOfFiveWhoseDiskHangsDoesNotKeepOutOthersThatRestartTogether(int restarting) {
+    form(5);
+    Machine leader = leader();
+    List<Machine> others = voters().stream().filter(voter -> voter != leader).toList();
+    others.getLast().hangDisk(ofSeconds(600));
+    simulation.runFor(ofSeconds(30));
+
+    List<Machine> restarted = others.subList(0, restarting);
+    restarted.forEach(Machine::kill);
+    restarted.forEach(Machine::start);
+    simulation.runFor(ofSeconds(20));
+
+    assertThat(restarted).allMatch(machine -> machine.node().view().isPresent());
   }
 
   private void form(int nodes) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -58,6 +59,20 @@ class BacklogByNameTest {
 
     assertThat(down).isNotDone();
     assertThat(heard).hasSize(ROWS);
+  }
+
+  /** The link stalls just before the fetch, for so short a time that its stream lives on. */
+  @Test
+  @KnownBug("N2")
+  void noRowFollowsTheNewsOfTheJobsEndIfTheLinkStalls() {
+    startJob(startArchive(1, Context::monitor));
+    var simulation = cluster.simulation();
+    simulation.runFor(ofMillis(2_900));
+    var sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
+    simulation.after(ofMillis(2_150), simulation.network().cut(sides)::heal);
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(heard.getLast()).isInstanceOf(Reason.class);
   }
 
   @Test

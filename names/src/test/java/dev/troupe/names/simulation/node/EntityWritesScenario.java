@@ -5,6 +5,7 @@ import static dev.troupe.cluster.simulation.Violation.check;
 import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Fault;
 import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each slot of time brings a new element, which is written for 8 s and then left alone. That
  * spans a failover, and a late write is not hidden by those that follow.
+ *
+ * <p>Random cuts seldom catch an entity with a write that surfaces only after its successor's. So
+ * in half of the runs, entities also have their own node cut off while they write.
  */
 public final class EntityWritesScenario implements Scenario {
   private static final String KIND = "writer";
@@ -87,6 +92,8 @@ public final class EntityWritesScenario implements Scenario {
       IntStream.range(0, ENTITIES).<Map<Long, List<Made>>>mapToObj(_ -> new TreeMap<>()).toList();
 
   private final Set<Machine> everStarted = new LinkedHashSet<>();
+  private final boolean strandsEntities;
+  private boolean isStranding;
   private long lastValue = PRESENT;
   private boolean healed;
   private boolean hasWaitedForReplaced;
@@ -97,6 +104,7 @@ public final class EntityWritesScenario implements Scenario {
   public EntityWritesScenario(Simulation simulation) {
     this.simulation = simulation;
     Duration repairAfter = Duration.ofSeconds(simulation.random().nextBoolean() ? 10 : 600);
+    strandsEntities = simulation.random().nextBoolean();
     cluster =
         new SimulatedCluster(
             simulation,
@@ -121,6 +129,9 @@ public final class EntityWritesScenario implements Scenario {
 
     @Override
     public void onMessage(Context<Tick> self, Tick tick) {
+      if (strandsEntities && !healed && !isStranding && simulation.random().nextInt(40) == 0) {
+        strand(node.simulated().machine());
+      }
       write(simulation.now() / SLOT + simulation.random().nextInt(OPEN_SLOTS));
       if (!healed && simulation.random().nextInt(40) == 0) {
         self.stop(Reason.TIMEOUT);
@@ -174,6 +185,29 @@ public final class EntityWritesScenario implements Scenario {
     }
   }
 
+  /**
+   * With two companions, the writes beyond the cut are even acknowledged. A short cut heals after
+   * the successor has started, but while the last writes are still waiting. A long one outlasts the
+   * time for which fences are usually kept.
+   */
+  private void strand(Machine home) {
+    Stream<Machine> companions =
+        simulation.shuffled(simulation.machines()).stream()
+            .filter(it -> it != home)
+            .limit(simulation.random().nextInt(3));
+    Machine[] side = Stream.concat(Stream.of(home), companions).toArray(Machine[]::new);
+    Damage cut = simulation.network().isolate(side);
+    simulation.count("entities stranded");
+    isStranding = true;
+    int mostMillis = simulation.pick(List.of(6_000, 6_000, 25_000));
+    simulation.after(
+        Duration.ofMillis(simulation.random().nextInt(3_500, mostMillis)),
+        () -> {
+          cut.heal();
+          isStranding = false;
+        });
+  }
+
   @Override
   public void startLoad() {
     cluster.startLoad();
@@ -200,6 +234,7 @@ public final class EntityWritesScenario implements Scenario {
   public void checkProgress() {
     long calmSince = restlessAt;
     restlessAt = simulation.now();
+    check(!isStranding, "a cut lasts");
     cluster.checkProgress();
     restlessAt = calmSince;
     check(simulation.now() - calmSince > TO_SETTLE.toNanos(), "writes may be on their way");

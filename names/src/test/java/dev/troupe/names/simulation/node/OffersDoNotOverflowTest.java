@@ -4,9 +4,9 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.runtime.NamesService;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
@@ -97,7 +97,6 @@ class OffersDoNotOverflowTest {
   /** N37. No mailbox holds anything yet, but together they would hold more than the budget. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  @KnownBug("N37")
   void ifEachOfManyBusyProcessesGetsOne(int node) {
     List<Pid<Object>> receivers = startBusyReceivers(node);
     offerOneToEach(node, receivers);
@@ -107,7 +106,6 @@ class OffersDoNotOverflowTest {
   }
 
   @Test
-  @KnownBug("N37")
   void norIfItIsOfferedToANameThatIsNotCached() {
     var _ = startBusyReceivers(0);
     offerOneToEach(1, IntStream.range(0, BUSY).mapToObj(it -> name(1, "slow" + it)).toList());
@@ -115,10 +113,41 @@ class OffersDoNotOverflowTest {
     assertThat(deaths).isEmpty();
   }
 
+  /** All ask for room before any has sent. */
+  @Test
+  void norIfAllAreOfferedAtOnce() {
+    for (Pid<Object> receiver : startBusyReceivers(1)) {
+      var _ = cluster.spawn(1, _ -> offer(receiver, HEAVY, ofSeconds(10)));
+    }
+    cluster.simulation().runFor(ofSeconds(15));
+
+    assertThat(deaths).isEmpty();
+    assertThat((long) accepted * HEAVY).as("bytes accepted").isGreaterThan(128L << 20);
+  }
+
+  /** The receivers are busy for 20 s, or for 60 s, which is longer than an offer waits. */
+  @ParameterizedTest
+  @CsvSource({"0, 20", "1, 20", "0, 60", "1, 60"})
+  void anOfferThatWaitsForAFullNodeIsDeliveredLaterOrCountedAsDropped(int node, int seconds) {
+    var _ = startBusyReceivers(0, ofSeconds(seconds));
+    offerOneToEach(node, IntStream.range(0, BUSY).mapToObj(it -> name(node, "slow" + it)).toList());
+    cluster.simulation().runFor(ofSeconds(2L * seconds + 5));
+
+    long dropped =
+        cluster.await(((NamesService) cluster.node(node).names()).counts()).undelivered();
+    assertThat(deaths).isEmpty();
+    assertThat(dropped > 0).isEqualTo(seconds == 60);
+    assertThat(handled + dropped).isEqualTo(BUSY + accepted);
+  }
+
   private List<Pid<Object>> startBusyReceivers(int seenFrom) {
+    return startBusyReceivers(seenFrom, ofSeconds(60));
+  }
+
+  private List<Pid<Object>> startBusyReceivers(int seenFrom, Duration perMessage) {
     List<Pid<Object>> receivers =
         IntStream.range(0, BUSY)
-            .mapToObj(it -> start("slow" + it, MailboxLimit.DEFAULT, ofSeconds(60), seenFrom))
+            .mapToObj(it -> start("slow" + it, MailboxLimit.DEFAULT, perMessage, seenFrom))
             .toList();
     cluster.run(seenFrom, _ -> receivers.forEach(receiver -> receiver.send("work")));
     cluster.simulation().runFor(ofSeconds(1));

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.remote.RemoteProcesses;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Name;
 import dev.troupe.names.protocol.NamesProtocol;
+import dev.troupe.names.runtime.NamesService;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
@@ -18,6 +18,7 @@ import dev.troupe.process.Monitor;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Script;
+import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sender on n0 is cut off from all of a name's replicas, but not from its holder on n1. */
 class UnfoundHolderTest {
@@ -176,6 +178,7 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @EnumSource
   void aHolderThatIsNotFoundInTimeIsSignalledInTimeAndLosesNothing(Tie tie) {
+    refuseFetches();
     sayLastWords(
         sender -> {
           holderPid.send(new Watch(tie, sender));
@@ -196,6 +199,8 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @EnumSource
   void theTimeOfSuchASignalRunsFromTheDeath(Tie tie) {
+    refuseFetches();
+    cluster.simulation().runFor(ofSeconds(6)); // So the refusal ends during the second stall.
     sayLastWords(
         sender -> {
           holderPid.send(new Watch(tie, sender));
@@ -213,6 +218,7 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @EnumSource
   void orFromTheWatchIfThatCameLater(Tie tie) {
+    refuseFetches();
     Pid<Object> sender = sayLastWords(_ -> {});
     holdUpTheSendersNamesAndStallItsLink();
     stallTheFetch(ofMillis(2400));
@@ -255,20 +261,20 @@ class UnfoundHolderTest {
   }
 
   /** PRO-2: neither the stream nor the message is lost, but both are held up. */
-  @Test
-  @KnownBug("N2")
-  void noMessageFollowsTheNewsOfItsSendersEnd() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 140, 150, 160, 500, 1000, 1500, 1800})
+  void noMessageFollowsTheNewsOfItsSendersEnd(int stallAfter) {
     endWithTheSignalHeldBack(Tie.MONITOR, ofMillis(4400));
-    stallTheFetch(ofMillis(1800));
+    stallTheFetch(ofMillis(stallAfter));
     cluster.simulation().runFor(ofSeconds(10));
 
-    assertThat(holder.heard)
-        .isIn(List.of("last words", Reason.NORMAL), List.of(Reason.NO_CONNECTION));
+    assertThat(holder.heard).containsExactly("last words", Reason.NORMAL);
   }
 
   @ParameterizedTest
   @CsvSource({"MONITOR, 2000", "LINK, 2000", "MONITOR, 4400", "LINK, 4400"})
   void aWatchThatIsRemovedWhileItsSignalWaitsHasNoEffect(Tie tie, int stall) {
+    refuseFetches();
     Pid<Object> sender = endWithTheSignalHeldBack(tie, ofMillis(stall));
     holderPid.send(new Unwatch(tie, sender));
     cluster.simulation().runFor(ofSeconds(10));
@@ -290,6 +296,7 @@ class UnfoundHolderTest {
   @ParameterizedTest
   @CsvSource({"MONITOR, 0", "LINK, 0", "MONITOR, 1500", "LINK, 1500"})
   void aSignalThatWaitsAsTheStreamEndsFiresOnceAndInTime(Tie tie, int cutAfter) {
+    refuseFetches();
     endWithTheSignalHeldBack(tie, ofSeconds(6));
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
     cluster.simulation().after(ofMillis(cutAfter), () -> cluster.simulation().network().cut(sides));
@@ -297,6 +304,17 @@ class UnfoundHolderTest {
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
 
     cluster.simulation().runFor(ofSeconds(10));
+    assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
+  }
+
+  /** N45. */
+  @ParameterizedTest
+  @EnumSource
+  void lastWordsThatAClosingNodeDropsAreSignalledAsLost(Tie tie) {
+    endWithTheSignalHeldBack(tie, ofSeconds(2));
+    ((NamesService) cluster.node(0).names()).close();
+    cluster.simulation().runFor(ofMillis(4500));
+
     assertThat(holder.heard).containsExactly(Reason.NO_CONNECTION);
   }
 
@@ -315,6 +333,13 @@ class UnfoundHolderTest {
     holdUpTheSendersNames(ofSeconds(6));
     List<List<Machine>> sides = List.of(List.of(cluster.machine(0)), List.of(cluster.machine(1)));
     cluster.simulation().after(ofSeconds(2), cluster.simulation().network().cut(sides)::heal);
+  }
+
+  /** Uses up the holder's overdraft for 10 s, so that its early fetches bring nothing. */
+  private void refuseFetches() {
+    for (int bytes = 128 << 20; bytes > 0; bytes /= 2) {
+      AnyPid.of(holderPid).overdraw(0, bytes);
+    }
   }
 
   /** Stalls the link for so short a time that its stream lives on. */

@@ -3,6 +3,8 @@
 
 const RETRY_MILLIS = 300;
 const POST_PATIENCE_MILLIS = 20_000;
+const BEAT_MILLIS = 3000;
+const SILENT_BEATS_UNTIL_LOST = 4;
 const POSITIONS_A_MESSAGE = 40;
 const KEYS_REMEMBERED = 1000;
 const WORTH_RETRYING = ["unavailable", "overloaded", "too_fast", "too_early"];
@@ -22,6 +24,7 @@ export class Link {
   #socket = null;
   #waiting = new Map();
   #requests = 0;
+  #silentBeats = 0;
   /** The last position in each room, or null before the first sign-in. */
   #positions = null;
   /** Who has posted where with which key, oldest first. */
@@ -32,6 +35,7 @@ export class Link {
     this.#user = user;
     this.#onNotice = onNotice;
     this.#connect();
+    setInterval(() => this.#beat(), BEAT_MILLIS);
   }
 
   /** Returns whether there was a connection. */
@@ -70,12 +74,20 @@ export class Link {
       const {url, token, rooms} = await response.json();
       this.suggested = rooms;
       this.#socket = new WebSocket(url);
+      this.#silentBeats = 0;
       this.#socket.onopen = () => this.#signIn(token);
       this.#socket.onmessage = event => this.#receive(JSON.parse(event.data));
       this.#socket.onclose = () => this.#lost(RETRY_MILLIS);
     } catch {
       this.#lost(3 * RETRY_MILLIS);
     }
+  }
+
+  /** A node that is paused or cut off closes nothing. It counts beats, since a hidden tab's timers are slow. */
+  #beat() {
+    if (!this.#socket) return;
+    if (++this.#silentBeats > SILENT_BEATS_UNTIL_LOST) this.#lost(RETRY_MILLIS);
+    else if (this.#silentBeats === 2) this.ask({type: "ping"});
   }
 
   #signIn(token) {
@@ -103,6 +115,7 @@ export class Link {
   }
 
   #receive(message) {
+    this.#silentBeats = 0;
     this.#keepPosition(message);
     if (this.#isRepeat(message)) return;
     (this.#waiting.get(message.id) ?? this.#onNotice)(message);
@@ -110,6 +123,8 @@ export class Link {
   }
 
   #lost(millis) {
+    if (this.#socket) Object.assign(this.#socket, {onopen: null, onmessage: null, onclose: null}).close();
+    this.#socket = null;
     this.#waiting.forEach(resolve => resolve({type: "unconfirmed", reason: "closed"}));
     this.#waiting.clear();
     this.#onNotice({type: "closed"});

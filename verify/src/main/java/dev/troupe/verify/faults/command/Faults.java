@@ -48,6 +48,11 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--basic", description = BASIC)
   private boolean basic;
 
+  // This keeps the faults and the load that a seed had before the harsher ones were added, and
+  // needs
+  // no seccomp and 0.4 cores a node less. It is off because it misses the bugs that those were
+  // added for. Use it to repeat an older run, or where there is less than a core for each node
+  // (journal/drawing-what-the-bugs-needed.md).
   @Option(names = "--mild", description = MILD)
   private boolean mild;
 

@@ -37,6 +37,7 @@ final class Site {
   @Option(names = "--basic", description = Faults.BASIC)
   private boolean basic;
 
+  // A run passes its own --mild on too. Faults says what that gains, and why it is off.
   @Option(names = "--mild", description = Faults.MILD)
   private boolean mild;
 

@@ -39,12 +39,13 @@ final class Reads {
 
   /** These are frequent, since a write lies only on stand-ins for just a moment after a heal. */
   void startAgreed(Pulse pulse) {
-    pulse.every(200, "agreed reads", this::readAgreed);
+    pulse.every(200, "agreed reads", () -> readAgreed(draw(5)));
+    pulse.every(100, "agreed reads of the newest key", () -> readAgreed(0));
   }
 
-  private void readAgreed() {
+  private void readAgreed(int periodsAgo) {
     long began = recorder.now();
-    String key = Keys.set(Math.max(0, Keys.periodAt(began) - draw(5)));
+    String key = Keys.set(Math.max(0, Keys.periodAt(began) - periodsAgo));
     state
         .set(key, Long.class)
         .readAgreed()

@@ -55,7 +55,9 @@ public enum Fault {
   /** No sync returns. */
   HUNG_DISK,
   /** No sync of one node returns until another has restarted, which must become ready meanwhile. */
-  RESTART_BESIDE_HUNG_DISK;
+  RESTART_BESIDE_HUNG_DISK,
+  /** Only one node reaches the homes of a key, so each write of the others gets there late. */
+  BRIDGED_HOMES_CUT;
 
   /** What a mild run draws from. A seed keeps its meaning only while this list stays the same. */
   public static List<Fault> mild() {

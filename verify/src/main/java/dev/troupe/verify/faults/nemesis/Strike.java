@@ -92,7 +92,15 @@ final class Strike {
         cut(sides(half), true, seconds(4, 8));
       }
       case LONG_CUT -> cut(sides(half), true, Duration.ofSeconds(30));
-      case HOMES_CUT -> cutOffHomes();
+      case HOMES_CUT -> {
+        putHomesFirst();
+        cut(sides(3), true, seconds(10, 14));
+      }
+      case BRIDGED_HOMES_CUT -> {
+        putHomesFirst();
+        List<List<Machine>> sides = sides(3, 4);
+        cut(List.of(sides.getFirst(), sides.getLast()), true, seconds(10, 14));
+      }
       case SLOW_DISK -> new Disks(recorder, random).slowDown(founder(0));
       case HUNG_DISK, RESTART_BESIDE_HUNG_DISK ->
           new Disks(recorder, random).hang(fault, founder(0), founder(1));
@@ -105,13 +113,12 @@ final class Strike {
   }
 
   /** Both sides need three nodes to take writes, so in the smallest cluster one joins first. */
-  private void cutOffHomes() {
+  private void putHomesFirst() {
     if (victims.size() <= FEWEST_NODES && fleet.join().isPresent()) {
       Waiting.sleep(Duration.ofSeconds(15));
     }
     List<String> homes = List.of(fleet.askAny("homes").split(","));
     victims.sort(Comparator.comparing(machine -> !homes.contains(machine.name())));
-    cut(sides(3), true, seconds(10, 14));
   }
 
   private void kill(List<Machine> machines, Disk disk, Duration down, Consumer<LocalNode> how) {

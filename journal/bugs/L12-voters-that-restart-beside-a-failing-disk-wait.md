@@ -1,0 +1,15 @@
+# L12. Voters that restart beside one whose disk fails wait for that disk
+
+**Found by** the author of the fix of [D33](D33-a-failed-disk-among-five-keeps-nodes-out.md), by reading. It is what is left of that.
+
+**How it showed.** In the simulator, the disk of one of five voters hung, and two others were restarted at once. They were not admitted within a minute. The same happens later on, if the failing node keeps its vote because it is alone in its zone ([L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md)). By the code, one restart is enough in a cluster of three. Nothing is lost.
+
+**Cause.** A failure is noticed after up to 5 s, or 25 s for a hang, and only then can the vote move. Until then a view needs three of the five disks, and a voter that has restarted has no vote. A restart of the cluster needs every voter to save its promise.
+
+**Fix.** None. Mend the disk, or stop its node and [treat it as missing](../../docs/membership.md#when-it-waits-for-you).
+
+**Test.** `FailingVoterTest.votersThatRestartBeforeTheVoteHasMovedAreAdmitted` and `soAreThoseThatRestartWhileItKeepsTheVoteForItsZone`, as known bugs.
+
+**What failed on the way.** No cure was built. A restart of the cluster could count the promise of a voter that cannot save. That voter would then be like one whose disk was rolled back, which weakens what the [membership assumes](../../docs/membership.md#what-it-assumes).
+
+**Cost.** None.

@@ -1,0 +1,184 @@
+package dev.troupe.state.write;
+
+import dev.troupe.cluster.protocol.Host;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
+import dev.troupe.state.StateUnavailableException;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Delta;
+import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Mint;
+import dev.troupe.state.fact.Row;
+import dev.troupe.state.peer.Alarm;
+import dev.troupe.state.peer.Peers;
+import dev.troupe.state.peer.Reach;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches again for the other spellings of what entities have removed or set while a node was
+ * away. Only this version's constructors can tell that a late add is of an equal value, so no home
+ * could. Each spelling that has turned up gets the fence that the write would have given it.
+ *
+ * <p>Invariant: such a fence has the point of a write that was acknowledged. So it covers nothing
+ * later, and takes no value away whose successor may be lost.
+ */
+final class Rechecks {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
+
+  /** So many looks after the last change of who is there, even a slow repair is over. */
+  private static final int LOOKS_TO_CONVERGE = 32;
+
+  private static final int QUICK_ROUNDS = 4;
+  private static final int MOST_AT_ONCE = 64;
+
+  /** Beyond this the oldest are given up. */
+  private static final int REMEMBERED = 10_000;
+
+  /** The fence of a {@code set} may spare what that of an earlier remove does not. */
+  private record Subject(long entity, Spot own, boolean spares) {}
+
+  private record Recheck(Fence fence, SpellingSearch search, Set<Bytes> fenced) {
+    Subject subject() {
+      return new Subject(
+          fence.entity(), new Spot(fence.key(), fence.scope()), fence.lineage() != null);
+    }
+  }
+
+  private final Peers peers;
+  private final Reach reach;
+  private final Writer writer;
+  private final Mint mint;
+  private final Executor steps;
+  private final Alarm nextLook;
+
+  /** By the row of one of the write's fences. */
+  private final SequencedMap<Row, Recheck> unconfirmed = new LinkedHashMap<>();
+
+  private final SequencedMap<Subject, Recheck> open = new LinkedHashMap<>();
+  private final Deque<Recheck> due = new ArrayDeque<>();
+  private int running;
+  private List<NodeId> formerMembers = List.of();
+  private long epoch;
+  private int looksSinceChange;
+  private boolean isLastRound;
+
+  Rechecks(Host<?> host, Peers peers, Reach reach, Writer writer, Mint mint) {
+    this.peers = peers;
+    this.reach = reach;
+    this.writer = writer;
+    this.mint = mint;
+    steps = host::execute;
+    nextLook = new Alarm(host, BETWEEN_LOOKS, this::look);
+  }
+
+  /** These former members have yet to hand over. */
+  void onAwaited(List<NodeId> removed) {
+    if (!removed.equals(formerMembers)) {
+      formerMembers = removed;
+      looksSinceChange = 0;
+    }
+  }
+
+  /** A write puts a fence over these spellings of its scope, and {@code row} is one of those. */
+  void onFenced(Fence fence, Set<Bytes> spellings, Row row, SpellingSearch search) {
+    if (isAnyAway() || reach.isConverging()) {
+      remember(unconfirmed, row, new Recheck(fence, search, new HashSet<>(spellings)));
+    }
+  }
+
+  void onAcknowledged(Delta delta) {
+    for (Row row : unconfirmed.isEmpty() ? List.<Row>of() : delta.rows()) {
+      if (Fence.is(row) && unconfirmed.remove(row) instanceof Recheck recheck) {
+        Recheck other = open.get(recheck.subject());
+        if (other == null || other.fence.before().compareTo(recheck.fence.before()) < 0) {
+          remember(open, recheck.subject(), recheck);
+        }
+        nextLook.set();
+      }
+    }
+  }
+
+  private static <K> void remember(SequencedMap<K, Recheck> all, K key, Recheck recheck) {
+    all.putLast(key, recheck);
+    if (all.size() > REMEMBERED) {
+      all.pollFirstEntry();
+    }
+  }
+
+  private boolean isAnyAway() {
+    return peers.membersInReach().size() < peers.view().members().size()
+        || !formerMembers.isEmpty();
+  }
+
+  /** After each change the rounds come ever more slowly, and the last when nobody is away. */
+  private void look() {
+    if (epoch != peers.epoch()) {
+      epoch = peers.epoch();
+      looksSinceChange = 0;
+    }
+    if (running == 0 && (looksSinceChange < LOOKS_TO_CONVERGE || !isAnyAway())) {
+      looksSinceChange = Math.min(looksSinceChange + 1, LOOKS_TO_CONVERGE);
+      if (looksSinceChange <= QUICK_ROUNDS || Integer.bitCount(looksSinceChange) == 1) {
+        isLastRound = looksSinceChange == LOOKS_TO_CONVERGE && !isAnyAway();
+        due.addAll(open.values());
+        searchDue();
+      }
+    }
+    if (!open.isEmpty()) {
+      nextLook.set();
+    }
+  }
+
+  private void searchDue() {
+    for (; running < MOST_AT_ONCE && !due.isEmpty(); running++) {
+      Recheck recheck = due.remove();
+      var _ =
+          recheck
+              .search
+              .again()
+              .whenComplete(
+                  (found, failure) -> steps.execute(() -> onFound(recheck, found, failure)));
+    }
+  }
+
+  private void onFound(Recheck recheck, @Nullable List<Bytes> found, @Nullable Throwable failure) {
+    if (found == null) {
+      // Any other failure would only come again, as when the key now has another type.
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+      end(recheck, cause instanceof StateUnavailableException);
+      return;
+    }
+    List<Bytes> news = found.stream().filter(place -> !recheck.fenced.contains(place)).toList();
+    if (news.isEmpty()) {
+      end(recheck, false);
+      return;
+    }
+    List<Row> rows = news.stream().map(place -> recheck.fence.over(place).toRow(mint)).toList();
+    writer.writeUnhurried(
+        new Delta(recheck.fence.shard(), rows, Bytes.EMPTY),
+        false,
+        (outcome, _) -> {
+          boolean isStored = outcome instanceof WriteOutcome.Acknowledged;
+          recheck.fenced.addAll(isStored ? news : List.of());
+          steps.execute(() -> end(recheck, !isStored));
+        });
+  }
+
+  private void end(Recheck recheck, boolean mustTryAgain) {
+    if (isLastRound && !mustTryAgain) {
+      open.remove(recheck.subject(), recheck);
+    }
+    running--;
+    searchDue();
+  }
+}

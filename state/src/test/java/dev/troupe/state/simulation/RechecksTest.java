@@ -1,0 +1,106 @@
+package dev.troupe.state.simulation;
+
+import static dev.troupe.state.simulation.ChangedRecords.Maker.NEW;
+import static dev.troupe.state.simulation.ChangedRecords.Maker.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.state.SharedSet;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.simulation.ChangedRecords.Maker;
+import dev.troupe.state.simulation.HiddenWritesTest.User;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * S25. An entity has added two tags on a node that was just cut off. Its next run, of a version
+ * whose constructor puts tags in lower case, has removed one of them.
+ */
+class RechecksTest {
+  private final Simulation simulation = new Simulation(1);
+  private final TimedCluster cluster =
+      new TimedCluster(simulation, 64) {
+        @Override
+        Codec codecForValues() {
+          return new Codec();
+        }
+      };
+  private Runnable heal = () -> {};
+
+  @BeforeEach
+  void addLateAndRemove() {
+    cluster.start(5);
+    heal = simulation.network().isolate(simulation.machine(1))::heal;
+    cluster.author = new User(1);
+    Write late = tags(1, OLD).addAll(List.of(OLD.make("Tag", "Java"), OLD.make("Tag", "Go")));
+    assertThat(await(late.outcome())).isInstanceOf(WriteOutcome.Unknown.class);
+    cluster.author = new User(2);
+    await(tags(0, NEW).remove(NEW.make("Tag", "java")));
+  }
+
+  @Test
+  void theRemoveHoldsWithinThreeSecondsOfTheHealOfALongCut() {
+    simulation.runFor(Duration.ofSeconds(30));
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]");
+  }
+
+  @Test
+  void theEntitysLaterAddStays() {
+    cluster.author = new User(3);
+    await(tags(2, OLD).add(OLD.make("Tag", "JAVA")));
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]", "Tag[text=JAVA]");
+  }
+
+  @Test
+  void soDoesAnotherWritersAdd() {
+    cluster.author = null;
+    await(tags(2, OLD).add(OLD.make("Tag", "Java")));
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]", "Tag[text=Java]");
+  }
+
+  @Test
+  @KnownBug("S25")
+  void itHoldsAlsoIfTheRemoversNodeHasRestarted() {
+    simulation.machine(0).kill();
+    simulation.machine(0).start();
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]");
+  }
+
+  /** As the old version reads them, which tells all spellings apart. */
+  private List<String> stored() {
+    Set<Object> tags = await(tags(2, OLD).readAgreed()).value();
+    return tags.stream().map(Object::toString).toList();
+  }
+
+  private SharedSet<Object> tags(int machine, Maker version) {
+    return StateCluster.state(simulation.machine(machine).node()).set("tags", version.type("Tag"));
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.runUntil(Duration.ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}

@@ -1,0 +1,110 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.tidewire.chat.UserMessage.Follows;
+import dev.troupe.tidewire.chat.UserMessage.Propose;
+import dev.troupe.tidewire.chat.UserMessage.Save;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Imports one membership, in the role of a session that joins. The user is started first, since a
+ * room's members are listed by their feeds, and a user that has been started is kept running.
+ */
+final class Enrolment implements Behavior<SessionMessage> {
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+  private final Chat chat;
+  private final String user;
+  private final String room;
+
+  /** It ends as soon as this has, also by a timeout. */
+  private final CompletableFuture<Void> done;
+
+  private boolean isSaved;
+
+  Enrolment(Chat chat, String user, String room, CompletableFuture<Void> done) {
+    this.chat = chat;
+    this.user = user;
+    this.room = room;
+    this.done = done;
+  }
+
+  @Override
+  public void onStart(Context<SessionMessage> self) {
+    self.onComplete(done, _ -> self.stop(), _ -> self.stop());
+    self.pid().send(new Session.Local.FindUser());
+  }
+
+  @Override
+  public void onMessage(Context<SessionMessage> self, SessionMessage message) {
+    if (message instanceof FromUser.IsOpen question) {
+      question.reply().send(!isSaved && !done.isDone());
+    } else {
+      var kept = chat.users().get(user);
+      self.onComplete(
+          kept.reach()
+              .thenCompose(_ -> kept.start()), // The first honours a rest; the second saves.
+          found -> {
+            if (isSaved) {
+              awaitFeed(self, found);
+            } else {
+              save(self, found);
+            }
+          },
+          _ -> tryAgain(self));
+    }
+  }
+
+  @Override
+  public void onStop(Context<SessionMessage> self, Reason reason) {
+    done.completeExceptionally(new IllegalStateException("The import was cut short: " + reason));
+  }
+
+  private void save(Context<SessionMessage> self, Pid<UserMessage> found) {
+    self.<UserMessage, Answer>ask(
+        found,
+        reply -> new Propose(new Save(self.pid(), 0, room, Joins.LONG_AGO, reply)),
+        Change.ANSWER_WITHIN,
+        outcome -> {
+          switch (outcome) {
+            case Outcome.Replied<Answer>(Notice.Done _) -> {
+              isSaved = true;
+              awaitFeed(self, found);
+            }
+            case Outcome.Replied<Answer>(Refused(var _, var why))
+                when why == Refusal.TOO_MANY_ROOMS ->
+                done.completeExceptionally(
+                    new IllegalStateException(
+                        "'%s' is in %d rooms already, and must leave one first"
+                            .formatted(user, Chat.MAX_ROOMS_OF_USER)));
+            default -> tryAgain(self);
+          }
+        });
+  }
+
+  private void awaitFeed(Context<SessionMessage> self, Pid<UserMessage> found) {
+    self.<UserMessage, Boolean>ask(
+        found,
+        reply -> new Follows(room, reply),
+        Change.ANSWER_WITHIN,
+        outcome -> {
+          if (outcome instanceof Outcome.Replied<Boolean>(Boolean follows) && follows) {
+            done.complete(null);
+          } else {
+            tryAgain(self);
+          }
+        });
+  }
+
+  private static void tryAgain(Context<SessionMessage> self) {
+    self.sendAfter(BETWEEN_TRIES, new Session.Local.FindUser());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.troupe.tidewire.chat;
+
+import static dev.troupe.tidewire.chat.Person.PATIENCE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.node.Node;
+import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.state.Presence;
+import dev.troupe.state.State;
+import dev.troupe.state.WriteOutcome;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** W29. A session is counted however long writes have been impossible. */
+class AttendanceTest {
+  private final AtomicInteger tries = new AtomicInteger();
+
+  @Test
+  void aSessionWhosePresenceHasRunOutOfPatienceTriesAgain() {
+    Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
+    try (Node node = Node.builder().unsafeSingleCopy().messages(messages).start()) {
+      var chat = new Chat(failingTwice(node.awaitReady(PATIENCE)), RestartLimit.DEFAULT);
+
+      var ada = new Person(chat, "ada");
+
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () -> assertThat(chat.presenceOf("ada").read().join()).containsKey(ada.session()));
+    }
+  }
+
+  private Node failingTwice(Node node) {
+    var refusal = new WriteOutcome.Refused(WriteOutcome.Why.UNAVAILABLE, "Two disks");
+    var failed = new StagedWrite(CompletableFuture.completedFuture(refusal));
+    failed.completeExceptionally(new IllegalStateException(refusal.detail()));
+    Detour.Change track = real -> tries.incrementAndGet() <= 2 ? failed : real.call();
+    Detour.Change presence = real -> Detour.of(Presence.class, real.call(), "track", track);
+    State state = Detour.of(State.class, node.state(), "presence", presence);
+    return Detour.of(Node.class, node, "state", _ -> state);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.node.Node;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** W33. A client reads its last posts and its farewell only after its socket has been closed. */
+class LateFarewellTest {
+  @TempDir Path folder;
+
+  @Test
+  @KnownBug("W33")
+  void itGetsTheFarewellThoughItAnswersItsPings() throws Exception {
+    assertThat(getsTheFarewell(true)).isTrue();
+  }
+
+  @Test
+  void control_soDoesOneThatAnswersNone() throws Exception {
+    assertThat(getsTheFarewell(false)).isTrue();
+  }
+
+  private boolean getsTheFarewell(boolean answersPings) throws Exception {
+    var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
+    var anyPort = new InetSocketAddress("127.0.0.1", 0);
+    try (var server =
+            Server.start(Node.builder().unsafeSingleCopy(), tokens, anyPort, Limits.DEFAULT);
+        var socket = new Socket()) {
+      server.node().awaitReady(PATIENCE);
+      Talker poster = Talker.signIn(server.gateway().uri(), tokens, "ada", "hall");
+      socket.setReceiveBufferSize(4096);
+      RawClient.connect(socket, server.gateway().uri());
+      String signIn = "{\"type\":\"sign_in\",\"token\":\"%s\"}";
+      RawClient.send(socket, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
+      assertThat(readUpTo("\"live\"", socket, false)).isTrue();
+      IntStream.range(0, 9).forEach(_ -> poster.say("hall", "x".repeat(4000)));
+
+      RawClient.send(socket, "caf\u00e9".getBytes(ISO_8859_1)); // Any reason for a close will do.
+      await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
+
+      return readUpTo("bad_frame", socket, answersPings);
+    }
+  }
+
+  private static boolean readUpTo(String wanted, Socket socket, boolean answersPings)
+      throws Exception {
+    var heard = new StringBuilder();
+    try {
+      for (int next; (next = socket.getInputStream().read()) >= 0; ) {
+        heard.append((char) next);
+        if (endsWith(heard, wanted)) {
+          return true;
+        } else if (answersPings && endsWith(heard, RawClient.PING)) {
+          RawClient.pong(socket);
+        }
+      }
+      return false;
+    } catch (SocketException _) {
+      return false;
+    }
+  }
+
+  private static boolean endsWith(StringBuilder text, String end) {
+    return text.indexOf(end, text.length() - end.length()) >= 0;
+  }
+}

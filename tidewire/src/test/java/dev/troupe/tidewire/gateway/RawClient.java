@@ -1,0 +1,58 @@
+package dev.troupe.tidewire.gateway;
+
+import static dev.troupe.tidewire.gateway.Talker.PATIENCE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+
+/** Speaks WebSocket on a plain socket, for what the JDK's client will not do. */
+final class RawClient {
+  /** The two bytes of an empty ping. */
+  static final String PING = new String(new byte[] {(byte) 0x89, 0}, ISO_8859_1);
+
+  private static final String HANDSHAKE =
+      """
+      GET /chat HTTP/1.1\r
+      Host: here\r
+      Upgrade: websocket\r
+      Connection: Upgrade\r
+      Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r
+      Sec-WebSocket-Version: 13\r
+      \r
+      """;
+  private static final int FINAL_TEXT = 0x81;
+  private static final int FINAL_PONG = 0x8a;
+  private static final int MASKED = 0x80;
+  private static final int TWO_BYTE_LENGTH = 126;
+
+  private RawClient() {}
+
+  /** Returns once the response has begun. */
+  static void connect(Socket socket, URI gateway) throws IOException {
+    socket.setSoTimeout((int) PATIENCE.toMillis());
+    socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+    socket.getOutputStream().write(HANDSHAKE.getBytes(UTF_8));
+    assertThat(socket.getInputStream().read()).isPositive();
+  }
+
+  static void pong(Socket socket) throws IOException {
+    socket.getOutputStream().write(new byte[] {(byte) FINAL_PONG, (byte) MASKED, 0, 0, 0, 0});
+  }
+
+  static void send(Socket socket, byte[] text) throws IOException {
+    var out = new DataOutputStream(socket.getOutputStream());
+    out.write(FINAL_TEXT);
+    out.write(MASKED | Math.min(text.length, TWO_BYTE_LENGTH));
+    if (text.length >= TWO_BYTE_LENGTH) {
+      out.writeShort(text.length);
+    }
+    out.writeInt(0); // This mask changes nothing.
+    out.write(text);
+  }
+}
