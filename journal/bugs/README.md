@@ -206,6 +206,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D35](D35-a-drain-never-ends-beside-a-sender.md). A drain never ends while a process on its node keeps sending by name
 - [D36](D36-a-hung-disk-delays-the-stop-of-processes.md). A hung disk delays the stop of a node's processes by 20 s
 - [D37](D37-new-fences-kept-the-old-format-number.md). New fences and frames kept the old numbers of the wire and the folder
+- [D38](D38-a-leave-succeeds-without-its-handover.md). A leave succeeds although the node has not handed over
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

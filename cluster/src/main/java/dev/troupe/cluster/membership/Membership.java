@@ -164,7 +164,8 @@ public final class Membership implements Protocol<MembershipMessage> {
    * Gives up this node's seats and vote for good. A mere restart needs none of this.
    *
    * @return completes once the node is out of the view, which needs a leader and settled groups;
-   *     giving up on it does not call off the leaving. Fails if fewer than 3 nodes would stay
+   *     giving up on it does not call off the leaving. Fails if fewer than 3 nodes would stay, or
+   *     if it is put out meanwhile and cannot hand over
    */
   public CompletableFuture<Void> leave() {
     return asStep(() -> standing.leave(agreements.released().view()));

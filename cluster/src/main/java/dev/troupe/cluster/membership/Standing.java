@@ -44,6 +44,10 @@ final class Standing {
   private @Nullable CompletableFuture<Void> request;
 
   private boolean wantsToLeave;
+
+  /** Whether the last view that was handed on had it as leaving, and with no seat left. */
+  private boolean wasAboutToGo;
+
   private @Nullable Stage afterRemoval;
   private long removedIn;
   private long lastForHandover;
@@ -159,6 +163,9 @@ final class Standing {
         LOG.info("{} is one of {} members", self, released.members().size());
       }
       published = released.number();
+      wasAboutToGo =
+          released.leaving().contains(self.name())
+              && released.groups().stream().noneMatch(group -> group.seats().contains(self.name()));
       handover.onAwaited(
           agreements.released().removed(), Removals.mayStillRun(agreements.released()));
       views.accept(released);
@@ -178,9 +185,8 @@ final class Standing {
       turnedAwayFor = holder;
       turnedAwaySince = clock.getAsLong();
     } else if (clock.getAsLong() - turnedAwaySince >= Heartbeats.ABSENT_AFTER.toNanos()) {
-      wantsToLeave = false;
       handover.onReplaced();
-      end(
+      endWithoutHandover(
           "%s has the data folder of %s, which was replaced by %s, and that is running"
               .formatted(self, predecessor, holder));
     }
@@ -191,11 +197,13 @@ final class Standing {
     if (namesake != null) {
       handover.onReplaced();
     }
-    if (wantsToLeave && !known.removed().contains(self)) {
+    // One that was declared down is not listed either, but may still have had its seats.
+    if (wantsToLeave && wasAboutToGo && !known.removed().contains(self)) {
       end("");
     } else if (namesake != null) {
       // The members keep one stream for a name, and that is the namesake's now.
-      end(self + " was replaced by a node of the same name at " + namesake.address());
+      endWithoutHandover(
+          self + " was replaced by a node of the same name at " + namesake.address());
     } else {
       afterRemoval = Stage.HANDING_OVER;
       removedIn = known.number();
@@ -217,11 +225,10 @@ final class Standing {
     } else if (afterRemoval == Stage.HANDING_OVER) {
       if (isCurrent && released.view().members().containsKey(self.name())) {
         handover.onReplaced();
-        end(whyRemoved());
+        endWithoutHandover(whyRemoved());
       } else if (isLate) {
         LOG.error("{} could not hand over, and may have the only copies of some writes", self);
-        wantsToLeave = false;
-        end(whyRemoved());
+        endWithoutHandover(whyRemoved());
       } else if (lastForHandover > 0 && handover.isDone()) {
         LOG.info("{} has handed over all that it stores", self);
         afterRemoval = Stage.HANDED_OVER;
@@ -235,6 +242,16 @@ final class Standing {
 
   private String whyRemoved() {
     return self + " was removed from the cluster while out of reach; restart it to join again";
+  }
+
+  /** Whoever hears that a node has left may destroy its disk, so here the leave must fail. */
+  private void endWithoutHandover(String reason) {
+    wantsToLeave = false;
+    left.completeExceptionally(
+        new IllegalStateException(
+            "%s has not handed over, and may have the only copies of some writes. Keep its data folder. %s"
+                .formatted(self.name(), reason)));
+    end(reason);
   }
 
   private void end(String reason) {
