@@ -58,7 +58,6 @@ Nothing in Troupe holds back a thread that spawns faster than its processes can 
 
 ## Leads that nobody has followed
 All are by reading, unless they say otherwise.
-- `bin/troupe get` may print "holds nothing" for a counter with over 10,000 rows, and shows no entry if the first has over 8 MiB.
 - A drain was seen to wait for as long as its disk hung.
 - `mayPost` runs before a post's key is looked up, so the retry of a published post may be `forbidden`.
 - The demo's page may drop replayed posts of a room that `signed_in` omitted.

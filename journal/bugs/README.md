@@ -207,6 +207,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D36](D36-a-hung-disk-delays-the-stop-of-processes.md). A hung disk delays the stop of a node's processes by 20 s
 - [D37](D37-new-fences-kept-the-old-format-number.md). New fences and frames kept the old numbers of the wire and the folder
 - [D38](D38-a-leave-succeeds-without-its-handover.md). A leave succeeds although the node has not handed over
+- [D39](D39-get-says-that-a-large-entry-is-nothing.md). `get` says that a key holds nothing if its first entry is very large
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -17,7 +17,7 @@ import java.util.Map;
 /**
  * The beginning of what a key holds, as text, for an operator who need not know its type.
  *
- * @param more whether entries were left out
+ * @param more whether entries may have been left out
  */
 public record Glimpse(List<Entry> entries, boolean more) {
   /**
@@ -37,9 +37,27 @@ public record Glimpse(List<Entry> entries, boolean more) {
         byPlace.computeIfAbsent(place, _ -> new ArrayList<>()).add(row);
       }
     }
+    if (byPlace.isEmpty() && !slice.rows().isEmpty()) {
+      return new Glimpse(List.of(cutShort(slice.rows().getFirst().asWritten(), codec)), true);
+    }
     return new Glimpse(
         byPlace.values().stream().limit(limit).map(rows -> entry(rows, codec)).toList(),
         slice.hasMore() || byPlace.size() > limit);
+  }
+
+  /** Names an entry of which only some rows were read, or the key would seem to hold nothing. */
+  private static Entry cutShort(Row first, Codec codec) {
+    if (Row.isEphemeral(first.writer())) {
+      return entry(List.of(first), codec);
+    }
+    String type = Places.type(first.place());
+    return new Entry(
+        type,
+        path(first, codec),
+        switch (leafOf(type)) {
+          case "counter", "register" -> List.of("(too large to show)");
+          default -> values(leafOf(type), List.of(first), codec);
+        });
   }
 
   private static Entry entry(List<Row> rows, Codec codec) {

@@ -62,6 +62,24 @@ class ReadsTest {
     assertThat(glimpse.more()).isTrue();
   }
 
+  /** D39. An entry that is cut short was left out, so the key seemed to hold nothing. */
+  @Test
+  void aGlimpseNamesAFirstEntryThatIsTooLargeToRead() {
+    var story = new Story(1, 14);
+    List<Write> atOnce =
+        IntStream.range(0, 14)
+            .mapToObj(node -> story.on(node).register(KEY, String.class).set("x".repeat(900_000)))
+            .toList();
+    atOnce.forEach(story::await);
+    story.awaitRest();
+
+    StateService service = story.simulation.machine(0).node().part(StateService.class);
+
+    assertThat(story.await(service.glimpse(KEY, 100)).entries())
+        .containsExactly(
+            new Glimpse.Entry("register<String>", List.of(), List.of("(too large to show)")));
+  }
+
   @Test
   void aLargeSetIsPagedFollowedWhileItChangesAndDeleted() {
     var story = new Story(1, 5);
