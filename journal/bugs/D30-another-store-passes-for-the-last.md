@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** One sync for each new store. After a power cut in that very write, the folder counts as another disk. So does one failed read of the store's identity while it opens, as a tester showed by injecting that error. Nothing is lost.
+**Cost.** One sync for each new store. After a power cut in that very write, the folder counts as another disk. For reads of these files that fail, see [D40](D40-a-failed-read-lets-another-store-pass.md).

@@ -77,12 +77,28 @@ public final class RocksStorage implements Storage, Table {
     return Watermark.read(directory.resolve(Watermark.FILE));
   }
 
-  /** Whether a closed store was emptied, or replaced by an older one, since it was last open. */
+  /**
+   * Whether a closed store was emptied, or replaced by an older one, since it was last open. It
+   * counts as that too if a file that would tell cannot be read.
+   */
   public static boolean isBehindItsMark(Path directory) {
     Path note = notedIdentityOf(directory);
-    // Each new store counts its commits from the beginning, so another's count says nothing.
-    boolean isAnother = Files.exists(note) && hasOtherIdentity(directory, readIdentity(note));
-    return isAnother || progressOf(directory) < Watermark.read(outsideMarkOf(directory));
+    try {
+      // Each new store counts its commits from the beginning, so another's count says nothing.
+      boolean isAnother =
+          !Files.notExists(note) && !identityOf(directory).equals(readIdentity(note));
+      return isAnother || progressOf(directory) < Watermark.readIfPresent(outsideMarkOf(directory));
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private static String identityOf(Path directory) throws IOException {
+    String identity = Files.readString(directory.resolve(IDENTITY), ISO_8859_1).trim();
+    if (identity.isEmpty()) {
+      throw new IOException("its file " + IDENTITY + " is empty");
+    }
+    return identity;
   }
 
   private static boolean hasOtherIdentity(Path directory, String known) {
@@ -122,10 +138,16 @@ public final class RocksStorage implements Storage, Table {
       synced = new Watermark(directory);
       boolean isAnother = !lastIdentity.isEmpty() && hasOtherIdentity(directory, lastIdentity);
       if (isAnother || synced.get() < lastSynced) {
-        throw damaged("it was emptied, or replaced by an older one, while its node was running");
+        throw replaced();
       }
       database = openDatabase(synced.get());
-      lastIdentity = readIdentity(directory.resolve(IDENTITY));
+      // The file may have been missing or unreadable before. RocksDB has restored it by now.
+      String identity = identityOf(directory);
+      if (!lastIdentity.isEmpty() && !identity.equals(lastIdentity)) {
+        release();
+        throw replaced();
+      }
+      lastIdentity = identity;
       if (outsideMark != null) {
         noteIdentity();
         syncedOutside = Watermark.copyIn(outsideMark);
@@ -212,6 +234,10 @@ public final class RocksStorage implements Storage, Table {
         throw damaged("some of its synced writes are lost, as its manifest lacks a table");
       }
     }
+  }
+
+  private StorageException replaced() {
+    return damaged("it was emptied, or replaced by an older one, while its node was running");
   }
 
   private StorageException damaged(String why) {

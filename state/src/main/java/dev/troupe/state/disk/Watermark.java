@@ -5,6 +5,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * A small file that says how far the database beside it has been synced. RocksDB cannot tell a log
@@ -37,13 +38,21 @@ final class Watermark implements AutoCloseable {
 
   /** The mark in a file. One that is missing or cannot be read vouches for nothing, which is 0. */
   static long read(Path path) {
-    if (!Files.isRegularFile(path)) {
+    try {
+      return readIfPresent(path);
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  /** The mark in a file, or 0 if there is none. */
+  static long readIfPresent(Path path) throws IOException {
+    if (Files.notExists(path)
+        || !Files.readAttributes(path, BasicFileAttributes.class).isRegularFile()) {
       return 0;
     }
     try (var mark = new Watermark(path, "r")) {
       return mark.get();
-    } catch (IOException _) {
-      return 0;
     }
   }
 

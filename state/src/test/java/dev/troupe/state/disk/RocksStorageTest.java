@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStorageTest {
   private static final byte[] FIRST = {0};
@@ -123,6 +125,63 @@ class RocksStorageTest {
     storage.open().commit(entries(3));
     assertThat(keys(storage.open())).hasSize(3);
     storage.close();
+  }
+
+  /** D40. An identity that could not be read was taken to match. */
+  @Test
+  void anotherStoreIsBehindEvenIfItsIdentityCannotBeRead() throws IOException {
+    Path state = folder.resolve("state");
+    commitAndClose(folder.resolve("backup"), 300);
+    commitAndClose(state, 3);
+    Files.move(state, folder.resolve("newer"));
+    Files.move(folder.resolve("backup"), state);
+    makeUnreadable(state.resolve("IDENTITY"));
+
+    assertThat(RocksStorage.isBehindItsMark(state)).isTrue();
+  }
+
+  /** D40. RocksDB writes the file anew, and that was not compared. */
+  @Test
+  void andItIsDamagedAtAReopeningEvenIfItsIdentityIsMissing() throws IOException {
+    Path state = folder.resolve("state");
+    commitAndClose(folder.resolve("backup"), 300);
+    var storage = RocksStorage.markedOutside(state);
+    storage.open().commit(entries(3));
+    Files.move(state, folder.resolve("newer"));
+    Files.move(folder.resolve("backup"), state);
+    Files.delete(state.resolve("IDENTITY"));
+
+    assertThatThrownBy(storage::open)
+        .isInstanceOfSatisfying(
+            StorageException.class, failure -> assertThat(failure.isDamaged()).isTrue());
+    storage.close();
+  }
+
+  @Test
+  void control_theSameStoreIsNotDamagedByTheLossOfThatFile() throws IOException {
+    var storage = RocksStorage.markedOutside(folder.resolve("state"));
+    storage.open().commit(entries(3));
+    Files.delete(folder.resolve("state/IDENTITY"));
+
+    assertThat(keys(storage.open())).hasSize(3);
+    storage.close();
+    assertThat(RocksStorage.isBehindItsMark(folder.resolve("state"))).isFalse();
+  }
+
+  /** D40. A note that could not be read was taken for none, which every store matches. */
+  @ParameterizedTest
+  @ValueSource(strings = {"state.mark", "state.identity"})
+  void aStoreIsBehindANoteThatCannotBeRead(String note) throws IOException {
+    commitAndClose(folder.resolve("state"), 3);
+    makeUnreadable(folder.resolve(note));
+
+    assertThat(RocksStorage.isBehindItsMark(folder.resolve("state"))).isTrue();
+  }
+
+  /** A link to itself fails every access, also for root. */
+  private static void makeUnreadable(Path file) throws IOException {
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
   }
 
   private static void commitAndClose(Path state, int count) {
