@@ -1,14 +1,19 @@
 package dev.troupe.node.command;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.security.CertificateAuthority;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +55,27 @@ class InitTest {
               secret ->
                   assertThat(Files.getPosixFilePermissions(secret))
                       .containsOnly(OWNER_READ, OWNER_WRITE));
+    }
+  }
+
+  /** D41. The first step of a renewal, as docs/operations.md has it. */
+  @Test
+  void aNodeThatIsAddedDuringARenewalTrustsBothAuthorities(@TempDir Path renewed) throws Exception {
+    run("init", "a=10.0.0.1:7400");
+    CertificateAuthority.create(renewed, "renewed");
+    Files.write(folder.resolve("ca.pem"), Files.readAllBytes(renewed.resolve("ca.pem")), APPEND);
+
+    assertThat(run("add", "b=10.0.0.2:7400")).isZero();
+
+    List<Certificate> trusted = certificates(folder.resolve("b/ca.pem"));
+    assertThat(trusted).hasSize(2).containsAll(certificates(renewed.resolve("ca.pem")));
+    Certificate old = certificates(folder.resolve("a/ca.pem")).getFirst();
+    certificates(folder.resolve("b/b.pem")).getFirst().verify(old.getPublicKey());
+  }
+
+  private static List<Certificate> certificates(Path file) throws Exception {
+    try (var in = Files.newInputStream(file)) {
+      return List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(in));
     }
   }
 
