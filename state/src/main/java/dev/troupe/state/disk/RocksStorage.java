@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -257,13 +260,39 @@ public final class RocksStorage implements Storage, Table {
   @Override
   public synchronized void setAside() {
     release();
-    String name = directory.getFileName() + ".damaged-" + System.currentTimeMillis();
+    String name = "damaged-" + System.currentTimeMillis();
     try {
-      Files.move(directory, directory.resolveSibling(name));
+      try {
+        Files.move(directory, directory.resolveSibling(directory.getFileName() + "." + name));
+      } catch (IOException _) {
+        moveFilesTo(directory.resolve(name));
+      }
       lastSynced = 0;
       lastIdentity = "";
     } catch (IOException failure) {
       throw failed("set aside", failure);
+    }
+  }
+
+  /**
+   * For a mount point, which cannot be renamed. With CURRENT gone first and the mark last, what an
+   * interruption leaves behind is damaged too.
+   */
+  private void moveFilesTo(Path aside) throws IOException {
+    List<Path> files;
+    try (var all = Files.list(directory)) {
+      files =
+          all.filter(file -> !Files.isDirectory(file))
+              .sorted(
+                  comparing((Path file) -> !file.endsWith("CURRENT"))
+                      .thenComparing(file -> file.endsWith(Watermark.FILE)))
+              .toList();
+    } catch (UncheckedIOException failure) {
+      throw new IOException(failure);
+    }
+    Files.createDirectory(aside);
+    for (Path file : files) {
+      Files.move(file, aside.resolve(file.getFileName()));
     }
   }
 

@@ -184,6 +184,26 @@ class RocksStorageTest {
     Files.createSymbolicLink(file, file);
   }
 
+  /** D42. A mount point cannot be renamed. Nor can this folder, as its name would get too long. */
+  @Test
+  void aStoreWhoseFolderCannotBeRenamedIsSetAsideWithinIt() throws IOException {
+    Path state = folder.resolve("s".repeat(240));
+    var storage = RocksStorage.markedOutside(state);
+    storage.open().commit(entries(3));
+    Files.createDirectory(state.resolve("lost+found"));
+
+    storage.setAside();
+
+    assertThat(keys(storage.open())).isEmpty();
+    storage.close();
+    assertThat(state.resolve("lost+found")).exists();
+    try (var aside = Files.newDirectoryStream(state, "damaged-*")) {
+      var former = new RocksStorage(aside.iterator().next());
+      assertThat(keys(former.open())).hasSize(3);
+      former.close();
+    }
+  }
+
   private static void commitAndClose(Path state, int count) {
     var storage = RocksStorage.markedOutside(state);
     storage.open().commit(entries(count));
