@@ -14,6 +14,7 @@ New testers took the core, the chat and the operator's tools at `8194a745`, by [
 A tester of N51 and D37 found N54. The last changes of T35 and W31 were only read, and the latter's load measured. D31 and W26 were attacked only by reading.
 
 ## Every run of the checkers
+The fixes went in as one commit, `823ce348`. The commits that these pages name between `8194a745` and that one were steps towards it, and are not in the history.
 No rule was excused. Other work ran on the machine's other cores. The outside checker is the copy that knows the new field of `NodeEvent.Down`.
 
 | Commit | Check | Seeds | Verdict |
