@@ -62,7 +62,6 @@ All are by reading, unless they say otherwise.
 - A drain was seen to wait for as long as its disk hung.
 - `mayPost` runs before a post's key is looked up, so the retry of a published post may be `forbidden`.
 - The demo's page may drop replayed posts of a room that `signed_in` omitted.
-- A dead run that is evicted for a lost name reports that all was sent, so a watcher may get the true reason without the message.
 - In one run of N47's story, 20 of 2,400 offers were counted neither accepted nor refused. In one of N49's, under cuts, 43 messages came after their sender's `Down`. A later run of that story had one, and 1,222 lost rows with 20 signals of `NO_CONNECTION`. None of these was examined.
 - A rolling restart was seen to spread one inherited doubt (L11) to every member. None can then be drained while a node is listed, until `down`.
 - Upgrades between versions of Troupe, clocks that jump and running out of files were not tried this time.

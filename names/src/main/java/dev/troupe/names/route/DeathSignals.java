@@ -68,6 +68,9 @@ final class DeathSignals {
 
   private boolean over;
 
+  /** Whether sends have been given up, and signals that waited for them may still be held back. */
+  private boolean awaitsLossSignals;
+
   /** While a fetch is being served, no watcher hears that its messages have gone. */
   private int fetchesBeingServed;
 
@@ -112,7 +115,9 @@ final class DeathSignals {
   }
 
   void onLastOfQueue(Send send) {
-    lastOfQueues.add(send);
+    if (!awaitsLossSignals) {
+      lastOfQueues.add(send);
+    }
   }
 
   /** Call this after every change. {@code isOver} says that all sends have left or been dropped. */
@@ -120,15 +125,12 @@ final class DeathSignals {
     if (fetchesBeingServed > 0) {
       return;
     }
-    if (isOver) {
-      over = true;
+    if (isOver && !awaitsLossSignals) {
       for (NodeId node : otherNodesWaiting()) {
         router.resolver.nobodyOn(node).reportLastWords(dead.number(), null);
       }
       audiences.clear();
       fire(here == null ? List.of() : here.onAllSent());
-      afterAll.forEach(router.engine::execute);
-      afterAll.clear();
     } else if (!lastOfQueues.isEmpty()) {
       for (NodeId node : otherNodesWaiting()) {
         router.resolver.nobodyOn(node).reportLastWords(dead.number(), servedOn(node));
@@ -136,6 +138,23 @@ final class DeathSignals {
       fire(here == null ? List.of() : here.onSent(servedOn(router.engine.id())));
     }
     lastOfQueues.clear();
+    if (isOver) {
+      over = true;
+      afterAll.forEach(router.engine::execute);
+      afterAll.clear();
+    }
+  }
+
+  /**
+   * The waiting sends are about to be given up. No watcher may hear that they have left, or it
+   * would get the true reason without its message. So the watching nodes are told only once each
+   * signal that they hold back has ended as after a loss.
+   */
+  void onGivingUp() {
+    if (!over && !awaitsLossSignals) {
+      awaitsLossSignals = true;
+      router.after(ASKING, () -> sender.step(() -> awaitsLossSignals = false));
+    }
   }
 
   /**

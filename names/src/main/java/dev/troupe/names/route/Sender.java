@@ -199,6 +199,7 @@ final class Sender implements Sequencer {
   @Override
   public synchronized void dropLastSends() {
     if (deathSignals != null) {
+      deathSignals.onGivingUp();
       abandon();
     }
   }
