@@ -5,8 +5,14 @@
 **How it showed.** A kept producer sent 300 rows of 128 KB by name to a slow consumer, on a node that had half of its mailbox budget in use. The producer's node got SIGTERM and ended after 104 s. Only 260 rows were handled. Nobody watched, so signals were not checked.
 With the consumer's node empty it ended after 1.2 s, and all were handled. Before the fix of N41, 257 were.
 
-**Cause.** `LastSends` fetches as one that can wait, which is refused past half of the budget. A node that is closing cannot wait.
+**Cause.** `LastSends` fetched as one that can wait, which is refused past half of the budget. A node that is closing cannot wait.
 
-**Fix.** None was tried; it was found too late. The next thing to try is to fetch as urgently as a watcher does while the node closes. That would leave receivers that are at the brim.
+**Fix.** Once a node begins to close, it fetches as urgently as a watcher does, and so gets room up to the brim at seven eighths. A drain alone does not, since it can wait. So after SIGTERM this happens when the drain has had its minute.
 
-**Test.** `ManySlowConsumersTest#norIfTheirReceiversNodeHasNoRoomForThem` is expected to fail: 210 of 300 rows are handled. Its rows weigh more than the receivers' whole budget, which is a harder case than the tester's. Its sibling is the control.
+**Test.** `StopBesideAFullNodeTest#noRowIsLostIfTheyFitBelowTheBrim`. With 140 and with 190 MB of 256 MiB in use, 22 of 50 rows were handled without the fix.
+It replaces a test in `ManySlowConsumersTest` that did not show this bug: its consumers had no room for 30 s, got all their rows [at once](../../docs/names.md#sending), and died of `MAILBOX_OVERFLOW` before the stop began.
+
+**What is left.** Last sends that do not fit below the brim, or weigh more than a mailbox may be overdrawn by, are still dropped, and a watcher gets `NO_CONNECTION`. `#norAreTheyLost` is expected to fail.
+Their node must end, and to force them on the receiver's node would end its processes ([N47](N47-fetches-together-pass-the-nodes-budget.md)). Only a third node could keep them, which was not tried.
+
+**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. Not measured.

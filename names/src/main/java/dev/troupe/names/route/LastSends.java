@@ -2,7 +2,6 @@ package dev.troupe.names.route;
 
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.LastWords;
-import dev.troupe.process.runtime.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -147,7 +146,7 @@ final class LastSends {
     for (Route<?> route : routes) {
       if (route.slowHolder() instanceof AnyPid<?> holder) {
         var fetch = new LastWords.Fetch(holder, List.of(route.name()), false);
-        route.onFetch(fetch, Urgency.CAN_WAIT, _ -> {});
+        route.onFetch(fetch, router.lastSendsUrgency(), _ -> {});
       }
     }
   }

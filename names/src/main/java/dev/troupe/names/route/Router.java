@@ -7,6 +7,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.Attachment;
 import dev.troupe.process.runtime.Engine;
+import dev.troupe.process.runtime.Urgency;
 import dev.troupe.process.time.Alarm;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public final class Router {
   private final AtomicLong waitingBytes = new AtomicLong();
   private final AtomicLong undelivered = new AtomicLong();
   private volatile long lastWarning;
+  private volatile Urgency lastSendsUrgency = Urgency.CAN_WAIT;
 
   /**
    * The sends that are still waiting, counted by the span between two marks in which they began.
@@ -62,6 +64,11 @@ public final class Router {
     if (routes(Keys.kind(name)).slot(Keys.id(name)) instanceof Lobby lobby) {
       lobby.reprieve();
     }
+  }
+
+  /** This node is closing, so {@link LastSends} can wait for room no longer. */
+  public void hurryLastSends() {
+    lastSendsUrgency = Urgency.SIGNAL_WAITS;
   }
 
   /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
@@ -134,6 +141,10 @@ public final class Router {
   /** How many messages have been dropped because their holder was not reached, or had no room. */
   public long undelivered() {
     return undelivered.get();
+  }
+
+  Urgency lastSendsUrgency() {
+    return lastSendsUrgency;
   }
 
   boolean isCongested() {

@@ -313,8 +313,12 @@ public final class NamesService implements Names, Resources, AutoCloseable {
                     desk.namesLost.sum())));
   }
 
-  /** Completes when no message is waiting whose sender has ended. */
+  /**
+   * Completes when no message is waiting whose sender has ended. Only a closing node may ask, since
+   * those of kept processes may from then on fill their receivers' nodes to the brim.
+   */
   public CompletableFuture<Boolean> whenLastSendsHaveLeft() {
+    router.hurryLastSends();
     return router.hasLastSends()
         ? desk.request(request -> when(() -> !router.hasLastSends(), () -> request.succeed(true)))
         : CompletableFuture.completedFuture(true);

@@ -85,14 +85,6 @@ class ManySlowConsumersTest {
     assertThat(handled).isEqualTo(90);
   }
 
-  @Test
-  @KnownBug("N52")
-  void norIfTheirReceiversNodeHasNoRoomForThem() {
-    stopBesideLongHandlers(10);
-
-    assertThat(handled).isEqualTo(300);
-  }
-
   /** A node that is told to stop drains for a minute at most. */
   private void stopBesideLongHandlers(int pairs) {
     busySeconds = 150;

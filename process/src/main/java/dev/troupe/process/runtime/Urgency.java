@@ -5,7 +5,7 @@ public enum Urgency {
   /** They can wait. They get room up to half the node's budget, where pacing stops too. */
   CAN_WAIT,
 
-  /** A signal that is soon due waits for them. They get room up to the brim. */
+  /** A signal that is soon due waits for them, or a closing node. They get room up to the brim. */
   SIGNAL_WAITS,
 
   /** They come whatever the answer, so a refusal would keep nothing out of the node. */

@@ -105,7 +105,12 @@ public final class WholeNode {
     return names.drain();
   }
 
-  /** What a node that is closed waits for, before it stops anything. */
+  /** What a node that is closed waits for first, for a second at most. */
+  public CompletableFuture<?> whenLastSendsHaveLeft() {
+    return names.whenLastSendsHaveLeft();
+  }
+
+  /** What it waits for too, before it stops anything. */
   public CompletableFuture<?> whenStartsAreWritten() {
     return names.whenStartsAreWritten();
   }
