@@ -69,10 +69,11 @@ final class Vigil {
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
     looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
     boolean isPaced = ward.worker() instanceof Worker it && it.hasPacedLastSends();
+    boolean awaitsRoom = isPaced || (awaitsTransit() && hasPacedPredecessor());
     boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
         waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
-    if ((isPaced || (isSlow && hasTime)) && ward.keeper.directory.holds(ward)) {
+    if ((awaitsRoom || (isSlow && hasTime)) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name());
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
     }
@@ -82,6 +83,10 @@ final class Vigil {
       }
       wasDead = !last.isAlive();
     }
+  }
+
+  private boolean hasPacedPredecessor() {
+    return ward.keeper.predecessors.of(ward.name()).stream().anyMatch(Worker::hasPacedLastSends);
   }
 
   /** Whether it waits for what the process has sent or written. */

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Messages that only wait for their holder's room would keep the successor waiting for as long
  * as that holder is behind. So after a second they are {@linkplain Fetching fetched} on its behalf,
- * if its node has room for them. If they are slow for another reason, a successor on this node may
- * start before they are over, and keep their places in the order of its own sends.
+ * if its node has room for them. And a successor on this node may then start before they are over,
+ * and keep their places in the order of its own sends: the holder may be waiting for its answer.
  */
 final class LastSends {
   /** The sends by one route, and when they have all left or been dropped. */
@@ -138,7 +138,7 @@ final class LastSends {
           if (!over) {
             order.names().stream().map(order::routeOf).forEach(routes::add);
             router.after(BETWEEN_FETCHES, this::look);
-            if (awaited != null && !arePaced()) {
+            if (awaited != null) {
               ifSlow.run(); // Only sends by name are left, and those have places that can be kept.
             }
           }

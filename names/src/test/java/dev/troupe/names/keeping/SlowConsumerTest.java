@@ -30,6 +30,8 @@ class SlowConsumerTest {
   enum Ending {
     MOVE,
     PASSIVATION,
+    /** The last row goes by pid, and has no place that a successor could keep. */
+    PASSIVATION_WITH_A_PID,
     MOVE_OF_BOTH
   }
 
@@ -39,12 +41,19 @@ class SlowConsumerTest {
 
   record OfferRows(int count) {}
 
+  record SendRowTo(Pid<Row> consumer) {}
+
+  record Crash() {}
+
+  record Sleep() {}
+
   record Ping(Pid<Boolean> reply) {}
 
   private final List<Integer> handled = new ArrayList<>();
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private Duration perRow = ofMillis(200);
   private boolean callsBack;
+  private int sent;
   private int accepted;
 
   /** N41. The rows that the lobby is pacing are the producer's last sends. */
@@ -65,11 +74,11 @@ class SlowConsumerTest {
 
   /** N41. They weigh more than a mailbox may be overdrawn by, so the caller waits. */
   @ParameterizedTest
-  @ValueSource(strings = {"MOVE", "PASSIVATION"})
+  @ValueSource(strings = {"MOVE", "PASSIVATION_WITH_A_PID"})
   void norIfTheRowsMustGoOnWaiting(Ending ending) {
     perRow = ofMillis(500);
     start("n1");
-    producer().send(new SendRows(100, 1_000_000));
+    sendHeavyRows(ending);
     CompletableFuture<Boolean> answer = endAndCall(ending);
     cluster.simulation().runFor(ofSeconds(10));
     assertThat(answer).isNotDone();
@@ -81,11 +90,11 @@ class SlowConsumerTest {
 
   /** N51. Those who wait for the successor are not turned away at the producer's stop timeout. */
   @ParameterizedTest
-  @ValueSource(strings = {"MOVE", "PASSIVATION"})
+  @ValueSource(strings = {"MOVE", "PASSIVATION_WITH_A_PID"})
   void norIsItsOwnMailLostIfTheyWaitForLong(Ending ending) {
     perRow = ofMillis(1_500);
     start("n1");
-    producer().send(new SendRows(100, 1_000_000));
+    sendHeavyRows(ending);
     CompletableFuture<Boolean> answer = endAndCall(ending);
     cluster.simulation().runFor(ofSeconds(45));
     assertThat(answer).isNotDone();
@@ -100,18 +109,92 @@ class SlowConsumerTest {
     assertThatCallingBackLosesNoRow(ofMillis(100));
   }
 
-  /** The rows wait for the consumer, which waits for the successor, which waits for the rows. */
+  /** N54. The rows wait for the consumer, which waits for the successor, so that cannot wait. */
   @Test
-  @KnownBug("N54")
   void andOneThatIsPassivatedBeforeTheFirstCall() {
     assertThatCallingBackLosesNoRow(ofMillis(500));
   }
 
+  @Test
+  void andOneThatIsPassivatedBetweenAllCalls() {
+    perRow = ofSeconds(4);
+    callsBack = true;
+    start("n1");
+    producer().send(new SendRows(100, 1_000_000));
+    cluster.simulation().runFor(ofSeconds(600));
+
+    assertThat(handled).isEqualTo(numbersBelow(100));
+  }
+
+  @Test
+  void andOneThatHasCrashed() {
+    assertThatCallingBackLosesNoRow(ofMillis(500), () -> producer().send(new Crash()));
+  }
+
+  /** A successor on another node cannot keep the places of the rows, and still waits for them. */
+  @Test
+  @KnownBug("N54")
+  void andOneThatIsMoved() {
+    assertThatCallingBackLosesNoRow(
+        ofMillis(500),
+        () -> {
+          var _ = producer().moveTo("n2");
+        });
+  }
+
+  /** N54. It starts at once, and neither it nor its own successor overtakes a row. */
+  @ParameterizedTest
+  @CsvSource({"n0, false", "n1, false", "n1, true"})
+  void aSuccessorOnTheSameNodeSendsBehindTheRows(String node, boolean moves) {
+    perRow = ofMillis(500);
+    start(node);
+    producer().send(new SendRows(100, 1_000_000));
+    CompletableFuture<Boolean> answer = endAndCall(Ending.PASSIVATION);
+    cluster.simulation().runFor(ofSeconds(1));
+    assertThat(answer).isCompletedWithValue(true);
+
+    producer().send(new SendRows(10, 1_000_000));
+    cluster.simulation().runFor(ofMillis(500));
+    if (moves) {
+      var _ = producer().moveTo("n2");
+    }
+    cluster.simulation().runFor(ofSeconds(5));
+    producer().send(new SendRows(10, 0));
+    cluster.simulation().runFor(ofSeconds(70));
+    assertThat(handled).isEqualTo(numbersBelow(120));
+  }
+
+  /** N54. A run that is killed keeps no places, so only those of its predecessor hold the name. */
+  @Test
+  void mailWaitsForAMoveThatWaitsForAnEarlierRunsRows() {
+    perRow = ofMillis(2_500);
+    start("n1");
+    producer().send(new SendRows(100, 1_000_000));
+    cluster.await(endAndCall(Ending.PASSIVATION));
+    Pid<Object> successor = cluster.await(producer().whereIs()).orElseThrow();
+    producer().send(new Sleep());
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = producer().moveTo("n2");
+    cluster.simulation().runFor(ofMillis(100));
+    cluster.node(1).processes().kill(successor);
+    CompletableFuture<Boolean> answer = producer().ask(Ping::new, ofSeconds(300));
+    cluster.simulation().runFor(ofSeconds(260));
+
+    assertThat(handled).isEqualTo(numbersBelow(100));
+    assertThat(answer).isCompletedWithValue(true);
+  }
+
   private void assertThatCallingBackLosesNoRow(Duration perRow) {
+    assertThatCallingBackLosesNoRow(perRow, () -> {});
+  }
+
+  private void assertThatCallingBackLosesNoRow(Duration perRow, Runnable afterTheRows) {
     this.perRow = perRow;
     callsBack = true;
     start("n1");
     producer().send(new SendRows(100, 1_000_000));
+    cluster.simulation().runFor(ofMillis(500));
+    afterTheRows.run();
     cluster.simulation().runFor(ofSeconds(200));
 
     assertThat(handled).isEqualTo(numbersBelow(100));
@@ -136,15 +219,26 @@ class SlowConsumerTest {
     cluster.await(producer().start(Placement.on(producersNode)));
   }
 
+  private void sendHeavyRows(Ending ending) {
+    if (ending == Ending.PASSIVATION_WITH_A_PID) {
+      Pid<Row> pid = cluster.await(consumer().whereIs()).orElseThrow();
+      producer().send(new SendRows(99, 1_000_000));
+      producer().send(new SendRowTo(pid));
+    } else {
+      producer().send(new SendRows(100, 1_000_000));
+    }
+  }
+
   private CompletableFuture<Boolean> endAndCall(Ending ending) {
     cluster.simulation().runFor(ofMillis(500));
-    if (ending != Ending.PASSIVATION) {
+    boolean isMove = ending == Ending.MOVE || ending == Ending.MOVE_OF_BOTH;
+    if (isMove) {
       var _ = producer().moveTo("n2");
     }
     if (ending == Ending.MOVE_OF_BOTH) {
       var _ = consumer().moveTo("n2");
     }
-    cluster.simulation().runFor(ofMillis(ending == Ending.PASSIVATION ? 5_000 : 200));
+    cluster.simulation().runFor(ofMillis(isMove ? 200 : 5_000));
     return producer().ask(Ping::new, ofSeconds(180));
   }
 
@@ -161,7 +255,14 @@ class SlowConsumerTest {
   }
 
   private void declare(WholeNode node) {
-    List.of(Row.class, SendRows.class, OfferRows.class, Ping.class)
+    List.of(
+            Row.class,
+            SendRows.class,
+            SendRowTo.class,
+            OfferRows.class,
+            Crash.class,
+            Sleep.class,
+            Ping.class)
         .forEach(node.cluster()::register);
     var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
     node.names()
@@ -194,12 +295,18 @@ class SlowConsumerTest {
     public void onMessage(Context<Object> self, Object message) {
       switch (message) {
         case SendRows(int count, int bytes) ->
-            numbersBelow(count)
-                .forEach(it -> consumer.send(new Row(it, Bytes.copyOf(new byte[bytes]))));
+            numbersBelow(count).forEach(_ -> consumer.send(nextRow(bytes)));
+        case SendRowTo(Pid<Row> pid) -> pid.send(nextRow(0));
+        case Crash _ -> throw new IllegalStateException("It was told to crash");
+        case Sleep _ -> self.processes().sleep(ofSeconds(1));
         case OfferRows(int count) -> offerUpTo(self, count);
         case Ping(Pid<Boolean> reply) -> reply.send(true);
         default -> throw new AssertionError(message);
       }
+    }
+
+    private Row nextRow(int bytes) {
+      return new Row(sent++, Bytes.copyOf(new byte[bytes]));
     }
 
     /** It goes on in a callback, and so has work left while it is moved. */
