@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Uses the ledger from within the protocol, and writes starts to it in batches.
@@ -133,17 +134,17 @@ final class Bookkeeper {
   /**
    * Like all reads, this gives nothing if the ledger cannot be read. A process may be down until it
    * ends, and one unanswered question takes 5 s. So a slow read is made once more, beside the
-   * first.
+   * first. Each asks {@code away} for the members that it need not wait for.
    */
-  void read(String name, Set<String> away, Consumer<Optional<History>> then) {
+  void read(String name, Supplier<Set<String>> away, Consumer<Optional<History>> then) {
     var history = new CompletableFuture<Optional<History>>();
     var _ = history.thenAccept(found -> site.soon(() -> then.accept(found)));
-    readOnce(name, away, history::complete);
+    readOnce(name, away.get(), history::complete);
     site.afterAbout(
         BEFORE_READING_AGAIN,
         () -> {
           if (!history.isDone()) {
-            readOnce(name, away, found -> found.ifPresent(_ -> history.complete(found)));
+            readOnce(name, away.get(), found -> found.ifPresent(_ -> history.complete(found)));
           }
         });
   }

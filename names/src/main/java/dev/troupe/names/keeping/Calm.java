@@ -86,6 +86,11 @@ final class Calm {
     return !prevails() && prevailsButForOne() ? Set.of(missed.getFirst().name()) : Set.of();
   }
 
+  /** The names of the members that are out of touch with this node. */
+  Set<String> missedNames() {
+    return missed.stream().map(NodeId::name).collect(Collectors.toSet());
+  }
+
   void onView(View view) {
     Set<NodeId> next = members().collect(Collectors.toSet());
     if (!next.equals(starts) && view.number() != FOUNDING_VIEW) {

@@ -133,7 +133,7 @@ abstract class Enrolment extends Resident {
     if (proven) {
       keeper.bookkeeper.readStart(name(), reader);
     } else {
-      keeper.bookkeeper.read(name(), Set.of(), reader);
+      keeper.bookkeeper.read(name(), Set::of, reader);
     }
     return true;
   }

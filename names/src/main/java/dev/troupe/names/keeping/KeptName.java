@@ -16,6 +16,7 @@ import dev.troupe.process.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -203,9 +204,11 @@ abstract class KeptName extends Enrolment {
       keeper.site.soon(then);
       return;
     }
+    // What a majority remembers runs again however long a home is away, so none is waited for.
+    Set<String> dispensable = keeper.calm.dispensable();
     keeper.bookkeeper.read(
         name(),
-        keeper.calm.dispensable(),
+        remembered ? keeper.calm::missedNames : () -> dispensable,
         history -> {
           onConsulted(history, calm);
           then.run();
