@@ -25,6 +25,10 @@ public interface Publisher<E> {
    */
   Receipt publish(E message, Ticket ticket);
 
-  /** Tells somebody who has asked that the entity will not publish it. */
+  /**
+   * Tells somebody who has asked that the entity will not publish it. But if the ticket's key is
+   * that of a retained message, this is a retry of what has been published, and the receipt has
+   * that one's position.
+   */
   void reject(Ticket ticket, String why);
 }

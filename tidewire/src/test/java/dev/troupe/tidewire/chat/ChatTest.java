@@ -43,6 +43,7 @@ class ChatTest {
 
   private final Map<String, CompletableFuture<Boolean>> permissions = new ConcurrentHashMap<>();
   private final Queue<String> archive = new ConcurrentLinkedQueue<>();
+  private final Set<String> muted = ConcurrentHashMap.newKeySet();
   private final Node node = startNode();
   private final Chat chat = new Chat(node, LIMIT, new Rules());
 
@@ -54,7 +55,7 @@ class ChatTest {
 
     @Override
     public boolean mayPost(String room, Post post) {
-      return !post.text().equals("rude");
+      return !post.text().equals("rude") && !muted.contains(post.author());
     }
 
     @Override
@@ -353,6 +354,18 @@ class ChatTest {
     pia.next(Done.class);
 
     assertThat(chat.roomsOf("pia").read().join()).containsOnlyKeys("later");
+  }
+
+  /** W34. */
+  @Test
+  void theRetryOfAPublishedPostIsAcceptedThoughItsAuthorMayPostNoMore() {
+    Person loud = person("loud", "library");
+    var first = (Notice.Accepted) loud.say("library", "hello", "key");
+    muted.add("loud");
+
+    assertThat(loud.say("library", "hello", "key"))
+        .isEqualTo(new Notice.Accepted(7, first.position(), true));
+    assertThat(loud.say("library", "hello", "other")).isEqualTo(new Refused(7, Refusal.FORBIDDEN));
   }
 
   @Test

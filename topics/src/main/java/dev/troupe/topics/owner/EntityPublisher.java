@@ -55,16 +55,13 @@ final class EntityPublisher<E> implements Publisher<E> {
   @Override
   public Receipt publish(E message, Ticket ticket) {
     long now = clock.now();
-    Key key = ticket.key();
     Receipt receipt;
-    if (key != null
-        && act(() -> Optional.ofNullable(topic.find(key, now))).orElse(null)
-            instanceof Position first) {
+    if (findEarlier(ticket, now) instanceof Position first) {
       receipt = new Receipt.Accepted(first, true);
     } else if (isOverloaded(now)) {
       receipt = new Receipt.Overloaded();
     } else {
-      receipt = new Receipt.Accepted(append(key, message, now), false);
+      receipt = new Receipt.Accepted(append(ticket.key(), message, now), false);
     }
     submissions.answer(ticket, receipt);
     return receipt;
@@ -72,7 +69,19 @@ final class EntityPublisher<E> implements Publisher<E> {
 
   @Override
   public void reject(Ticket ticket, String why) {
-    submissions.answer(ticket, new Receipt.Rejected(Objects.requireNonNull(why, "why")));
+    Objects.requireNonNull(why, "why");
+    submissions.answer(
+        ticket,
+        findEarlier(ticket, clock.now()) instanceof Position first
+            ? new Receipt.Accepted(first, true)
+            : new Receipt.Rejected(why));
+  }
+
+  /** The position of the retained message that has the ticket's key, if there is one. */
+  private @Nullable Position findEarlier(Ticket ticket, long now) {
+    return ticket.key() instanceof Key key
+        ? act(() -> Optional.ofNullable(topic.find(key, now))).orElse(null)
+        : null;
   }
 
   private Position append(@Nullable Key key, E message, long now) {

@@ -68,6 +68,15 @@ class PublishingTest {
     assertThat(((Receipt.Accepted) cluster.post(0, LOBBY, KEY, "polite")).repeat()).isFalse();
   }
 
+  /** W34. */
+  @Test
+  void aRetryOfWhatHasBeenPublishedIsAcceptedThoughTheEntityWouldNowRejectIt() {
+    var first = (Receipt.Accepted) cluster.post(0, LOBBY, KEY, "polite");
+
+    assertThat(cluster.post(0, LOBBY, KEY, Room.FORBIDDEN))
+        .isEqualTo(new Receipt.Accepted(first.position(), true));
+  }
+
   @Test
   void aRequestToAnOwnerThatHasStoppedAnsweringIsUnconfirmed() {
     cluster.place(LOBBY, 1);
