@@ -60,7 +60,6 @@ Nothing in Troupe holds back a thread that spawns faster than its processes can 
 ## Leads that nobody has followed
 All are by reading, unless they say otherwise.
 - A drain was seen to wait for as long as its disk hung.
-- The demo's page may drop replayed posts of a room that `signed_in` omitted.
 - In one run of N47's story, 20 of 2,400 offers were counted neither accepted nor refused. In one of N49's, under cuts, 43 messages came after their sender's `Down`. A later run of that story had one, and 1,222 lost rows with 20 signals of `NO_CONNECTION`. None of these was examined.
 - A rolling restart was seen to spread one inherited doubt (L11) to every member. None can then be drained while a node is listed, until `down`.
 - Upgrades between versions of Troupe, clocks that jump and running out of files were not tried this time.

@@ -248,6 +248,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md). A client that slowly reads what the kernels hold is closed as `silent`
 - [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close (*open*)
 - [W34](W34-the-retry-of-a-published-post-is-forbidden.md). The retry of a published post is refused as `forbidden`
+- [W35](W35-the-page-drops-posts-of-an-omitted-room.md). The demo's page drops the posts of a room that `signed_in` omitted
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

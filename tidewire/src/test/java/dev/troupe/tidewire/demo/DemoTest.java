@@ -100,8 +100,50 @@ class DemoTest {
     }
   }
 
+  /** W35. The notices are staged in one turn of the page, so no real one comes between them. */
   @Test
   @Order(3)
+  void aRoomThatSignedInOmitsKeepsItsPostsAndShowsThoseThatAreReplayed(@TempDir Path profile)
+      throws IOException {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      visit(browser, "bea");
+      browser.evaluate(
+          """
+          (send => WebSocket.prototype.send = function (text) {
+            window.socket = this;
+            send.call(this, text);
+          })(WebSocket.prototype.send) && true\
+          """);
+      await().atMost(PATIENCE).until(() -> browser.evaluate("'socket' in window").asBoolean());
+
+      var logs =
+          browser.evaluate(
+              """
+              ([
+                {type: 'live', room: 'attic', position: 'a-1'},
+                {type: 'post', room: 'attic', position: 'a-2', author: 'eve', text: 'seen before'},
+                {type: 'interrupted'},
+                {type: 'signed_in', node: 'n1', rooms: []},
+                {type: 'post', room: 'attic', position: 'a-3', author: 'eve', text: 'replayed'},
+                {type: 'live', room: 'attic', position: 'a-3'},
+                {type: 'gap', room: 'cellar', position: 'c-7', lost: true, reason: 'evicted'},
+                {type: 'post', room: 'cellar', position: 'c-8', author: 'eve', text: 'replayed'},
+                {type: 'live', room: 'cellar', position: 'c-8'},
+              ].forEach(notice => socket.onmessage({data: JSON.stringify(notice)})),
+              ['attic', 'cellar'].map(room => {
+                $$('#rooms button').find(each => each.textContent.startsWith(room)).click();
+                return $('#log').textContent;
+              }))\
+              """);
+
+      assertThat(logs.get(0).asString()).containsSubsequence("seen before", "replayed");
+      assertThat(logs.get(1).asString()).containsSubsequence("may be missing", "replayed");
+    }
+  }
+
+  @Test
+  @Order(4)
   void aKilledNodesRoomComesBackElsewhereAndThePageReconnects(@TempDir Path profile)
       throws IOException {
     try (var browser = new Browser(profile)) {
@@ -131,7 +173,7 @@ class DemoTest {
 
   /** W26. A paused node closes no connection, and sends nothing. */
   @Test
-  @Order(4)
+  @Order(5)
   void thePageLeavesANodeThatHasFallenSilent(@TempDir Path profile) throws Exception {
     try (var browser = new Browser(profile)) {
       browser.newTab();
@@ -153,7 +195,7 @@ class DemoTest {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void stoppingItLeavesNoProcessAndNoFile() {
     List<ProcessHandle> nodes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
     assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);

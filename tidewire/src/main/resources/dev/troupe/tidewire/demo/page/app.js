@@ -31,7 +31,8 @@ const notices = {
   signed_in({node, rooms: names}) {
     signedIn = true;
     cluster.mine = node;
-    [...rooms.keys()].filter(name => !names.includes(name)).forEach(room => notices.left({room}));
+    // A room with a position may be known only beyond a cut. If the user has left it, a `left` says so.
+    [...rooms.keys()].filter(name => !names.includes(name) && !link.hasPositionIn(name)).forEach(room => notices.left({room}));
     names.forEach(enter);
     if (!names.length && sessionStorage.welcomed !== me) link.suggested.forEach(name => wanted.add(name));
     sessionStorage.welcomed = me;
@@ -42,11 +43,12 @@ const notices = {
     enter(room).regain();
     listMembers(rooms.get(room));
   },
+  // A room that `signed_in` did not list begins with its missed posts or a gap, before its `live`.
   post(post) {
-    rooms.get(post.room)?.post(post);
+    enter(post.room).post(post);
     cluster.showPost(post.room);
   },
-  gap: ({room, lost, reason}) => rooms.get(room)?.suspend("This room was out of reach.", lost && reason),
+  gap: ({room, lost, reason}) => enter(room).suspend("This room was out of reach.", lost && reason),
   interrupted: () => signOut("Your user’s process was out of reach."),
   closed() {
     signOut("Your connection was lost.");

@@ -38,6 +38,10 @@ export class Link {
     setInterval(() => this.#beat(), BEAT_MILLIS);
   }
 
+  hasPositionIn(room) {
+    return this.#positions?.has(room) ?? false;
+  }
+
   /** Returns whether there was a connection. */
   send(message) {
     const open = this.#socket?.readyState === WebSocket.OPEN;
