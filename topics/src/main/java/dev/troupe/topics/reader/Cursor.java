@@ -48,6 +48,9 @@ public final class Cursor {
   /** Whether it is to begin when it turns live, and has a position that it has not been told. */
   private boolean isStartUntold;
 
+  /** Whether its feed has been replaced, and it has at no time since been up to date. */
+  private boolean awaitsNextFeed;
+
   private boolean caughtUp;
   private boolean needsFetch;
   private boolean fetching;
@@ -232,6 +235,14 @@ public final class Cursor {
   public void onFeedLost() {
     attached = false;
     caughtUp = false;
+    awaitsNextFeed = true;
+  }
+
+  /**
+   * See {@link #onFeedLost}. If it is behind for a later reason, that has a deadline of its own.
+   */
+  public boolean awaitsNextFeed() {
+    return awaitsNextFeed;
   }
 
   /** Returns whether the reader believes that it is live although it is not, and must be told. */
@@ -255,6 +266,7 @@ public final class Cursor {
 
   /** A gap, or a change between live and suspended, that the reader has yet to be told of. */
   public <E> @Nullable Event<E> nextEvent() {
+    awaitsNextFeed &= !(attached && hasAllThatIsKnown());
     if (untoldGap instanceof Event.Cause cause) {
       untoldGap = null;
       denied = null;

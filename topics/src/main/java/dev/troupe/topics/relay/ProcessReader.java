@@ -199,7 +199,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   @Override
   public void suspendBehind(Reason reason, Context.Callback<Event<Object>> then) throws Exception {
     for (Cursor cursor : cursors()) {
-      if (isRead(cursor) && cursor.suspendIfBehind()) {
+      if (isRead(cursor) && cursor.awaitsNextFeed() && cursor.suspendIfBehind()) {
         then.accept(new Event.Suspended<>(cursor.topic(), reason));
       }
     }
