@@ -39,7 +39,8 @@ No rule was excused. Other work ran on the machine's other cores. The outside ch
 | | `bin/verify faults` | 8512 | Passed |
 | | The chat's checker, unchanged; the same at `b42483b1` | 8507, 8510; 8501 | Passed |
 
-**`Progress` can fail wrongly under `--slowdown`.** The chat's clients also dial the three spare machines, which do not run, and try again only at their next step, which is slowed too. That probably explains seed 7531 as well. It is not mended.
+**`Progress` could fail wrongly under `--slowdown`.** The chat's clients also dial the three spare machines, which do not run, and tried again only at their next step, which was slowed too. That probably explains seed 7531 as well.
+It has since been mended: a slowdown thins out only their joins, posts and changes of node, and they dial as often as at the whole load. The check's rules and deadlines are unchanged. `ChatClientsTest` failed without that.
 
 ## Tests that were changed
 Someone who had not changed them read each.

@@ -49,13 +49,13 @@ final class ChatConnection implements WebSocket.Listener {
     send(Map.of("type", "sign_in", "token", token));
   }
 
-  /** Joins or posts, and returns whether the connection is still of use. */
-  synchronized boolean step() {
+  /** Joins or posts if that is due, and returns whether the connection is still of use. */
+  synchronized boolean step(boolean isLoadDue) {
     if (socket.isCompletedExceptionally() || recorder.now() - lastFrame > SILENCE) {
       close("given up");
-    } else if (chatter.feelsLikeAChange()) {
+    } else if (isLoadDue && chatter.feelsLikeAChange()) {
       close("a change of node");
-    } else if (signedIn && !closed) {
+    } else if (isLoadDue && signedIn && !closed) {
       String room = chatter.rooms.get(Pulse.draw(chatter.rooms.size()));
       if (chatter.joined.contains(room)) {
         post(room);

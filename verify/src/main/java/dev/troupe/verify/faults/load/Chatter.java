@@ -33,6 +33,7 @@ public final class Chatter {
   private final HttpClient http;
   private final Recorder recorder;
   private @Nullable ChatConnection connection;
+  private long steps;
 
   private Chatter(int seat, Tokens tokens, List<URI> gateways, HttpClient http, Recorder recorder) {
     this.seat = seat;
@@ -50,8 +51,11 @@ public final class Chatter {
     HttpClient http = HttpClient.newBuilder().executor(Runnable::run).build();
     for (int seat = 0; seat < SEATS + (load.basic() ? 0 : WANDERERS); seat++) {
       var chatter = new Chatter(seat, tokens, gateways, http, recorder);
-      new Pulse(recorder, load.slowdown())
-          .every(chatter.isWanderer() ? 500 : 100, "chatter " + seat, chatter::step);
+      new Pulse(recorder, 1)
+          .every(
+              chatter.isWanderer() ? 500 : 100,
+              "chatter " + seat,
+              () -> chatter.step(load.slowdown()));
     }
   }
 
@@ -68,8 +72,13 @@ public final class Chatter {
     return seat >= SEATS;
   }
 
-  private void step() {
-    if (connection == null || !connection.step()) {
+  /**
+   * A slowdown thins out only the load. The check's deadlines stay as they are, so a client that
+   * has dialled a machine which does not run must try the next as soon as ever.
+   */
+  private void step(int slowdown) {
+    boolean isLoadDue = steps++ % slowdown == 0;
+    if (connection == null || !connection.step(isLoadDue)) {
       connection = new ChatConnection(this, recorder);
       connection.open(http, gateways.get(draw(gateways.size())), token);
     }
