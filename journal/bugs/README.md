@@ -247,7 +247,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W30](W30-a-pause-makes-a-client-a-flood.md). A node's pause makes a client that keeps to its rate a flood
 - [W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md). After a cut that heals but for one link, a node withholds new rooms (*open*)
 - [W32](W32-a-slow-reader-of-buffered-posts-is-closed-as-silent.md). A client that slowly reads what the kernels hold is closed as `silent`
-- [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close (*open*)
+- [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close
 - [W34](W34-the-retry-of-a-published-post-is-forbidden.md). The retry of a published post is refused as `forbidden`
 - [W35](W35-the-page-drops-posts-of-an-omitted-room.md). The demo's page drops the posts of a room that `signed_in` omitted
 

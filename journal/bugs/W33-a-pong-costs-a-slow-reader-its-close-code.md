@@ -7,7 +7,12 @@ They keep their positions, so the next connection brings those posts.
 
 **Cause.** The socket is closed 2 s after the farewell, or when the node exits. The kernel would go on delivering. But the client comes to a ping, and its pong makes the closed socket reset the connection.
 
-**Fix.** None, and none was tried. To keep the socket open while pongs come would cure it, if the node's exit waited too.
-The fix of W32 stays, since that bug closed a healthy client, and this one only garbles a close that comes anyway.
+**Fix.** If the kernel has taken everything after those 2 s and pings are unanswered, the gateway closes only its own direction, and ends the session. It goes on reading until the client closes, for as long as a pong comes every 5 s, and for 30 s at most.
+A gateway that stops waits for those sockets.
 
-**Test.** `LateFarewellTest#itGetsTheFarewellThoughItAnswersItsPings` is expected to fail.
+**Test.** `LateFarewellTest#itGetsTheFarewellThoughItAnswersItsPings` and `#aGatewayThatStopsWaitsForIt` failed without the fix.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A node exits up to 30 s later if a client is that slow, and 4 s later if one has stopped reading. It has handed everything over by then. Such a socket counts against the node's open files, but no longer against its user's 32 connections.
+A client that is more than the kernels hold behind 2 s after its farewell is still reset, as it was before W32 and as the protocol says. So is one that reads under about 3 KB a second.

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelOutputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.TooLongFrameException;
@@ -80,9 +81,14 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (client != null) {
-      client.end();
-      service.roster().signOut(client.user());
+    signOut();
+  }
+
+  /** The client may yet be reading its last posts, but it needs no session for that. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelOutputShutdownEvent) {
+      signOut();
     }
   }
 
@@ -127,6 +133,14 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
                       outbox.close(Farewell.TRY_ELSEWHERE);
                     }
                   });
+    }
+  }
+
+  private void signOut() {
+    if (client != null) {
+      client.end();
+      service.roster().signOut(client.user());
+      client = null;
     }
   }
 

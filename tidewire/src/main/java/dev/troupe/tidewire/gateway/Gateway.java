@@ -88,7 +88,10 @@ public final class Gateway implements AutoCloseable {
     return service.roster().signedIn();
   }
 
-  /** Stops listening, and tells every client to go elsewhere. */
+  /**
+   * Stops listening, and tells every client to go elsewhere. It waits up to 33 s for those that are
+   * still reading their way to that.
+   */
   @Override
   public synchronized void close() {
     if (loops.isShuttingDown()) {
@@ -102,6 +105,7 @@ public final class Gateway implements AutoCloseable {
     sweeps.forEach((loop, sweep) -> loop.execute(() -> sweep.dismissAll(Farewell.GOING_AWAY)));
     try {
       service.roster().awaitEmpty(Duration.ofMillis(CLOSING_MILLIS));
+      service.roster().awaitLastReaders(Outbox.LONGEST_HALF_CLOSED);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

@@ -55,6 +55,8 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof Farewell why) {
       dismiss(why);
+    } else {
+      context.fireUserEventTriggered(event);
     }
   }
 

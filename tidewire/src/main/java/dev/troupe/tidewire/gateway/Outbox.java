@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
@@ -44,6 +45,12 @@ final class Outbox {
   /** A socket that is closed while the client is sending is reset, which can lose the farewell. */
   private static final int LINGER_SECONDS = 2;
 
+  /** After that, a client that still has pings ahead of it is given so long for each next pong. */
+  private static final Duration BETWEEN_LAST_PONGS = Duration.ofSeconds(5);
+
+  /** What the kernels hold takes less than this at 10 KB a second. */
+  static final Duration LONGEST_HALF_CLOSED = Duration.ofSeconds(30);
+
   /** Netty is given so much of a backlog, to learn when the kernel has room again. */
   private static final int PROBE_BYTES = 1 << 10;
 
@@ -75,6 +82,10 @@ final class Outbox {
 
   private int bytesSincePing;
   private int pongsDue;
+
+  /** Whether a pong has come since the last look at a half-closed socket. */
+  private boolean hasAnswered;
+
   private volatile long unread;
   private volatile boolean isClosing;
 
@@ -111,6 +122,7 @@ final class Outbox {
   synchronized boolean onPong() {
     boolean wasDue = pongsDue > 0;
     pongsDue -= wasDue ? 1 : 0;
+    hasAnswered |= wasDue;
     return wasDue;
   }
 
@@ -137,7 +149,7 @@ final class Outbox {
       isClosing = true;
       append(why.frame());
       onEventLoop(
-          () -> channel.eventLoop().schedule(this::closeNow, LINGER_SECONDS, TimeUnit.SECONDS));
+          () -> channel.eventLoop().schedule(this::onLingered, LINGER_SECONDS, TimeUnit.SECONDS));
     }
   }
 
@@ -184,6 +196,36 @@ final class Outbox {
           close(Farewell.TOO_SLOW);
         }
       }
+    }
+  }
+
+  /**
+   * The kernel goes on delivering after a close, but a pong would then reset the connection. So if
+   * it has taken everything and pings are unanswered, only this direction is closed for now.
+   */
+  private synchronized void onLingered() {
+    if (backlog == null && pongsDue > 0 && channel.isActive() && channel.config().isAutoRead()) {
+      service.roster().onHalfClosed(channel);
+      channel.shutdownOutput();
+      awaitPong(LONGEST_HALF_CLOSED.dividedBy(BETWEEN_LAST_PONGS));
+    } else {
+      closeNow();
+    }
+  }
+
+  private void awaitPong(long waitsLeft) {
+    hasAnswered = false;
+    channel
+        .eventLoop()
+        .schedule(
+            () -> onAwaitedPong(waitsLeft - 1), BETWEEN_LAST_PONGS.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private synchronized void onAwaitedPong(long waitsLeft) {
+    if (hasAnswered && waitsLeft > 0) {
+      awaitPong(waitsLeft);
+    } else {
+      closeNow();
     }
   }
 

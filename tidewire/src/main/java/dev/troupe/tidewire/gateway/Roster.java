@@ -3,12 +3,15 @@ package dev.troupe.tidewire.gateway;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,7 @@ final class Roster {
   private final SequencedMap<Channel, Long> strangersSince = new LinkedHashMap<>();
   private final Map<String, Integer> connectionsOfUser = new HashMap<>();
   private final Map<Channel, Future<?>> deadlines = new HashMap<>();
+  private final Set<Channel> halfClosed = new HashSet<>();
   private int sockets;
   private int signedIn;
 
@@ -79,19 +83,27 @@ final class Roster {
     return List.copyOf(strangersSince.keySet());
   }
 
+  /** Its client has been sent its farewell, and may still be reading its way there. */
+  synchronized void onHalfClosed(Channel channel) {
+    halfClosed.add(channel);
+  }
+
   synchronized void onClosed(Channel channel) {
     forgetStranger(channel);
-    if (--sockets == 0) {
+    boolean wasLastHalfClosed = halfClosed.remove(channel) && halfClosed.isEmpty();
+    if (--sockets == 0 || wasLastHalfClosed) {
       notifyAll();
     }
   }
 
   /** Waits until all sockets are closed, or the time is up. */
   synchronized void awaitEmpty(Duration timeout) throws InterruptedException {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    for (long left; sockets > 0 && (left = deadline - System.nanoTime()) > 0; ) {
-      TimeUnit.NANOSECONDS.timedWait(this, left);
-    }
+    await(() -> sockets == 0, timeout);
+  }
+
+  /** Waits until no socket is half closed, or the time is up. */
+  synchronized void awaitLastReaders(Duration timeout) throws InterruptedException {
+    await(halfClosed::isEmpty, timeout);
   }
 
   synchronized boolean isFull() {
@@ -128,6 +140,13 @@ final class Roster {
         .map(Map.Entry::getKey)
         .filter(Channel::isRegistered)
         .toList();
+  }
+
+  private void await(BooleanSupplier isDone, Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    for (long left; !isDone.getAsBoolean() && (left = deadline - System.nanoTime()) > 0; ) {
+      TimeUnit.NANOSECONDS.timedWait(this, left);
+    }
   }
 
   private void forgetStranger(Channel channel) {

@@ -6,23 +6,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** W33. A client reads its last posts and its farewell only after its socket has been closed. */
+/** W33. A client reads its last posts and its farewell only after its session has ended. */
 class LateFarewellTest {
   @TempDir Path folder;
 
   @Test
-  @KnownBug("W33")
   void itGetsTheFarewellThoughItAnswersItsPings() throws Exception {
     assertThat(getsTheFarewell(true)).isTrue();
   }
@@ -32,26 +31,65 @@ class LateFarewellTest {
     assertThat(getsTheFarewell(false)).isTrue();
   }
 
-  private boolean getsTheFarewell(boolean answersPings) throws Exception {
-    var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
-    var anyPort = new InetSocketAddress("127.0.0.1", 0);
-    try (var server =
-            Server.start(Node.builder().unsafeSingleCopy(), tokens, anyPort, Limits.DEFAULT);
+  /** Without such a client, a gateway has stopped a second after its last session. */
+  @Test
+  void aGatewayThatStopsWaitsForIt() throws Exception {
+    try (var server = start();
         var socket = new Socket()) {
-      server.node().awaitReady(PATIENCE);
-      Talker poster = Talker.signIn(server.gateway().uri(), tokens, "ada", "hall");
-      socket.setReceiveBufferSize(4096);
-      RawClient.connect(socket, server.gateway().uri());
-      String signIn = "{\"type\":\"sign_in\",\"token\":\"%s\"}";
-      RawClient.send(socket, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
-      assertThat(readUpTo("\"live\"", socket, false)).isTrue();
-      IntStream.range(0, 9).forEach(_ -> poster.say("hall", "x".repeat(4000)));
+      fallBehind(server, socket);
+
+      var stopped = CompletableFuture.runAsync(server.gateway()::close, Thread::startVirtualThread);
+      await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 0);
+      Thread.sleep(1500);
+
+      assertThat(readUpTo("going_away", socket, true)).isTrue();
+      assertThat(stopped).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
+  void butNotLongForOneThatReadsNothing() throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      fallBehind(server, socket);
+
+      assertThat(CompletableFuture.runAsync(server.gateway()::close, Thread::startVirtualThread))
+          .succeedsWithin(Outbox.LONGEST_HALF_CLOSED);
+    }
+  }
+
+  private boolean getsTheFarewell(boolean answersPings) throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      fallBehind(server, socket);
 
       RawClient.send(socket, "caf\u00e9".getBytes(ISO_8859_1)); // Any reason for a close will do.
       await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
 
       return readUpTo("bad_frame", socket, answersPings);
     }
+  }
+
+  private Server start() throws Exception {
+    var anyPort = new InetSocketAddress("127.0.0.1", 0);
+    return Server.start(Node.builder().unsafeSingleCopy(), tokens(), anyPort, Limits.DEFAULT);
+  }
+
+  private Tokens tokens() throws Exception {
+    return Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
+  }
+
+  /** Signs in on the socket, and has posts and pings sent to it that it does not read. */
+  private void fallBehind(Server server, Socket socket) throws Exception {
+    Tokens tokens = tokens();
+    server.node().awaitReady(PATIENCE);
+    Talker poster = Talker.signIn(server.gateway().uri(), tokens, "ada", "hall");
+    socket.setReceiveBufferSize(4096);
+    RawClient.connect(socket, server.gateway().uri());
+    String signIn = "{\"type\":\"sign_in\",\"token\":\"%s\"}";
+    RawClient.send(socket, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
+    assertThat(readUpTo("\"live\"", socket, false)).isTrue();
+    IntStream.range(0, 9).forEach(_ -> poster.say("hall", "x".repeat(4000)));
   }
 
   private static boolean readUpTo(String wanted, Socket socket, boolean answersPings)
