@@ -6,6 +6,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What is behind a session: a socket or a benchmark's recorder. Unless said otherwise its methods
@@ -36,6 +37,15 @@ public interface Client {
 
   /** Comes before each replayed event. It may block until the client can take more. */
   default void awaitCapacity() {}
+
+  /**
+   * Whether the client is still there, by all that has reached this node up to this call. A join or
+   * a leave is saved only then, since a client that has closed may have made a later one elsewhere.
+   * It must not block, but the thread that completes the future may have to wait for a send.
+   */
+  default CompletableFuture<Boolean> isConnected() {
+    return CompletableFuture.completedFuture(true);
+  }
 
   /** The node is being drained. The client should close, and sign in on another node. */
   default void onDismissed() {}

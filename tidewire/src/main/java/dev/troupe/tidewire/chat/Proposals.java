@@ -13,9 +13,9 @@ import java.util.List;
  * Puts the joins and leaves of a user's sessions in order. It runs inside the user.
  *
  * <p>Invariant: a change never undoes one that was asked for after it had ended, by an answer or
- * with its session. A proposal may have been on its way for any time, so the user asks whether it
- * is still open. That answer may be late too, so it counts only if no opposite change of the room
- * has been saved since the question. This needs no clocks.
+ * with its connection. A proposal may have been on its way for any time, so the user asks whether
+ * it is still open. That answer may be late too, so it counts only if no opposite change of the
+ * room has been saved since the question. This needs no clocks.
  */
 final class Proposals {
   /** Those whose question is open, and has not been overtaken. A session has one for each room. */

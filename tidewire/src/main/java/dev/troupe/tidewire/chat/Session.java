@@ -144,8 +144,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
       case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
-      case FromUser.IsOpen(var room, var head, var reply) ->
-          reply.send(changes.get(room) instanceof Change change && change.awaitsSave(head));
+      case FromUser.IsOpen(var room, var head, var reply)
+          when changes.get(room) instanceof Change change && change.awaitsSave(head) -> {
+        var _ = client.isConnected().thenAccept(reply::send);
+      }
+      case FromUser.IsOpen question -> question.reply().send(false);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(true);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);

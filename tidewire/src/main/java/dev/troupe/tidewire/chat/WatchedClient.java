@@ -6,6 +6,7 @@ import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -48,6 +49,11 @@ record WatchedClient(Client client, AtomicInteger edges) implements Client {
   @Override
   public void onStart(Pid<SessionMessage> session) {
     client.onStart(session);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> isConnected() {
+    return client.isConnected();
   }
 
   @Override

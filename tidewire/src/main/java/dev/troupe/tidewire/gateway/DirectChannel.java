@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -27,6 +28,12 @@ final class DirectChannel extends NioSocketChannel {
     }
   }
 
+  /** Each takes up to 32 KiB, so together they take more than any client may send at once. */
+  private static final int MOST_READS_AT_ONCE = 64;
+
+  /** Whether the last read found neither a byte nor the end of the stream. */
+  private boolean wasDry;
+
   private DirectChannel(Channel listener, SocketChannel socket) {
     super(listener, socket);
   }
@@ -34,5 +41,29 @@ final class DirectChannel extends NioSocketChannel {
   /** Returns how many bytes the kernel has taken. Netty must have nothing left to write. */
   int writeNow(ByteBuffer bytes) throws IOException {
     return javaChannel().write(bytes);
+  }
+
+  /**
+   * Passes on all that has come, and returns whether the stream goes on after it. Netty stops at a
+   * short read, and so would find the end only in its next round. It is for a task of the event
+   * loop.
+   */
+  boolean readAll() {
+    wasDry = false;
+    for (int reads = 0; !wasDry && reads < MOST_READS_AT_ONCE && isReadable(); reads++) {
+      unsafe().read();
+    }
+    return wasDry && isActive();
+  }
+
+  @Override
+  protected int doReadBytes(ByteBuf into) throws Exception {
+    int count = super.doReadBytes(into);
+    wasDry = count == 0;
+    return count;
+  }
+
+  private boolean isReadable() {
+    return isActive() && config().isAutoRead();
   }
 }

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +175,14 @@ final class Outbox {
                 public void read(ChannelHandlerContext context) {}
               });
     }
+  }
+
+  /**
+   * Reads all that the kernel has from the client, and tells whether the connection is still open
+   * after that. It tells nothing if the gateway has stopped.
+   */
+  void lookForClose(Consumer<Boolean> then) {
+    onEventLoop(() -> then.accept(!isClosing && channel.readAll() && !isClosing));
   }
 
   boolean isOpen() {

@@ -12,6 +12,7 @@ import dev.troupe.topics.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,14 @@ final class SocketClient implements Client {
   @Override
   public void awaitCapacity() {
     outbox.awaitCapacity();
+  }
+
+  /** The event loop must not wait for whatever depends on the answer. */
+  @Override
+  public CompletableFuture<Boolean> isConnected() {
+    var answer = new CompletableFuture<Boolean>();
+    outbox.lookForClose(isOpen -> Thread.startVirtualThread(() -> answer.complete(isOpen)));
+    return answer;
   }
 
   @Override

@@ -1,0 +1,15 @@
+# W36. A join or leave on a connection that has closed undoes a later one
+
+**Found by** a tester of the chat, on five real nodes. It is what the fix of [W1](W1-a-change-on-the-wire-undoes-a-later-one.md) left open.
+
+**How it showed.** A node was paused for 1.2 s. A phone sent it a leave, and closed. The laptop's join on another node was then `done`. When the first node resumed, it saved the leave, for 22 of 120 users.
+
+**Cause.** The user asks the session whether a change is still open. The session said yes until the gateway told it of the close, which lay unread in the kernel or waited behind other sockets.
+
+**Fix.** The session says yes only after the gateway has read all that the kernel has from the client, and has found no close in it (`Client.isConnected`). That is done after the user's question, so a change that is made after the close has reached the node overtakes it, as in W1.
+
+**Test.** Both cases of `UnreadCloseTest#aLeaveThatIsDoneAfterACloseStands` failed without the fix.
+
+**What is left.** The client's own network may deliver a change late, and the close later still. `UnreadCloseTest#soDoesAJoinAfterACloseThatIsStillOnTheNetwork` is expected to fail.
+
+**Cost.** One more read of the socket, and two changes of thread, for each join and leave; not measured. A change that is followed at once by a close now seldom takes effect, which the protocol always allowed.
