@@ -245,6 +245,42 @@ class ResourcesTest {
     cluster.await(drain);
   }
 
+  /** T36. Until the resource has been told why, only its ownership can say. */
+  @Test
+  void aNameThatIsHandedOnOrUnusedIsInvalidButNotLost() {
+    begin();
+    start(1);
+    cluster.machine(4).kill();
+    idle();
+
+    cluster.await(cluster.node(1).drain());
+    awaitRuns(1);
+    last().setUnused();
+    cluster.await(room(0).stop());
+
+    assertThat(probes)
+        .extracting(probe -> probe.release)
+        .containsExactly(new Release.Moved(last().node), new Release.Unused());
+    assertThat(probes).noneMatch(probe -> probe.wasValidAtRelease || probe.wasLostAtRelease);
+  }
+
+  @Test
+  void aNameIsLostFromTheMomentThatItsLeaseRunsOut() {
+    begin();
+    start(1);
+    Probe cutOff = only();
+    assertThat(cutOff.ownership.isLost()).isFalse();
+
+    cluster.simulation().network().isolate(cluster.machine(1));
+    cluster.simulation().runUntil(PATIENCE, () -> !cutOff.ownership.isValid());
+
+    assertThat(cutOff.release).isNull();
+    assertThat(cutOff.ownership.isLost()).isTrue();
+    idle();
+    assertThat(cutOff.release).isEqualTo(new Release.Lost());
+    assertThat(cutOff.wasLostAtRelease).isTrue();
+  }
+
   @Test
   void theLikelyNodeIsAskedFirst() {
     begin();
@@ -372,6 +408,8 @@ class ResourcesTest {
     boolean mayMove = true;
     int runs;
     @Nullable Release release;
+    boolean wasValidAtRelease;
+    boolean wasLostAtRelease;
 
     Probe(NodeId node, Ownership ownership, @Nullable NodeId previous) {
       this.node = node;
@@ -404,6 +442,8 @@ class ResourcesTest {
     public void onReleased(Release why) {
       assertThat(release).isNull();
       release = why;
+      wasValidAtRelease = ownership.isValid();
+      wasLostAtRelease = ownership.isLost();
     }
   }
 }
