@@ -36,6 +36,12 @@ So a cure must keep the fences after every crash, until an operator says that no
 That was built: only an orderly stop showed that a disk was whole. The test of what is left then passed, but every start that crashed stayed listed until `down`, and fences piled up without a bound ([S9](S9-a-rolling-restart-forgets-a-removed-node.md)).
 Four fault tests failed, among them that of three homes which only crash, and those of nodes that hand over after a restart. A plain crash would have needed an operator, so it was taken out again.
 
+A [narrower cure](../../experiments/fences-after-a-crash) was built too: a start after a crash holds back all fences, but only for a time, so that no operator is needed and their number has a bound.
+With ten minutes, the test of what is left passed, but 4 of the first 20 seeds of `entity-writes` failed, as fences outlasted its patience. With one minute both passed.
+In either case the same story brought the removed element back once the older content had run for that much longer. So it cures nothing, and would only have silenced the test. It was taken out.
+
+To drop instead what a kept process wrote on a disk that is found to be rolled back, if no home has it, was not built. It would lose the acknowledged write of history 3, and any whose other two copies are away.
+
 **Two rollbacks and a listed node.** One former member used to be excused however many members were in doubt, and a listed disk whose node had ended did not count as unasked. If the other two nodes of its write had been rolled back unnoticed, or had lost their stores, a read was `byAllHomes` without that write.
 Now a listed node counts for as long as it and the nodes in doubt are three together. `FormerMembersTest.andOneWhoseOtherStandInsWereBothRolledBackUnnoticed` failed without that, in both its cases.
 The cost: if two members crash together while a listed node still counts, `byAllHomes` is false, and they cannot be drained, until `down` is given that node. A power cut of the whole cluster makes every listed node count again. `status` asks for that `down` anyway.
