@@ -213,6 +213,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D40](D40-a-failed-read-lets-another-store-pass.md). Another store passes for the last one if a small file cannot be read
 - [D41](D41-a-node-added-during-a-renewal-lacks-the-new-authority.md). A node that is added during a renewal of certificates lacks the new authority
 - [D42](D42-a-damaged-store-on-a-mount-point-stays.md). A damaged store cannot be set aside if its folder is a mount point
+- [D43](D43-get-of-a-fence-key-stops-three-nodes.md). `get` of a key of fences stops three nodes
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

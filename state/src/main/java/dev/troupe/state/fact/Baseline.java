@@ -16,7 +16,8 @@ import dev.troupe.state.State;
  * until the share is closed and all its rows are removed.
  */
 public final class Baseline {
-  private static final String KEYS = State.RESERVED_PREFIX + "reset/";
+  /** How the keys of baselines begin. */
+  public static final String KEYS = State.RESERVED_PREFIX + "reset/";
 
   /** After the share's place come its writer, the observed row's rank and a serial number. */
   private static final int SUFFIX_BYTES = 3 * Long.BYTES;

@@ -70,7 +70,8 @@ public record Fence(
 
   /** The key that the fences under {@code key} are put on. Any other key is its own subject. */
   public static String subjectOf(String key) {
-    return key.startsWith(KEYS) ? key.substring(KEYS.length() + HEX_DIGITS) : key;
+    int start = KEYS.length() + HEX_DIGITS;
+    return key.startsWith(KEYS) && key.length() >= start ? key.substring(start) : key;
   }
 
   /** Whether a row is one. */

@@ -11,6 +11,9 @@ import dev.troupe.process.runtime.Engine;
 import dev.troupe.state.State;
 import dev.troupe.state.disk.RocksStorage;
 import dev.troupe.state.disk.Storage;
+import dev.troupe.state.fact.Baseline;
+import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Trace;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.gateway.ProcessPort;
 import dev.troupe.state.handle.NodeState;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Shared state on one node, from the installing of its protocol to the closing of its disk. */
 public final class StateService implements AutoCloseable {
@@ -105,6 +109,11 @@ public final class StateService implements AutoCloseable {
   /** Reads up to {@code limit} entries of a key of any type, or fewer if they are large. */
   public CompletableFuture<Glimpse> glimpse(String key, int limit) {
     var _ = ownState().flag(key); // Checks the key.
+    // These lie in the shard of the key that they are about, and their rows are no entries.
+    if (Stream.of(Fence.KEYS, Trace.KEYS, Baseline.KEYS).anyMatch(key::startsWith)) {
+      throw new IllegalArgumentException(
+          "'%s' is among Troupe's own records of removals, which cannot be shown".formatted(key));
+    }
     var scan = new Scan(key, Bytes.EMPTY, Bytes.EMPTY, limit + SPARE_ROWS, GLIMPSED_BYTES);
     return gateway.read(scan, null, slice -> Glimpse.of(slice, limit, codec));
   }

@@ -1,6 +1,7 @@
 package dev.troupe.state.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.process.Pid;
@@ -26,6 +27,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages, listings, subscriptions and presence. */
 class ReadsTest {
@@ -78,6 +81,18 @@ class ReadsTest {
     assertThat(story.await(service.glimpse(KEY, 100)).entries())
         .containsExactly(
             new Glimpse.Entry("register<String>", List.of(), List.of("(too large to show)")));
+  }
+
+  /** D43. The first stopped each home that was asked. All were looked for in the wrong shard. */
+  @ParameterizedTest
+  @ValueSource(strings = {"troupe/fence/rooms/ada", "troupe/trace/key", "troupe/reset/key"})
+  void aGlimpseOfTheRecordsThatLieWithAnotherKeyIsRefused(String key) {
+    var story = new Story(1, 3);
+    StateService service = story.simulation.machine(0).node().part(StateService.class);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> story.await(service.glimpse(key, 100)))
+        .withMessageContaining("cannot be shown");
   }
 
   @Test
