@@ -60,6 +60,8 @@ Nothing in Troupe holds back a thread that spawns faster than its processes can 
 
 ## Leads that nobody has followed
 All are by reading, unless they say otherwise.
+- One random seed of the simulator's `node` failed: a kept process that was being stopped let senders in 50 ms before its 30 s were up, and ended as `UNFINISHED` with a message by name unhandled. The promise allows that, but `NodeScenario.mustHaveWorked` does not excuse it. Seeds 1 to 160 passed.
+- In the simulator, a slow consumer that was moved while it had over 35 s of heavy rows in its mailbox was killed with the rest, as the stop timeout says, in about one run of eight that moved it. Its own limit was 8 MiB, so they had come as an overdraft. That was so before and after the fix of N54.
 - A drain was seen to wait for as long as its disk hung.
 - In one run of N47's story, 20 of 2,400 offers were counted neither accepted nor refused. In one of N49's, under cuts, 43 messages came after their sender's `Down`. A later run of that story had one, and 1,222 lost rows with 20 signals of `NO_CONNECTION`. None of these was examined.
 - A rolling restart was seen to spread one inherited doubt (L11) to every member. None can then be drained while a node is listed, until `down`.
