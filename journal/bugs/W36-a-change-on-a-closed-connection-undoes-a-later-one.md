@@ -8,8 +8,12 @@
 
 **Fix.** The session says yes only after the gateway has read all that the kernel has from the client, and has found no close in it (`Client.isConnected`). That is done after the user's question, so a change that is made after the close has reached the node overtakes it, as in W1.
 
-**Test.** Both cases of `UnreadCloseTest#aLeaveThatIsDoneAfterACloseStands` failed without the fix.
+**Test.** Both cases of `UnreadCloseTest#aLeaveThatIsDoneAfterACloseStands` failed without the fix. With it, the tester's story undid none of 120 joins.
 
 **What is left.** The client's own network may deliver a change late, and the close later still. `UnreadCloseTest#soDoesAJoinAfterACloseThatIsStillOnTheNetwork` is expected to fail.
+
+**What failed on the way.** Only the client can show that it has not closed, so a cure of the rest was built: the gateway sends a numbered ping after the user's question, and the session says yes on its pong. That test then passed.
+But the ping waits behind the client's posts. A healthy client that was 80 KB behind, and read 20 KB a second, had its leave refused as `unavailable`, where it is `done` without that cure.
+So a client could not leave the very room that keeps it behind, and one that answers no pings could join none. That needs no fault, and was judged worse than the bug.
 
 **Cost.** One more read of the socket, and two changes of thread, for each join and leave; not measured. A change that is followed at once by a close now seldom takes effect, which the protocol always allowed.
