@@ -47,7 +47,7 @@ public record Status(
    *
    * @param shortOfCopies with fewer than 3 homes that answer, have a working disk and have caught
    *     up
-   * @param withoutCopy with no such home, so they cannot be read from here
+   * @param withoutCopy with no home that answers reads, so they cannot be read from here
    * @param withoutMajority whose names cannot be held from here
    */
   public record Shards(int total, int shortOfCopies, int withoutCopy, int withoutMajority) {}

@@ -64,7 +64,7 @@ public final class Survey {
         new Status.Shards(
             view.groups().size(),
             countShards(shard -> copies(shard) < Group.HOMES),
-            countShards(shard -> copies(shard) == 0),
+            countShards(shard -> homes(shard).noneMatch(home -> home.answersFor(shard))),
             count(this::lacksMajority));
     String leader = membership.leader().map(NodeId::name).orElse(null);
     return new Status(
@@ -213,6 +213,10 @@ public final class Survey {
     } else if (vitals.catchingUp() > 0) {
       ailments.add(" is catching up on " + vitals.catchingUp() + " shards");
     }
+    if (!vitals.lagging().isEmpty()) {
+      ailments.add(
+          " is still fetching what it has missed of " + vitals.lagging().size() + " shards");
+    }
     return ailments;
   }
 
@@ -245,10 +249,13 @@ public final class Survey {
   }
 
   private long copies(int shard) {
+    return homes(shard).filter(home -> home.hasCurrentCopy(shard)).count();
+  }
+
+  /** Those of a shard's homes that have answered. */
+  private Stream<Vitals> homes(int shard) {
     return view.group(shard).homes().stream()
-        .map(answers::get)
-        .filter(vitals -> vitals != null && vitals.hasCurrentCopy(shard))
-        .count();
+        .flatMap(home -> Optional.ofNullable(answers.get(home)).stream());
   }
 
   private Optional<String> rollbackWarning() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor why it is no member, or has no leader
  * @param catchingUp shards that it is a home of, and cannot answer for yet
  * @param behind the numbers of those shards
+ * @param lagging shards that it answers for, but of which it is still fetching much that it missed
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
  * @param diskHealthy whether it can store both shared state and the view
@@ -35,6 +36,7 @@ public record Vitals(
     @Nullable String waitingFor,
     int catchingUp,
     Set<Integer> behind,
+    Set<Integer> lagging,
     List<String> awaited,
     int handingOver,
     boolean diskHealthy,
@@ -46,6 +48,7 @@ public record Vitals(
   public Vitals {
     givenUp = Objects.requireNonNullElse(givenUp, List.of());
     behind = Objects.requireNonNullElse(behind, Set.of());
+    lagging = Objects.requireNonNullElse(lagging, Set.of());
   }
 
   /** Of this node. It waits for nothing. */
@@ -62,6 +65,7 @@ public record Vitals(
         membership.waitingFor().orElse(null),
         state.shardsCatchingUp(),
         new TreeSet<>(subject.state().shardsBehind()),
+        new TreeSet<>(subject.state().shardsLagging()),
         subject.state().awaited(),
         state.shardsToHandOver(),
         state.diskHealthy() && !membership.diskFailing(),
@@ -72,7 +76,12 @@ public record Vitals(
   }
 
   /** Of a home of this shard. One that is starting or catching up may have an empty disk. */
-  boolean hasCurrentCopy(int shard) {
+  boolean answersFor(int shard) {
     return diskHealthy && phase != Subject.Phase.STARTING && !behind.contains(shard);
+  }
+
+  /** One that was only out of reach answers at once, however much it has missed. */
+  boolean hasCurrentCopy(int shard) {
+    return answersFor(shard) && !lagging.contains(shard);
   }
 }

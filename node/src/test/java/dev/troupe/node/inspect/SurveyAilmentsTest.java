@@ -18,7 +18,18 @@ class SurveyAilmentsTest {
         .contains("certificate");
   }
 
+  /** D44. */
+  @Test
+  void soIsAHomeThatIsStillFetchingWhatItMissed() {
+    assertThat(ailmentsWith(Instant.MAX, Set.of(3, 5)))
+        .containsExactly(" is still fetching what it has missed of 2 shards");
+  }
+
   private static List<String> ailmentsWith(Instant expiry) {
+    return ailmentsWith(expiry, Set.of());
+  }
+
+  private static List<String> ailmentsWith(Instant expiry, Set<Integer> lagging) {
     return Survey.ailments(
         new Vitals(
             Subject.Phase.UP,
@@ -29,6 +40,7 @@ class SurveyAilmentsTest {
             null,
             0,
             Set.of(),
+            lagging,
             List.of(),
             0,
             true,

@@ -112,6 +112,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
   private volatile long settledView;
   private volatile boolean handedOver;
   private volatile List<Integer> shardsBehind = List.of();
+  private volatile List<Integer> shardsLagging = List.of();
   private volatile Condition condition = new Condition(0, 0, 0, 0, 0, 0, true, List.of());
 
   /** See {@link dev.troupe.state.StateMetrics} and {@link CatchUp#awaited}. */
@@ -363,6 +364,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
     return shardsBehind;
   }
 
+  /** See {@link Puller#shardsLagging}, as of a moment ago. Thread-safe. */
+  public List<Integer> shardsLagging() {
+    return shardsLagging;
+  }
+
   /**
    * The first and the last view in which this node had set a damaged store aside and had yet to
    * catch up, or none. Thread-safe.
@@ -401,6 +407,7 @@ public final class StateProtocol implements Protocol<StateMessage> {
       }
     }
     shardsBehind = List.copyOf(behind);
+    shardsLagging = puller.shardsLagging();
     condition =
         new Condition(
             mutator.writtenBytes(),

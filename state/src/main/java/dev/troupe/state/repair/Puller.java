@@ -129,6 +129,15 @@ public final class Puller {
     return reach.hasJustHealed() ? pulling : pullingWhatWasMissed && reach.isConverging();
   }
 
+  /** The shards in service of which this node lacks more than one pull could bring. */
+  public List<Integer> shardsLagging() {
+    return sources.values().stream()
+        .flatMap(source -> source.backlog.stream())
+        .filter(shard -> peers.isHome(shard) && catchUp.isCaughtUp(shard))
+        .distinct()
+        .toList();
+  }
+
   /** What was wanted from it is offered again when it is back. */
   public void onPeerDown(NodeId peer) {
     active.remove(sources.remove(peer));
@@ -213,6 +222,7 @@ public final class Puller {
       if (source.pulling.isEmpty()) {
         source.wanted.keySet().removeIf(shard -> !peers.isHome(shard));
         source.missedInCut.retainAll(source.wanted.keySet());
+        source.backlog.retainAll(source.wanted.keySet());
         if (source.wanted.isEmpty()) {
           sources.remove(source.peer);
           catchUp.onCensusDone(source.peer);
@@ -313,6 +323,12 @@ public final class Puller {
     for (Supply supply : answer.supplies()) {
       int shard = supply.facts().shard();
       source.wanted.remove(shard);
+      // A request for a finer outline says nothing of how much is missing.
+      if (supply.complete()) {
+        source.backlog.remove(shard);
+      } else if (supply.toOutline().length() == 0) {
+        source.backlog.add(shard);
+      }
       if (!supply.complete()) {
         // With all writers: the rows of one that was left out would come again and again.
         source.wanted.put(shard, new Holding(shard, supply.hash(), false));

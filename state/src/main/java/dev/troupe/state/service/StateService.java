@@ -168,6 +168,11 @@ public final class StateService implements AutoCloseable {
     return gateway.protocol().shardsBehind();
   }
 
+  /** See {@link StateProtocol#shardsLagging}. */
+  public List<Integer> shardsLagging() {
+    return gateway.protocol().shardsLagging();
+  }
+
   /** The nodes without which some of this node's shards cannot be read, as of a moment ago. */
   public List<String> awaited() {
     return gateway.protocol().condition().awaited();
