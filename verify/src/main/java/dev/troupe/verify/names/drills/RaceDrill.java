@@ -22,7 +22,8 @@ public final class RaceDrill {
   /** No hold outlasts a cut from its majority by more than this. */
   private static final long LEASE = Duration.ofSeconds(3).toNanos();
 
-  private record Reign(String name, String node, long from, long until, long token, String end) {
+  private record Reign(
+      String name, String node, long from, long until, long token, String end, long asked) {
     static Reign of(Event event) {
       List<String> words = event.words();
       return new Reign(
@@ -31,7 +32,21 @@ public final class RaceDrill {
           event.number(1),
           event.number(2),
           event.number(3),
-          words.get(4));
+          words.get(4),
+          event.number(5));
+    }
+
+    /**
+     * Whether the name was given before a pause and lost in it, so that its holder never acted. The
+     * racer read the clock only after the pause, and so {@code from} is no time of this reign.
+     */
+    boolean wasSleptThrough(String pausedNode, long resumed) {
+      return node.equals(pausedNode)
+          && asked < resumed
+          && resumed < from
+          && until == from
+          && token < 0
+          && end.equals("NAME_LOST");
     }
   }
 
@@ -50,13 +65,15 @@ public final class RaceDrill {
       long begin = System.nanoTime();
       cluster.nodes().forEach(node -> node.ask("race " + names));
       drill.awaitEveryNodeWinsAfter(begin);
-      drill.pause(cluster.node(4));
+      RealNode paused = cluster.node(4);
+      long resumed = drill.pause(paused);
       drill.cut(cut);
-      return drill.checkReigns();
+      return drill.checkReigns(reign -> !reign.wasSleptThrough(paused.name(), resumed));
     }
   }
 
-  private void pause(RealNode node) {
+  /** Returns a time just before the node went on. */
+  private long pause(RealNode node) {
     node.machine().pause();
     Events.pass(PAUSE);
     long resumed = System.nanoTime();
@@ -65,6 +82,7 @@ public final class RaceDrill {
     check(
         count(reign -> reign.node().equals(node.name()) && reign.end().equals("NAME_LOST")) > 0,
         "the pause met no holder");
+    return resumed;
   }
 
   private void cut(Duration time) {
@@ -110,8 +128,8 @@ public final class RaceDrill {
     }
   }
 
-  private String checkReigns() {
-    List<Reign> all = reigns();
+  private String checkReigns(Predicate<Reign> hasKnownTimes) {
+    List<Reign> all = reigns().stream().filter(hasKnownTimes).toList();
     for (List<Reign> ofName : all.stream().collect(groupingBy(Reign::name)).values()) {
       Reign last = null;
       long token = -1;

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps trying to register the same names as every other node. Each reign is reported as {@code
- * reign NAME FROM UNTIL TOKEN REASON}, by a clock that all JVMs of a machine share; each refusal
- * for want of a majority as {@code refused NAME}.
+ * reign NAME FROM UNTIL TOKEN REASON ASKED}, by a clock that all JVMs of a machine share; each
+ * refusal for want of a majority as {@code refused NAME}.
  */
 final class Racers implements NodeProgram {
   private static final long NO_TOKEN = -1;
@@ -39,8 +39,9 @@ final class Racers implements NodeProgram {
       while (node.isReady()) {
         var actor = new Actor(node.spawn((self, _) -> {}));
         Pid<String> pid = node.spawn(actor);
+        long asked = System.nanoTime();
         switch (name.register(pid).join()) {
-          case Registration.Held<String> _ -> reign(pid, actor);
+          case Registration.Held<String> _ -> reign(pid, actor, asked);
           case Registration.Taken<String> _ -> {}
           case Registration.NoMajority<String> _ -> console.report("refused " + name.text());
         }
@@ -51,7 +52,7 @@ final class Racers implements NodeProgram {
     }
 
     /** Most reigns are short. Some last until a fault ends them. */
-    private void reign(Pid<String> pid, Actor actor) {
+    private void reign(Pid<String> pid, Actor actor, long asked) {
       long from = System.nanoTime();
       var end = node.whenDown(pid);
       pid.send("act");
@@ -61,7 +62,8 @@ final class Racers implements NodeProgram {
           from + Duration.ofMillis(random.nextInt(random.nextInt(4) == 0 ? 6000 : 1000)).toNanos();
       Reason reason = end.join();
       long until = Math.max(from, actor.lastEffect.get());
-      console.report("reign %s %d %d %d %s".formatted(name.text(), from, until, token, reason));
+      console.report(
+          "reign %s %d %d %d %s %d".formatted(name.text(), from, until, token, reason, asked));
     }
   }
 
