@@ -40,7 +40,8 @@ No rule was excused. Other work ran on the machine's other cores. The outside ch
 | | The chat's checker, unchanged; the same at `b42483b1` | 8507, 8510; 8501 | Passed |
 
 **`Progress` could fail wrongly under `--slowdown`.** The chat's clients also dial the three spare machines, which do not run, and tried again only at their next step, which was slowed too. That probably explains seed 7531 as well.
-It has since been mended: a slowdown thins out only their joins, posts and changes of node, and they dial as often as at the whole load. The check's rules and deadlines are unchanged. `ChatClientsTest` failed without that.
+It has since been mended: a slowdown thins out only their posts and changes of node, and they dial and join as often as at the whole load. The check's rules and deadlines are unchanged. `ChatClientsTest` failed without that.
+Two runs of seed 7531 at a sixteenth of the load failed on the way there. In one, a client had never come to ask for one of its joins. In the other, nobody asked for three names in the last 7.5 s, so the contests for names are now slowed by four at most.
 
 ## Tests that were changed
 Someone who had not changed them read each.

@@ -49,16 +49,18 @@ final class ChatConnection implements WebSocket.Listener {
     send(Map.of("type", "sign_in", "token", token));
   }
 
-  /** Joins or posts if that is due, and returns whether the connection is still of use. */
+  /** Joins, or posts if that is due, and returns whether the connection is still of use. */
   synchronized boolean step(boolean isLoadDue) {
     if (socket.isCompletedExceptionally() || recorder.now() - lastFrame > SILENCE) {
       close("given up");
     } else if (isLoadDue && chatter.feelsLikeAChange()) {
       close("a change of node");
-    } else if (isLoadDue && signedIn && !closed) {
+    } else if (signedIn && !closed) {
       String room = chatter.rooms.get(Pulse.draw(chatter.rooms.size()));
       if (chatter.joined.contains(room)) {
-        post(room);
+        if (isLoadDue) {
+          post(room);
+        }
       } else if (!joining.containsValue(room)) {
         joining.put(++requests, room);
         send(Map.of("type", "join", "id", requests, "room", room));

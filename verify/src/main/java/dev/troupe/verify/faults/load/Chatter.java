@@ -74,7 +74,8 @@ public final class Chatter {
 
   /**
    * A slowdown thins out only the load. The check's deadlines stay as they are, so a client that
-   * has dialled a machine which does not run must try the next as soon as ever.
+   * has dialled a machine which does not run must try the next, and join its rooms, as soon as
+   * ever.
    */
   private void step(int slowdown) {
     boolean isLoadDue = steps++ % slowdown == 0;

@@ -28,6 +28,9 @@ final class Contests {
   private static final int KEPT_BY_EACH_START = 2;
   private static final long LONGEST_TENURE = 12 * RunClock.SECOND;
 
+  /** Each name must have a holder in a run's last 7.5 s, so somebody must ask for it then. */
+  private static final int MOST_SLOWDOWN = 4;
+
   private final Node node;
   private final Recorder recorder;
   private final CompletableFuture<KeepAlive<Message>> kept = new CompletableFuture<>();
@@ -40,7 +43,8 @@ final class Contests {
   }
 
   void start(Pulse pulse) {
-    pulse.every(50, "contests", () -> node.spawn(new Contender(draw(NAMES))));
+    new Pulse(recorder, Math.min(pulse.slowdown(), MOST_SLOWDOWN))
+        .every(50, "contests", () -> node.spawn(new Contender(draw(NAMES))));
     pulse.every(1_000, "kept", this::keepOneMore);
   }
 
