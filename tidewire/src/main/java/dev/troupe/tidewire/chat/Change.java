@@ -35,7 +35,7 @@ final class Change {
   record Expired(String room) implements SessionMessage {}
 
   private enum Stage {
-    /** A join waits for permission, and for the room's head. */
+    /** A join waits for permission, and then for the room's head and {@link Chat#keepUser}. */
     PREPARING,
     SAVING,
     /** It is on disk, and the session has yet to see it. */
@@ -80,7 +80,9 @@ final class Change {
         mayJoin(chat.hooks(), name),
         allowed -> {
           if (allowed) {
-            self.onComplete(chat.rooms().get(room).head(), this::save, unavailable);
+            var ready =
+                chat.rooms().get(room).head().thenCombine(chat.keepUser(name), (at, _) -> at);
+            self.onComplete(ready, this::save, unavailable);
           } else {
             answer(new Refused(tag, Refusal.FORBIDDEN));
           }

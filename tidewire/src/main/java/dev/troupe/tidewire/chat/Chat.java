@@ -348,6 +348,15 @@ public final class Chat {
     return users;
   }
 
+  /**
+   * Completes once the user's start is on disk, and fails while it rests. That must come before any
+   * join of its, since a room's members are listed by their users' feeds.
+   */
+  CompletableFuture<Pid<UserMessage>> keepUser(String name) {
+    Kept<UserMessage> user = users.get(name);
+    return user.reach().thenCompose(found -> user.start(Placement.on(found.node().name())));
+  }
+
   private DynamicSupervisorSpec<Client, SessionMessage> sessionSupervisor(RestartLimit limit) {
     return DynamicSupervisorSpec.<Client, SessionMessage>launching(
             "sessions", (parent, client) -> parent.launch(new Session(this, client), SESSION))

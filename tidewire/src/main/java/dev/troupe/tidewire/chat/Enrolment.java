@@ -48,10 +48,8 @@ final class Enrolment implements Behavior<SessionMessage> {
     if (message instanceof FromUser.IsOpen question) {
       question.reply().send(!isSaved && !done.isDone());
     } else {
-      var kept = chat.users().get(user);
       self.onComplete(
-          kept.reach()
-              .thenCompose(_ -> kept.start()), // The first honours a rest; the second saves.
+          chat.keepUser(user),
           found -> {
             if (isSaved) {
               awaitFeed(self, found);
