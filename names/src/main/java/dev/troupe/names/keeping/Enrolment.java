@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  * field, to spare each kept process an object.
  *
  * <p>A process that runs on the ledger's word alone is not <i>proven</i>, and the replicas are not
- * made sure of it, until somebody asks for it or a review finds no newer stop.
+ * made sure of it, until somebody asks for it or a review finds no newer stop. Meanwhile they only
+ * note that it has been revived, so that a successor may ask the ledger although this node is away.
  */
 abstract class Enrolment extends Resident {
   private enum Saving {
@@ -27,6 +28,7 @@ abstract class Enrolment extends Resident {
   final Keeper keeper;
   private Saving saving = Saving.UNKNOWN;
   private boolean proven;
+  private boolean revived;
 
   /** Whether the ledger may have starts that the next one will make void. */
   private boolean hasPast;
@@ -58,6 +60,11 @@ abstract class Enrolment extends Resident {
     return proven;
   }
 
+  @Override
+  public final boolean isRevived() {
+    return revived;
+  }
+
   /** The replicas were sure of it. */
   final void onRemembered() {
     proven = true;
@@ -67,6 +74,10 @@ abstract class Enrolment extends Resident {
   final void onRevived(long start) {
     stamp = start;
     hasPast = true;
+    if (!proven) {
+      revived = true;
+      keeper.holder.affirm(hold());
+    }
     keeper.reviewer.reviewLater(this);
   }
 

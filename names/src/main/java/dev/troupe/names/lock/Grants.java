@@ -137,6 +137,15 @@ public final class Grants {
         : Plain.NO;
   }
 
+  /** Lets the next holder believe the ledger without calm, and makes nobody sure. */
+  Plain noteRevival(Tenant holder, Spelling name) {
+    return change(
+        holder,
+        name,
+        grant ->
+            grant.standing() == Standing.SURE ? grant : grant.with(Standing.FADED, Standing.FADED));
+  }
+
   /** Leaves the grant as if it had been the first that this replica made of the name. */
   Plain disaffirm(Tenant holder, Spelling name) {
     return change(holder, name, grant -> grant.with(Standing.NONE, Standing.DOUBTFUL));

@@ -17,6 +17,11 @@ public final class Hold {
       return false;
     }
 
+    /** Whether this is a kept process that has been run because the ledger has its start. */
+    default boolean isRevived() {
+      return false;
+    }
+
     /** Whether the next winner is to learn of this hold. It must be false until this one is won. */
     default boolean signs() {
       return false;

@@ -53,7 +53,10 @@ public final class Holder {
     return hold;
   }
 
-  /** Tells the replicas that a hold has become {@linkplain Hold.Owner#isProven proven}. */
+  /**
+   * Tells the replicas that a hold has become {@linkplain Hold.Owner#isProven proven}, or
+   * {@linkplain Hold.Owner#isRevived revived}.
+   */
   public void affirm(Hold hold) {
     hold.shard.affirm(hold, 0);
   }

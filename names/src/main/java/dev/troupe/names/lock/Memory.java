@@ -6,7 +6,7 @@ public enum Memory {
   NONE,
   /** Some are sure of it, and would be a majority if those that have not answered were too. */
   PARTIAL,
-  /** They were sure of it under an earlier group, and have heard of no stop. */
+  /** They were sure of it under an earlier group or saw it revived, and have heard of no stop. */
   FADED,
   /** It has not been stopped. */
   SURE

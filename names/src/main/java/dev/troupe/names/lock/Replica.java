@@ -170,6 +170,7 @@ public final class Replica {
               switch (verb) {
                 case CLAIM -> grants(shard).claim(tenant, since, name, now, previous);
                 case AFFIRM -> grants(shard).affirm(tenant, since, name);
+                case NOTE_REVIVAL -> grants(shard).noteRevival(tenant, name);
                 case SIGN -> grants(shard).sign(tenant, name, signatures.next());
                 case DISAFFIRM -> grants(shard).disaffirm(tenant, name);
                 case WITHDRAW -> release(tenant, shard, name, Parting.WITHDRAW, now);

@@ -247,8 +247,9 @@ final class Shard {
   }
 
   private void affirm(Hold hold, Seat seat) {
-    if (hold.owner.isProven() && hold.isValid(site.now())) {
-      plead(seat, Verb.AFFIRM, nameOf(hold), null);
+    boolean proven = hold.owner.isProven();
+    if ((proven || hold.owner.isRevived()) && hold.isValid(site.now())) {
+      plead(seat, proven ? Verb.AFFIRM : Verb.NOTE_REVIVAL, nameOf(hold), null);
     }
   }
 

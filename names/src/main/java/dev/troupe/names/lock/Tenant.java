@@ -14,7 +14,7 @@ final class Tenant {
     NONE,
     /** Perhaps; the ledger decides. */
     DOUBTFUL,
-    /** It was sure under an earlier group. */
+    /** It was sure under an earlier group, or a holder has revived it on the ledger's word. */
     FADED,
     /** A holder has affirmed it under the present group, and no stop has been heard of since. */
     SURE

@@ -22,7 +22,9 @@ public final class Pleas {
     /** Its process has ended for good, but I keep the grant. */
     DISAFFIRM,
     /** You have granted it to me, and I hold it now. Tell that to whoever claims it next. */
-    SIGN;
+    SIGN,
+    /** You have granted it to me, I hold it now, and its process runs on the ledger's word. */
+    NOTE_REVIVAL;
 
     public static Verb releasing(Question.Parting parting) {
       return switch (parting) {

@@ -192,6 +192,25 @@ class KeepingStoriesTest implements Scenario {
     assertThat(spawned).isEqualTo(2);
   }
 
+  /** N56. The replicas have noted its revival, which must not make them sure of it. */
+  @Test
+  void norDoesSuchAProcessOutliveItsNode() {
+    ledger.removesStarts = false;
+    assertThat(start(HOST)).isTrue();
+    assertThat(stop(HOST)).isTrue();
+    ledger.showsStops = false;
+    machines(0, 1, 2, 3, 4, 5, 6).forEach(this::restart);
+    publish(FIVE);
+    simulation.runUntil(ofSeconds(15), () -> spawned == 2);
+    simulation.runFor(ofSeconds(1));
+
+    ledger.showsStops = true;
+    stage.holders(NAME).getFirst().node().machine().crash();
+    simulation.runFor(ofSeconds(30));
+
+    assertThat(spawned).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aJoinerGetsAShareUnlessTheKindSaysOtherwise(boolean rebalancing) {
