@@ -229,7 +229,7 @@ final class Mover {
   }
 
   private void onGivenAway(Ward ward, NodeId heir, Slot slot) {
-    awaitArrival(ward, heir, slot::free);
+    awaitArrival(ward, heir, keeper.site.now() + TO_ARRIVE, slot::free);
     String name = ward.name();
     keeper.site.after(
         BEFORE_TAKING_BACK,
@@ -250,17 +250,46 @@ final class Mover {
   private void onLeft(Ward ward, NodeId heir, Slot slot) {
     arriving++;
     slot.free();
-    awaitArrival(
+    escort(
         ward,
         heir,
+        keeper.site.now() + TO_ARRIVE,
         () -> {
           arriving--;
           stepSoon();
         });
   }
 
-  private void awaitArrival(Ward ward, NodeId heir, Runnable then) {
-    awaitArrival(ward, heir, keeper.site.now() + TO_ARRIVE, then);
+  /**
+   * Like {@link #awaitArrival}, but summons another host if the heir drains, dies or falls silent
+   * before it has the name. The wardens would leave a dormant name until the cluster is calm, and
+   * by then this node has gone, with what the name's resource had.
+   */
+  private void escort(Ward ward, NodeId heir, long deadline, Runnable then) {
+    Consumer<Sighting> onSighting =
+        sighting -> {
+          if (!isOnItsWay(sighting) || !keeper.market.isOffered(ward.kind.name)) {
+            then.run();
+            return;
+          }
+          NodeId next = sighting instanceof Sighting.Vacant ? replaceIfLost(heir, ward) : heir;
+          if (keeper.site.now() <= deadline) {
+            escort(ward, next, deadline, then);
+          } else {
+            then.run();
+          }
+        };
+    keeper.site.after(BETWEEN_LOOKS, () -> keeper.directory.lookUp(ward.name(), false, onSighting));
+  }
+
+  /** Returns the heir from now on. A new one is the wardens' choice too, so that none races it. */
+  private NodeId replaceIfLost(NodeId heir, Ward ward) {
+    if (!keeper.market.hosts(heir, ward.kind.name)
+        && keeper.market.heir(ward.name()) instanceof NodeId next) {
+      keeper.site.tell(next, new Question.Summon(ward.name(), Question.Purpose.REVIVE, true));
+      return next;
+    }
+    return heir;
   }
 
   private void awaitArrival(Ward ward, NodeId heir, long deadline, Runnable then) {
