@@ -13,7 +13,7 @@ A gateway that stops waits for those sockets.
 **Test.** `LateFarewellTest#itGetsTheFarewellThoughItAnswersItsPings` and `#aGatewayThatStopsWaitsForIt` failed without the fix.
 On three real nodes, nine clients that were 150 KB behind at a SIGTERM, and read 10 to 40 KB a second, all got every post and the 1001. Their node exited after 16 s.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The fix caused [W39](W39-half-closed-sockets-let-a-few-users-lock-a-node.md).
 
-**Cost.** A node exits up to 30 s later if a client is that slow, and 4 s later if one has stopped reading. It has handed everything over by then. Such a socket counts against the node's open files, but no longer against its user's 32 connections.
+**Cost.** A node exits up to 30 s later if a client is that slow, and 4 s later if one has stopped reading. It has handed everything over by then. Such a socket counts against the node's open files and its user's 32 connections.
 A client that is more than the kernels hold behind 2 s after its farewell is still reset, as it was before W32 and as the protocol says. So is one that reads under about 3 KB a second.

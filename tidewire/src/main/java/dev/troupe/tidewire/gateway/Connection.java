@@ -34,6 +34,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Outbox outbox;
   private final Allowance allowance;
   private @Nullable SocketClient client;
+  private boolean isSignedOut;
 
   /** The positions of many rooms take several messages. */
   private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
@@ -81,6 +82,9 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (client != null) {
+      service.roster().freePlace(client.user());
+    }
     signOut();
   }
 
@@ -137,10 +141,10 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   private void signOut() {
-    if (client != null) {
+    if (client != null && !isSignedOut) {
+      isSignedOut = true;
       client.end();
-      service.roster().signOut(client.user());
-      client = null;
+      service.roster().signOut();
     }
   }
 

@@ -213,8 +213,9 @@ final class Outbox {
    * it has taken everything and pings are unanswered, only this direction is closed for now.
    */
   private synchronized void onLingered() {
-    if (backlog == null && pongsDue > 0 && channel.isActive() && channel.config().isAutoRead()) {
-      service.roster().onHalfClosed(channel);
+    boolean mayBeReading =
+        backlog == null && pongsDue > 0 && channel.isActive() && channel.config().isAutoRead();
+    if (mayBeReading && service.roster().keepHalfClosed(channel)) {
       channel.shutdownOutput();
       awaitPong(LONGEST_HALF_CLOSED.dividedBy(BETWEEN_LAST_PONGS));
     } else {

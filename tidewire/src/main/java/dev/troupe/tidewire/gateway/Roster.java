@@ -38,6 +38,9 @@ final class Roster {
   private int sockets;
   private int signedIn;
 
+  /** Those of the signed in, and those that have signed out and are still half open. */
+  private int socketsOfUsers;
+
   /** Some of the sockets stay free of users, so that a client can be told that the node is full. */
   Roster(long maxSockets) {
     this.maxSockets = maxSockets;
@@ -83,9 +86,12 @@ final class Roster {
     return List.copyOf(strangersSince.keySet());
   }
 
-  /** Its client has been sent its farewell, and may still be reading its way there. */
-  synchronized void onHalfClosed(Channel channel) {
-    halfClosed.add(channel);
+  /**
+   * Its client has been sent its farewell, and may still be reading its way there. Returns false
+   * for a stranger, who has no posts to read.
+   */
+  synchronized boolean keepHalfClosed(Channel channel) {
+    return !strangersSince.containsKey(channel) && halfClosed.add(channel);
   }
 
   synchronized void onClosed(Channel channel) {
@@ -107,7 +113,7 @@ final class Roster {
   }
 
   synchronized boolean isFull() {
-    return signedIn >= maxSignedIn;
+    return socketsOfUsers >= maxSignedIn;
   }
 
   /** Returns why the user cannot sign in, or null if it has. */
@@ -120,13 +126,20 @@ final class Roster {
     }
     forgetStranger(channel);
     connectionsOfUser.merge(user, 1, Integer::sum);
+    socketsOfUsers++;
     signedIn++;
     return null;
   }
 
-  synchronized void signOut(String user) {
-    connectionsOfUser.computeIfPresent(user, (_, count) -> count == 1 ? null : count - 1);
+  /** A session has ended. Its socket keeps its place, or a few users could hold all sockets. */
+  synchronized void signOut() {
     signedIn--;
+  }
+
+  /** A socket on which the user had signed in has closed. */
+  synchronized void freePlace(String user) {
+    connectionsOfUser.computeIfPresent(user, (_, count) -> count == 1 ? null : count - 1);
+    socketsOfUsers--;
   }
 
   synchronized int signedIn() {

@@ -7,17 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.node.Node;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** W33. A client reads its last posts and its farewell only after its session has ended. */
+/** W33 and W39. A client reads its last posts and its farewell only after its session has ended. */
 class LateFarewellTest {
   @TempDir Path folder;
 
@@ -55,6 +57,61 @@ class LateFarewellTest {
 
       assertThat(CompletableFuture.runAsync(server.gateway()::close, Thread::startVirtualThread))
           .succeedsWithin(Outbox.LONGEST_HALF_CLOSED);
+    }
+  }
+
+  @Test
+  void itsSocketCountsAmongItsUsersConnectionsUntilItHasClosed() throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      Gateway gateway = server.gateway();
+      fallBehind(server, socket);
+      while (gateway.clientCount() < Limits.MAX_CONNECTIONS_OF_USER) {
+        Talker.signIn(gateway.uri(), tokens(), "ada");
+      }
+
+      RawClient.send(socket, "caf\u00e9".getBytes(ISO_8859_1));
+      await().atMost(PATIENCE).until(() -> gateway.clientCount() < Limits.MAX_CONNECTIONS_OF_USER);
+      RawClient.pong(socket); // This keeps it for 10 s.
+      assertThat(signsIn(gateway, "ada")).isFalse();
+
+      socket.shutdownOutput();
+      await().atMost(PATIENCE).until(() -> signsIn(gateway, "ada"));
+    }
+  }
+
+  @Test
+  void aStrangerIsGivenNoTimeToReadOn() throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      server.node().awaitReady(PATIENCE);
+      RawClient.connect(socket, server.gateway().uri());
+      for (int i = 0; i < 140; i++) {
+        RawClient.ping(socket, new byte[125]);
+      }
+      assertThat(readUpTo(RawClient.PING, socket, false)).isTrue();
+
+      RawClient.send(socket, "caf\u00e9".getBytes(ISO_8859_1));
+      assertThat(readUpTo("bad_frame", socket, false)).isTrue();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+
+      // A socket that was only half closed would take pongs for 10 s.
+      await().atMost(Duration.ofSeconds(8)).until(() -> !takesAPong(socket));
+    }
+  }
+
+  private boolean signsIn(Gateway gateway, String user) throws Exception {
+    Talker talker = Talker.connect(gateway.uri()).offer(tokens().sign(user, PATIENCE));
+    await().atMost(PATIENCE).until(() -> !talker.isOpen() || !talker.heard("signed_in").isEmpty());
+    return talker.isOpen();
+  }
+
+  private static boolean takesAPong(Socket socket) {
+    try {
+      RawClient.pong(socket);
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

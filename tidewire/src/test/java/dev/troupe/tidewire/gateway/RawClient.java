@@ -27,6 +27,7 @@ final class RawClient {
       \r
       """;
   private static final int FINAL_TEXT = 0x81;
+  private static final int FINAL_PING = 0x89;
   private static final int FINAL_PONG = 0x8a;
   private static final int MASKED = 0x80;
   private static final int TWO_BYTE_LENGTH = 126;
@@ -45,14 +46,22 @@ final class RawClient {
     socket.getOutputStream().write(new byte[] {(byte) FINAL_PONG, (byte) MASKED, 0, 0, 0, 0});
   }
 
+  static void ping(Socket socket, byte[] content) throws IOException {
+    send(socket, FINAL_PING, content);
+  }
+
   static void send(Socket socket, byte[] text) throws IOException {
+    send(socket, FINAL_TEXT, text);
+  }
+
+  private static void send(Socket socket, int kind, byte[] content) throws IOException {
     var out = new DataOutputStream(socket.getOutputStream());
-    out.write(FINAL_TEXT);
-    out.write(MASKED | Math.min(text.length, TWO_BYTE_LENGTH));
-    if (text.length >= TWO_BYTE_LENGTH) {
-      out.writeShort(text.length);
+    out.write(kind);
+    out.write(MASKED | Math.min(content.length, TWO_BYTE_LENGTH));
+    if (content.length >= TWO_BYTE_LENGTH) {
+      out.writeShort(content.length);
     }
     out.writeInt(0); // This mask changes nothing.
-    out.write(text);
+    out.write(content);
   }
 }
