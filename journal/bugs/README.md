@@ -258,6 +258,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W36](W36-a-change-on-a-closed-connection-undoes-a-later-one.md). A join or leave on a connection that has closed undoes a later one (*open*)
 - [W37](W37-a-member-whose-user-was-never-saved-is-not-listed.md). A complete list lacks members whose users' starts were never saved
 - [W39](W39-half-closed-sockets-let-a-few-users-lock-a-node.md). Half-closed sockets let a few users take all of a node's sockets
+- [W41](W41-a-slow-reader-loses-the-code-for-a-bad-frame.md). A slow reader loses the code of a close for a broken frame or a flood
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

@@ -66,6 +66,9 @@ final class Outbox {
 
   private static final Frame PING = Frame.of(Frame.PING, new byte[0]);
 
+  /** The name of the handler that holds back reads. */
+  private static final String NOT_LISTENING = "not listening";
+
   private static final class Backlog {
     final Queue<Frame> frames = new ArrayDeque<>();
 
@@ -170,6 +173,7 @@ final class Outbox {
       channel
           .pipeline()
           .addFirst(
+              NOT_LISTENING,
               new ChannelOutboundHandlerAdapter() {
                 @Override
                 public void read(ChannelHandlerContext context) {}
@@ -213,14 +217,25 @@ final class Outbox {
    * it has taken everything and pings are unanswered, only this direction is closed for now.
    */
   private synchronized void onLingered() {
-    boolean mayBeReading =
-        backlog == null && pongsDue > 0 && channel.isActive() && channel.config().isAutoRead();
+    boolean mayBeReading = backlog == null && pongsDue > 0 && channel.isActive();
     if (mayBeReading && service.roster().keepHalfClosed(channel)) {
+      listenForLastPongs();
       channel.shutdownOutput();
       awaitPong(LONGEST_HALF_CLOSED.dividedBy(BETWEEN_LAST_PONGS));
     } else {
       closeNow();
     }
+  }
+
+  private void listenForLastPongs() {
+    if (channel.pipeline().get(NOT_LISTENING) != null) {
+      channel.pipeline().replace(NOT_LISTENING, null, new Discarder(this::onDiscarded));
+      channel.config().setAutoRead(true);
+    }
+  }
+
+  private synchronized void onDiscarded() {
+    hasAnswered = true;
   }
 
   private void awaitPong(long waitsLeft) {

@@ -19,7 +19,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** W33 and W39. A client reads its last posts and its farewell only after its session has ended. */
+/**
+ * W33, W39 and W41. A client reads its last posts and its farewell only after its session has
+ * ended.
+ */
 class LateFarewellTest {
   @TempDir Path folder;
 
@@ -31,6 +34,19 @@ class LateFarewellTest {
   @Test
   void control_soDoesOneThatAnswersNone() throws Exception {
     assertThat(getsTheFarewell(false)).isTrue();
+  }
+
+  @Test
+  void soDoesOneWhoseFramesCannotBeDecodedAnyMore() throws Exception {
+    try (var server = start();
+        var socket = new Socket()) {
+      fallBehind(server, socket);
+
+      RawClient.send(socket, new byte[Limits.MAX_MESSAGE_BYTES + 1]);
+      await().atMost(PATIENCE).until(() -> server.gateway().clientCount() == 1);
+
+      assertThat(readUpTo("too_big", socket, true)).isTrue();
+    }
   }
 
   /** Without such a client, a gateway has stopped a second after its last session. */
