@@ -86,6 +86,7 @@ public final class Chat {
   private final Node node;
   private final Hooks hooks;
   private final LoadShedder shedder = new LoadShedder();
+  private final WatchBudget watchBudget = new WatchBudget();
   private final Losses losses;
   private final Blockages blockages;
   private final Predicate<NodeId> congestion;
@@ -326,6 +327,10 @@ public final class Chat {
 
   Blockages blockages() {
     return blockages;
+  }
+
+  WatchBudget watchBudget() {
+    return watchBudget;
   }
 
   LoadShedder shedder() {

@@ -18,6 +18,9 @@ public sealed interface Notice {
   /** A watched user has so many sessions. */
   record Online(String user, int sessions) implements Notice {}
 
+  /** The node has no room for this watch, so nothing is told of the user. Ask again later. */
+  record WatchRefused(String user) implements Notice {}
+
   /** How a request ended. */
   sealed interface Answer extends Notice {
     /** The tag of the request. */

@@ -155,7 +155,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Leave(long tag, var room) -> change(self, tag, room, false);
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
       case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
-      case Request.Watch(var other) -> watches().add(self.pid(), other);
+      case Request.Watch(var other) -> watches().add(self.pid(), other, client);
       case Request.Unwatch(var other) -> watches().remove(other);
       case Watches.Changed changed -> watches().report(changed, client);
       case Local.FindUser _ -> findUser(self);

@@ -20,17 +20,33 @@ final class Watches {
     this.chat = chat;
   }
 
-  void add(Pid<SessionMessage> session, String user) {
+  void add(Pid<SessionMessage> session, String user, Client client) throws Exception {
+    boolean isRenewal = watches.containsKey(user);
     remove(user);
     if (Chat.isName(user) && watches.size() < Chat.MAX_WATCHED) {
-      int number = ++made;
-      Subscription subscription =
+      boolean hasRoom = isRenewal || chat.watchBudget().hasRoom(watches.size());
+      if (!hasRoom || !subscribe(session, user)) {
+        client.onNotice(new Notice.WatchRefused(user));
+      }
+    }
+  }
+
+  /** Returns false if the node has no subscription left. */
+  private boolean subscribe(Pid<SessionMessage> session, String user) {
+    int number = ++made;
+    Subscription subscription;
+    try {
+      subscription =
           chat.presenceOf(user)
               .subscribe(
                   session,
                   news -> new Changed(user, number, news.joined().size() - news.left().size()));
-      watches.put(user, new Watch(number, subscription, 0));
+    } catch (IllegalStateException _) {
+      return false;
     }
+    chat.watchBudget().countUntil(subscription.ended());
+    watches.put(user, new Watch(number, subscription, 0));
+    return true;
   }
 
   void remove(String user) {

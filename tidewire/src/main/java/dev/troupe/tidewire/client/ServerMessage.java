@@ -41,6 +41,7 @@ record ServerMessage(JsonNode json) {
       case "interrupted" -> new Notice.Interrupted(reason());
       case "left" -> new Notice.Left(text("room"));
       case "presence" -> new Notice.Online(text("user"), number("sessions"));
+      case "watch_refused" -> new Notice.WatchRefused(text("user"));
       case "done" -> new Notice.Done(id());
       case "members" -> new Notice.Members(id(), texts("users"), number("total"), flag("complete"));
       case "refused" -> new Notice.Refused(id(), reason(Notice.Refusal.class));

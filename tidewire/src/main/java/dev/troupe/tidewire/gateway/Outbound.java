@@ -24,6 +24,7 @@ final class Outbound {
           case Notice.Left(var room) -> typed("left").put("room", room);
           case Notice.Online(var user, int sessions) ->
               typed("presence").put("user", user).put("sessions", sessions);
+          case Notice.WatchRefused(var user) -> typed("watch_refused").put("user", user);
           case Notice.Answer answer -> answer(answer).put("id", answer.tag());
         });
   }

@@ -83,6 +83,7 @@ sealed class Recorder extends Tally implements Client permits SocketRecorder {
     switch (notice) {
       case Notice.Answer answer -> crowd.onAnswer(answer);
       case Notice.Online(var _, int sessions) -> watchedSessions = (short) sessions;
+      case Notice.WatchRefused _ -> watchedSessions = -1;
       case Notice.Left(var room) -> ifRecording(() -> left(Ids.number(room)));
       case Notice.Interrupted(var reason) -> ifRecording(() -> interrupted(Causes.of(reason)));
       case Notice.SignedIn(var rooms) -> ifRecording(() -> onSignedIn(rooms));

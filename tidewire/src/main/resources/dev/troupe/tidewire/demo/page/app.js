@@ -14,7 +14,7 @@ const me = (sessionStorage.user ??= `${CREATURES[draw(CREATURES.length)]}-${10 +
 const rooms = new Map();
 /** Rooms that are yet to be joined, which is tried until it is done. */
 const wanted = new Set();
-/** How many sessions each watched user has. */
+/** How many sessions each watched user has, or null if the node has refused the watch. */
 const presence = new Map();
 let chosenName = sessionStorage.room;
 let signedIn = false;
@@ -60,6 +60,7 @@ const notices = {
     rooms.delete(room);
   },
   presence: ({user, sessions}) => presence.has(user) && presence.set(user, sessions),
+  watch_refused: ({user}) => presence.has(user) && presence.set(user, null),
 };
 
 function signOut(why) {
@@ -133,7 +134,7 @@ function showPeople(members) {
   const entry = (user, style) =>
     Object.assign(element("li", style, element("span", "clipped", user)), {title: `${user} is ${style}`});
   find("#people-title").textContent = signedIn ? `People · ${online.length} online` : "People";
-  find("#people").replaceChildren(...online.map(user => entry(user, "online")), ...offline.map(user => entry(user, "offline")));
+  find("#people").replaceChildren(...online.map(user => entry(user, "online")), ...offline.map(user => entry(user, presence.get(user) === null ? "unknown" : "offline")));
 }
 
 async function post(room, text) {
