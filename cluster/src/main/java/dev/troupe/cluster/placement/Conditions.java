@@ -77,6 +77,6 @@ public record Conditions(Map<String, Long> settled, Set<String> lost, Set<String
       staying += isStaying(view, name) ? 1 : 0;
       undeclared += declared.contains(name) ? 0 : 1;
     }
-    return staying >= 5 ? 5 : Math.min(3, undeclared);
+    return staying >= Group.SEATS ? Group.SEATS : Math.min(3, undeclared);
   }
 }

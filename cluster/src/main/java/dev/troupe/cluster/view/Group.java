@@ -16,6 +16,9 @@ public record Group(List<String> seats, long since) {
   /** How many nodes keep a copy of a shard's state. */
   public static final int HOMES = 3;
 
+  /** How many seats a group has in a cluster of at least so many nodes. */
+  public static final int SEATS = 5;
+
   /** Makes the seats immutable. */
   public Group {
     seats = List.copyOf(seats);

@@ -192,7 +192,26 @@ public final class Survey {
     if (shards.withoutMajority() > 0) {
       problems.add(shards.withoutMajority() + " shards have no majority for their names here");
     }
+    int shortOfSeats = shortOfSeats();
+    if (shortOfSeats > 0) {
+      problems.add(shortOfSeats + " shards are still gaining seats, and bear only one failure");
+    }
     return problems;
+  }
+
+  /**
+   * Five members suggest that two may fail, but seats reach the fifth only some seconds after it
+   * has joined. This counts only members that the leader can give seats to, so the problem ends by
+   * itself.
+   */
+  private int shortOfSeats() {
+    long staying =
+        view.members().keySet().stream()
+            .filter(answers::containsKey)
+            .filter(name -> !view.leaving().contains(name) && !view.declared().contains(name))
+            .filter(name -> !view.unconfirmed().containsKey(name))
+            .count();
+    return staying < Group.SEATS ? 0 : count(group -> group.seats().size() < Group.SEATS);
   }
 
   static List<String> ailments(Vitals vitals) {
