@@ -37,7 +37,7 @@ final class Pulses {
     beatAt = host.nanoTime() - BETWEEN_BEATS;
   }
 
-  /** A file that cannot be read vouches for nothing, just like one that is missing. */
+  /** A file that cannot be read may say that this is another disk, so it begins a new lineage. */
   void load(Runnable loaded) {
     host.offload(
         () -> Pulse.readFrom(disk),
@@ -45,7 +45,11 @@ final class Pulses {
           own = found;
           loaded.run();
         },
-        _ -> loaded.run());
+        failure -> {
+          LOG.warn("Cannot read the data folder's pulse, so it counts as another disk", failure);
+          own = new Pulse(host.random().nextLong(), 0);
+          loaded.run();
+        });
   }
 
   Pulse own() {
