@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
@@ -36,13 +37,13 @@ class PuttingBackSomeFoldersTest {
   private static final List<String> KEYS =
       IntStream.range(0, 200).mapToObj(i -> "order/" + i).toList();
 
+  private final int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
   private final Map<String, Node> nodes = new TreeMap<>();
 
   @TempDir Path folder;
 
   @BeforeEach
   void backUpAndThenWrite() throws IOException {
-    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
     ClusterFolder.init(folder, IntStream.range(0, 5).mapToObj(i -> plan(i, port)).toList());
     restart(ALL, List.of());
     stopAll();
@@ -129,6 +130,28 @@ class PuttingBackSomeFoldersTest {
         .singleElement()
         .asString()
         .contains("MAY BE LOST", "n0, n1, n2");
+  }
+
+  /** The backup has none of the keys. The nodes must keep them if the five disks were only lost. */
+  @Test
+  @KnownBug(value = "D45", race = true)
+  void aRestoreHoldsBesideANodeThatJoinedAfterTheBackup() throws IOException {
+    ClusterFolder.open(folder).add(plan(5, port));
+    restart(List.of("n5"), List.of());
+    await()
+        .atMost(PATIENCE)
+        .until(() -> KEYS.stream().anyMatch(key -> witness().state().homes(key).contains("n5")));
+    await().atMost(PATIENCE).until(() -> status().problems().isEmpty());
+    stopAll();
+    for (String name : ALL) {
+      Path home = folder.resolve(name);
+      Files.move(home.resolve("data"), home.resolve("newer"));
+      Files.move(home.resolve("backup"), home.resolve("data"));
+    }
+
+    restart(List.copyOf(nodes.keySet()), List.of());
+
+    assertThat(lostWrites()).hasSameSizeAs(KEYS);
   }
 
   /** Returns the first status without a problem. */
