@@ -50,7 +50,7 @@ that it cannot sign in, and the other allows a close only from a node that is do
 
 ## Tests and checks that became looser
 Someone who did not make these changes read each. The bugs' pages name the other changed tests, which were judged to be as strict.
-- Two planted bugs were missed by 20 seeds once new messages had shifted the seeds, and now get more: `topic-frame-begins-epoch` 120, and `topic-unchecked-predecessor` 60. The first was as rare before.
+- Two planted bugs were missed by 20 seeds once new messages had shifted the seeds, and now get more: `topic-frame-begins-epoch` 120, and `topic-unchecked-predecessor` 60. The first was as rare before, and has since gone back to 20.
 - `EvolutionTest` demands unchanged bytes after a new field only of elements and keys, and `UnknownPartsTest` compares after defaults are filled in. Both follow the format of [C8](bugs/C8-a-changed-type-gives-a-wrong-value.md).
 - `ReturningTest` pauses for 1 ms between the bursts that set it up. Without that, 20 of 200 seeds were rightly refused, also before the fixes.
 - The last cut of the scenario `replaced-zone` lasts 8 s beyond a replacement, since the scenario used to start a successor too late.

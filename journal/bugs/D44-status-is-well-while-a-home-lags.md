@@ -14,5 +14,5 @@ Before a folder is put back, the guide now also demands that no data is on its w
 
 **What failed on the way.** Nothing.
 
-**Cost.** After a long cut or pause, `status` exits with 3, and a rolling restart waits, until the backlog is fetched. `Vitals` has one more field.
+**Cost.** After a long cut or pause, `status` exits with 3, and a rolling restart waits, until the backlog is fetched. So it may with no fault, for as long as writes saturate one shard: a tester saw that in up to three polls of four. `Vitals` has one more field.
 A home knows that it lags only once its first pull is answered, and not of a remainder that fits one answer. For that moment only "Data is on its way home" shows it. The meter `shards_short_of_copies` is unchanged.

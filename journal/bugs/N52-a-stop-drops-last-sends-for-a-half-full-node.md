@@ -15,4 +15,4 @@ It replaces a test in `ManySlowConsumersTest` that did not show this bug: its co
 **What is left.** Last sends that do not fit below the brim, or weigh more than a mailbox may be overdrawn by, are still dropped, and a watcher gets `NO_CONNECTION`. `#norAreTheyLost` is expected to fail.
 Their node must end, and to force them on the receiver's node would end its processes ([N47](N47-fetches-together-pass-the-nodes-budget.md)). Only a third node could keep them, which was not tried.
 
-**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. Not measured.
+**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also go in one burst, and in one run with slow TLS that ended the stream, so that 258 of 300 arrived.

@@ -10,7 +10,7 @@ until the cluster is calm, which it is not once the heir has exited. So nobody a
 
 **Fix.** The draining node watched each name on its way already, and gave up when the heir no longer hosted. Now `Mover.escort` goes on, and summons another host whenever the name is vacant and its heir is lost.
 
-**Test.** The three stories of `LostHeirTest` failed without the fix: the heir drains, is killed, or falls silent. With the fix, the tester's run lost none of 14,056 topics, and no drain took over 2.6 s; but only some runs hit the moment.
+**Test.** The three stories of `LostHeirTest` failed without the fix: the heir drains, is killed, or falls silent. With the fix, the tester's run lost none of 14,056 topics, and no drain took over 2.6 s; but only some runs hit the moment. A second lost none of 20,469, and two of its six drains took about 7 s.
 A sweep in the simulator over the moment of the heir's drain or pause lost nothing either.
 
 **What still gives a gap.** An heir that is killed after it has claimed the name may have owned the topic, so the next owner begins a new epoch, as after the loss of any owner. That hit one topic in a sweep of 14 kills.
