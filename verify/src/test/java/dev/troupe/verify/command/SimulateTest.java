@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -45,6 +46,14 @@ class SimulateTest {
   @Test
   void aWriteAmongThreeLinkedNodesIsAcknowledged() {
     Run run = run(new Simulate(), "--scenario zones --seed 75000058 --nodes 3");
+
+    assertThat(run.status).as(run.output).isZero();
+  }
+
+  @Test
+  @KnownBug("N57")
+  void aCallThatALeavingHolderTurnedAwayEndsInTime() {
+    Run run = run(new Simulate(), "--scenario stranded --seed 91000181 --nodes 9");
 
     assertThat(run.status).as(run.output).isZero();
   }
