@@ -1,0 +1,58 @@
+# The last check
+
+A third group of testers took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
+Someone who had not written it then attacked each fix on real nodes, except that T37 and W35 were only read, and D41 changed only the guide. Each bug has [a page](bugs/README.md).
+
+| Who | Finds | The worst |
+| --- | --- | --- |
+| The core | N56, T38 | Two overlapping drains lost the log of an idle topic (T38) |
+| The chat | W36, W37, W38, D46 | A list that said it was complete lacked members for good (W37) |
+| The operator's tools | D43, D44, D45 | `status` was well while a home lagged, so the guide's way of replacing folders lost acknowledged writes (D44) |
+| Five testers of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
+| The benchmark | L14 | A workload that passed at `fd9fed19` fails |
+
+**Every group of testers has found new bugs, this one too.** So expect more.
+
+## The testers' runs of the checkers
+No rule was excused. Other work ran on the machine's other cores. The testers' own checkers are left out; what they found is in the table above.
+
+| Commit | Check | Seeds | Verdict |
+| --- | --- | --- | --- |
+| `823ce348` | The outside checker, light | 10101 | **Failed** NAM-9: N56, since fixed |
+| | The same: default; with only planned events; light on seven nodes; light and planned | 10103; 10102; 10105; 10107 | Passed |
+| | A copy for three to five nodes | 10104, 10106 | Passed |
+| | The chat's checker | 10203 | **Failed** `sign-in`, at 10.6 s with three nodes killed, and `close` |
+| | A copy with more kinds of client and fault | 10204, 10207, 10209, 10210 | Passed |
+| | | 10206 | **Failed** `close` |
+| `59dfd86d` | The outside checker, light and planned | 8508, which had shown N53 at the default load | Passed |
+| `41c8df57` | The chat's checker | 12401 | Passed |
+| `6437f4a6` | | 12402 | **Failed** `close` |
+
+Each failure of `close` was a 1013 for a sign-in during a fault, which [the protocol](../docs/protocol.md) allows and that rule does not know.
+
+## After the last fix
+@FINAL@
+
+## The planted bugs
+All 86 of `bin/plant` were run at `41c8df57`, before the last fixes. The simulator caught each of its 68. On real nodes, 41 of 43 were caught by the verdict that their patch names.
+@PLANT@
+
+## A fault test that was wrong
+`RaceDrillTest` failed once in a full run of CI, with "two holders". The second had no token, had never acted, and was on the paused node. Its racer reads the clock after `register` has returned, so a pause in between gives a time after the name was lost.
+The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. Someone else judged it as strict, since a stale holder that acts is still caught.
+
+## All changed tests, read again
+Someone who had written none of them read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
+- `late-add` had got 60 seeds, and `hasty-move` planted a second bug. Both are as before again, as is `topic-frame-begins-epoch`, and all three are caught.
+- `offers-pile-up` also turns off the pacing of N4's fix, which probably hides the first half of that patch.
+- `bin/verify faults` now counts 1.4 cores for a node, since its load is heavier. So on some machines it halves a load that it ran whole before. `--mild`, which CI uses, is unchanged.
+- That check takes a slow disk for a fault near by, for the whole cluster. Only the faults that were added with slow disks are affected.
+- `SlowReplaysTest#norAQuickReader` allows 3 s where it had 2, as its link's random delays alone can take over 2 s ([T23](bugs/T23-stuck-readers-slow-the-replays-of-others.md)). It also counts the pages, and a second story allows 200 ms on a link without delays.
+
+Testers read the tests that were changed after that, and judged each as strict.
+
+## Leads that nobody has followed
+- Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too.
+- With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
+- With a backlog in many shards, `status` counted only one as lagging. If every node's pulse file is unreadable after a crash, it warns of lost writes although none is.
+- By reading: a subscription that races the release of an unused topic may get a needless `Gap`; a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.
