@@ -31,15 +31,33 @@ No rule was excused. Other work ran on the machine's other cores. The testers' o
 Each failure of `close` was a 1013 for a sign-in during a fault, which [the protocol](../docs/protocol.md) allows and that rule does not know.
 
 ## After the last fix
-@FINAL@
+The last change of the main code is in `94b311c9`. Someone who had written none of it ran these checks on that code, with no rule excused or changed. None showed lost data or a wrong answer.
+
+| Check | Seeds | Cores busy | Verdict |
+| --- | --- | --- | --- |
+| The outside checker, default | 11101 | 45% | **Failed**: a leave was refused, since two emptied disks had not been given up with `down` and the leaver had started on a snapshot. That is the cost of [L11](bugs/L11-a-drain-ends-the-doubt-about-a-disk.md); the checker never runs `down` |
+| The same, with only planned events | 11102 | 52% | Passed |
+| At the light load; also with only planned events | 11103; 11104 | 45%; 41% | Passed |
+| The chat's checker | 11201, 11203 | 32%, 24% | Passed |
+| | 11202 | 29% | **Failed** `close`, by 56 of the 1013s described above |
+| `bin/verify faults --nodes 5`; with `--mild` | 11105, 11106; 11107 | 74% to 83% | Passed |
+| The same with `--basic`, on six cores | 11108 | 87% | **Failed** before any fault, and again when it was traced: some node always had shards to hand over, as slow homes kept getting stand-ins ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). At half the load it passed. `8194a745` failed in the same way in one run of three |
+
+@SIM@
+
+The [workloads](../docs/performance.md#all-the-fixes-together) have their own table.
 
 ## The planted bugs
 All 86 of `bin/plant` were run at `41c8df57`, before the last fixes. The simulator caught each of its 68. On real nodes, 41 of 43 were caught by the verdict that their patch names.
-@PLANT@
+The other two runs failed `Progress` before any fault, as the cluster never became whole on six busy cores. `agreed-without-stand-ins` was then caught on eight cores, at `94b311c9`.
+`writes-wait-for-the-heal` was not run again, so its own verdict has not caught it. It asks for a fourth copy of each write, which probably leaves something to hand over at all times.
 
 ## A fault test that was wrong
 `RaceDrillTest` failed once in a full run of CI, with "two holders". The second had no token, had never acted, and was on the paused node. Its racer reads the clock after `register` has returned, so a pause in between gives a time after the name was lost.
 The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. Someone else judged it as strict, since a stale holder that acts is still caught.
+
+## A test that failed on shared cores
+`BusyNodeTest` failed once, when a call took over its second, in a run of CI whose cores were shared with the simulator. It was not changed. @BUSY@
 
 ## All changed tests, read again
 Someone who had written none of them read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
