@@ -10,6 +10,7 @@ Someone who had not written it then attacked each fix on real nodes, except that
 | The operator's tools | D43, D44, D45 | `status` was well while a home lagged, so the guide's way of replacing folders lost acknowledged writes (D44) |
 | Five testers of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
 | The benchmark | L14 | A workload that passed at `fd9fed19` fails |
+| The simulator | N57 | A call that a leaving holder turned away can wait for over 15 s |
 
 **Every group of testers has found new bugs, this one too.** So expect more.
 
@@ -43,7 +44,8 @@ The last change of the main code is in `94b311c9`. Someone who had written none 
 | `bin/verify faults --nodes 5`; with `--mild` | 11105, 11106; 11107 | 74% to 83% | Passed |
 | The same with `--basic`, on six cores | 11108 | 87% | **Failed** before any fault, and again when it was traced: some node always had shards to hand over, as slow homes kept getting stand-ins ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). At half the load it passed. `8194a745` failed in the same way in one run of three |
 
-@SIM@
+**The simulator** made 16,510 runs on that code, with seeds from 91000000: 780 in each of 17 scenarios, and 650 in the other five. That is short of the 20,000 that were planned. Three failed, all with the late call of [N57](bugs/N57-a-call-that-was-turned-away-fails-late.md); two of them were traced.
+Two more random seeds had failed among the fixes. `resources` 56037, on five nodes, misses the check of progress, as it does with the names of `823ce348`. In `node` 8382234048, on nine, a process reaches its stop timeout with a message unhandled, which the promise allows and the check does not excuse. Neither has a marked test.
 
 The [workloads](../docs/performance.md#all-the-fixes-together) have their own table.
 
@@ -57,7 +59,7 @@ The other two runs failed `Progress` before any fault, as the cluster never beca
 The resume's time was not logged, so that order is inferred. The drill now leaves out just that case: asked before the pause, timed after it, never acted, no token, and ended by `NAME_LOST`. Someone else judged it as strict, since a stale holder that acts is still caught.
 
 ## A test that failed on shared cores
-`BusyNodeTest` failed once, when a call took over its second, in a run of CI whose cores were shared with the simulator. It was not changed. @BUSY@
+`BusyNodeTest` failed once, when a call took over its second, in a run of CI whose cores were shared with the simulator. It was not changed. As a control it ran alone on eight idle cores, and passed five runs of five. It has [failed on shared cores before](busy-handlers.md).
 
 ## All changed tests, read again
 Someone who had written none of them read all 192 tests, checks and planted bugs that had been changed up to `823ce348`. No assertion was dropped, and no test was deleted without a successor. Sixteen files were weaker and three doubtful, and the journal had not plainly said so of these:
@@ -71,6 +73,7 @@ Testers read the tests that were changed after that, and judged each as strict.
 
 ## Leads that nobody has followed
 - Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too.
+- One run of `partition` gave a client that was signing in a `NEW_EPOCH` that the audit could not explain.
 - With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
 - With a backlog in many shards, `status` counted only one as lagging. If every node's pulse file is unreadable after a crash, it warns of lost writes although none is.
 - By reading: a subscription that races the release of an unused topic may get a needless `Gap`; a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.
