@@ -1,7 +1,7 @@
 # The last check
 
 A third group of testers took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
-Someone who had not written it then attacked each fix on real nodes, except that T37 and W35 were only read, and D41 changed only the guide. Each bug has [a page](bugs/README.md).
+Someone who had not written it then attacked each fix on real nodes, except that T37 and W35 were only read, D41 changed only the guide, and R17 came too late. Each bug has [a page](bugs/README.md).
 
 | Who | Finds | The worst |
 | --- | --- | --- |
@@ -10,6 +10,7 @@ Someone who had not written it then attacked each fix on real nodes, except that
 | The operator's tools | D43, D44, D45 | `status` was well while a home lagged, so the guide's way of replacing folders lost acknowledged writes (D44) |
 | Five testers of the fixes | W39, W41, and a cost of N52's fix | The fix of W33 let a few users take all of a node's sockets (W39) |
 | The benchmark | L14 | A workload that passed at `fd9fed19` fails |
+| CI | R17 | A sender stayed held back although its receivers were stuck |
 | The simulator | N57 | A call that a leaving holder turned away can wait for over 15 s |
 
 **Every group of testers has found new bugs, this one too.** So expect more.
@@ -32,7 +33,7 @@ No rule was excused. Other work ran on the machine's other cores. The testers' o
 Each failure of `close` was a 1013 for a sign-in during a fault, which [the protocol](../docs/protocol.md) allows and that rule does not know.
 
 ## After the last fix
-The last change of the main code is in `94b311c9`. Someone who had written none of it ran these checks on that code, with no rule excused or changed. None showed lost data or a wrong answer.
+After `94b311c9` the main code changed only by the few lines of [R17](bugs/R17-a-sender-stays-held-back-for-stuck-receivers.md), which CI found later. Someone who had written none of it ran these checks on the code of that commit, with no rule excused or changed. None showed lost data or a wrong answer.
 
 | Check | Seeds | Cores busy | Verdict |
 | --- | --- | --- | --- |

@@ -117,9 +117,15 @@ final class MailboxBudget {
     if (!ignores(bytesAfter)
         && (record(bytesBefore, bytesAfter) > limitGrains
             || census != null
-            || unfinished != null)) {
+            || unfinished != null
+            || isCensusDue())) {
       measure(letter);
     }
+  }
+
+  /** Senders that are held back add so little that the estimate may not change for an hour. */
+  private boolean isCensusDue() {
+    return fullAboveGrains != 0 && usedGrains.get() > limitGrains;
   }
 
   /** An exit signal has been added to the {@link #exits}. */
