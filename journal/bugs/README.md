@@ -259,7 +259,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W33](W33-a-pong-costs-a-slow-reader-its-close-code.md). A pong costs a slow reader the code of its close
 - [W34](W34-the-retry-of-a-published-post-is-forbidden.md). The retry of a published post is refused as `forbidden`
 - [W35](W35-the-page-drops-posts-of-an-omitted-room.md). The demo's page drops the posts of a room that `signed_in` omitted
-- [W36](W36-a-change-on-a-closed-connection-undoes-a-later-one.md). A join or leave on a connection that has closed undoes a later one (*open*)
+- [W36](W36-a-change-on-a-closed-connection-undoes-a-later-one.md). A join or leave on a connection that has closed undoes a later one
 - [W37](W37-a-member-whose-user-was-never-saved-is-not-listed.md). A complete list lacks members whose users' starts were never saved
 - [W39](W39-half-closed-sockets-let-a-few-users-lock-a-node.md). Half-closed sockets let a few users take all of a node's sockets
 - [W41](W41-a-slow-reader-loses-the-code-for-a-bad-frame.md). A slow reader loses the code of a close for a broken frame or a flood

@@ -106,8 +106,20 @@ final class Change {
     }
   }
 
+  /** Answers the user's question about a room whose open change, if any, is {@code change}. */
+  static void tell(FromUser.IsOpen question, @Nullable Change change, Client client) {
+    if (question.hasRival()) {
+      client.challenge();
+    }
+    if (change != null && change.awaitsSave(question.head())) {
+      var _ = client.isConnected().thenAccept(question.reply()::send);
+    } else {
+      question.reply().send(false);
+    }
+  }
+
   /** Whether it waits for the user to save a join at that position, or a leave if that is null. */
-  boolean awaitsSave(@Nullable Position joinAt) {
+  private boolean awaitsSave(@Nullable Position joinAt) {
     return stage == Stage.SAVING && Objects.equals(head, joinAt);
   }
 

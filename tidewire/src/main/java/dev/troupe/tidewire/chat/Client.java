@@ -47,6 +47,12 @@ public interface Client {
     return CompletableFuture.completedFuture(true);
   }
 
+  /**
+   * The client must show that it is there after this call, since its close may be late. Until it
+   * has, {@link #isConnected} must not say yes. It must not block.
+   */
+  default void challenge() {}
+
   /** The node is being drained. The client should close, and sign in on another node. */
   default void onDismissed() {}
 

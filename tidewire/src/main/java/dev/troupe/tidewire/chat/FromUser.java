@@ -20,8 +20,13 @@ sealed interface FromUser extends SessionMessage {
   /** An update of a room, which the user passes on as it is. */
   record Forwarded(Update<Post> update) implements FromUser, UserMessage {}
 
-  /** Asks whether the session still waits for this {@link UserMessage.Save} to be made. */
-  record IsOpen(String room, @Nullable Position head, Pid<Boolean> reply) implements FromUser {}
+  /**
+   * Asks whether the session still waits for this {@link UserMessage.Save} to be made.
+   *
+   * @param hasRival whether the client must be challenged, whatever the answer is
+   */
+  record IsOpen(String room, @Nullable Position head, boolean hasRival, Pid<Boolean> reply)
+      implements FromUser {}
 
   /** The answer to a save, which has had to wait behind older news. The session passes it on. */
   record Saved(Notice.Answer answer, Pid<Notice.Answer> reply) implements FromUser {}

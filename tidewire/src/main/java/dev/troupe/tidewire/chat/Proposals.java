@@ -2,6 +2,7 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Context;
 import dev.troupe.process.Outcome;
+import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.tidewire.chat.UserMessage.Propose;
@@ -16,18 +17,42 @@ import java.util.List;
  * with its connection. A proposal may have been on its way for any time, so the user asks whether
  * it is still open. That answer may be late too, so it counts only if no opposite change of the
  * room has been saved since the question. This needs no clocks.
+ *
+ * <p>A client's close may be late as well. So if another session may have changed the room, the
+ * client is {@linkplain Client#challenge challenged}. Its response shows that it closed after that.
  */
 final class Proposals {
   /** Those whose question is open, and has not been overtaken. A session has one for each room. */
   private final List<Propose> asked = new ArrayList<>();
 
+  private final Rivalries rivalries = new Rivalries();
+  private final Audience sessions;
+
+  Proposals(Audience sessions) {
+    this.sessions = sessions;
+  }
+
+  /** The session has been away, or with an earlier run of the user. Any room may have changed. */
+  void onReturned(Pid<SessionMessage> session) {
+    rivalries.addEveryRoom(session);
+  }
+
+  void onDown(Pid<?> session) {
+    rivalries.forget(session);
+  }
+
   /** Has the user handle its {@link Save}, or refuses it. */
   void consider(Context<UserMessage> self, Propose proposal) {
     Save save = proposal.save();
+    boolean hasRival =
+        !sessions.all().contains(save.session()) || rivalries.contains(save.session(), save.room());
+    if (hasRival) {
+      rivalries.forget(save.session()); // All its changes wait for this one challenge.
+    }
     asked.add(proposal);
     self.<SessionMessage, Boolean>ask(
         save.session(),
-        reply -> new FromUser.IsOpen(save.room(), save.head(), reply),
+        reply -> new FromUser.IsOpen(save.room(), save.head(), hasRival, reply),
         Change.ANSWER_WITHIN,
         outcome -> {
           boolean wasOvertaken = !asked.remove(proposal);
@@ -37,6 +62,9 @@ final class Proposals {
             consider(self, proposal);
           } else {
             asked.removeIf(other -> other.save().undoes(save));
+            sessions.all().stream()
+                .filter(other -> !other.equals(save.session()))
+                .forEach(other -> rivalries.add(other, save.room()));
             self.continueWith(save);
           }
         });

@@ -2,6 +2,10 @@ package dev.troupe.tidewire.chat;
 
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.Reason;
+import dev.troupe.tidewire.chat.Notice.Answer;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Publisher;
 import dev.troupe.topics.Receipt;
 import dev.troupe.topics.Ticket;
@@ -10,6 +14,17 @@ import dev.troupe.topics.Ticket;
 record Room(Publisher<Post> topic, Hooks hooks) implements Behavior<Room.Publish> {
   /** A post whose session has found its author to be a member. */
   record Publish(Post post, Ticket ticket) {}
+
+  /** What the client is told of its post. */
+  static Answer answer(long tag, Receipt receipt) {
+    return switch (receipt) {
+      case Receipt.Accepted(var position, boolean repeat) ->
+          new Notice.Accepted(tag, position, repeat);
+      case Receipt.Overloaded _ -> new Refused(tag, Refusal.OVERLOADED);
+      case Receipt.Rejected _ -> new Refused(tag, Refusal.FORBIDDEN);
+      case Receipt.Unconfirmed _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
+    };
+  }
 
   @Override
   public void onMessage(Context<Publish> self, Publish request) {

@@ -136,7 +136,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Request.Say say -> say(self, say);
       case Local.Receipted(long tag, var receipt) -> {
         receiptsByMail--;
-        client.onNotice(answer(tag, receipt));
+        client.onNotice(Room.answer(tag, receipt));
       }
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
@@ -144,11 +144,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
       case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
-      case FromUser.IsOpen(var room, var head, var reply)
-          when changes.get(room) instanceof Change change && change.awaitsSave(head) -> {
-        var _ = client.isConnected().thenAccept(reply::send);
-      }
-      case FromUser.IsOpen question -> question.reply().send(false);
+      case FromUser.IsOpen question -> Change.tell(question, changes.get(question.room()), client);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
       case FromUser.Mark(var reply) -> reply.send(true);
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
@@ -284,7 +280,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void open(Context<SessionMessage> self, Pid<UserMessage> present) {
     Optional<Collection<String>> expected =
         stage == Stage.NEW ? client.positions().map(Map::keySet) : Optional.of(reader.topics());
-    var open = new UserMessage.Open(self.pid(), expected.map(Set::copyOf).orElse(null));
+    Set<String> rooms = expected.map(Set::copyOf).orElse(null);
+    var open = new UserMessage.Open(self.pid(), rooms, stage != Stage.NEW);
     urgency().run(() -> present.send(open));
   }
 
@@ -420,23 +417,14 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       receiptsByMail++;
       room.submit(key, request, self.pid(), receipt -> new Local.Receipted(tag, receipt));
     } else {
-      self.onComplete(room.submit(key, request), receipt -> client.onNotice(answer(tag, receipt)));
+      self.onComplete(
+          room.submit(key, request), receipt -> client.onNotice(Room.answer(tag, receipt)));
     }
   }
 
   private boolean isTooLate(Request.Say say) {
     long since = say.madeAt() - heldUpUntil < 0 ? heldUpUntil : say.madeAt();
     return chat.shedder().isTooLate(since, chat.nanoTime());
-  }
-
-  private static Answer answer(long tag, Receipt receipt) {
-    return switch (receipt) {
-      case Receipt.Accepted(var position, boolean repeat) ->
-          new Notice.Accepted(tag, position, repeat);
-      case Receipt.Overloaded _ -> new Refused(tag, Refusal.OVERLOADED);
-      case Receipt.Rejected _ -> new Refused(tag, Refusal.FORBIDDEN);
-      case Receipt.Unconfirmed _ -> new Notice.Unconfirmed(tag, Reason.TIMEOUT);
-    };
   }
 
   private void change(Context<SessionMessage> self, long tag, String room, boolean join)

@@ -35,7 +35,7 @@ final class User implements Behavior<UserMessage> {
 
   /** Messages that never leave the node. */
   sealed interface Local extends UserMessage permits Local.Admit, Local.TellHeads, Confirm {
-    record Admit(Pid<SessionMessage> session) implements Local {}
+    record Admit(Open open) implements Local {}
 
     /** See {@link Abridgement}. */
     record TellHeads() implements Local {}
@@ -44,7 +44,7 @@ final class User implements Behavior<UserMessage> {
   private final Chat chat;
   private final Memberships memberships;
   private final Feeds<Post, UserMessage> feeds;
-  private final Proposals proposals = new Proposals();
+  private final Proposals proposals;
   private final Audience sessions;
 
   /** Until it knows its rooms, any list of members may lack it. */
@@ -54,6 +54,7 @@ final class User implements Behavior<UserMessage> {
     this.chat = chat;
     memberships = new Memberships(chat, name);
     sessions = new Audience(chat.blockages(), chat.congestion());
+    proposals = new Proposals(sessions);
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }
 
@@ -69,9 +70,9 @@ final class User implements Behavior<UserMessage> {
     switch (message) {
       case Forwarded update -> sessions.sendAll(self, update);
       case Open _, Propose _, Save _, Confirm _ when !memberships.hasHeard() -> self.postpone();
-      case Open(var session, var expected) -> open(self, session, expected);
+      case Open open -> open(self, open);
       case Local.Admit _ when memberships.isInDoubt() -> self.postpone();
-      case Local.Admit(var session) -> admit(self, session);
+      case Local.Admit(var open) -> admit(self, open);
       case UserMessage.Vouch(var session) ->
           memberships.ifAllHomesAgree(self, () -> vouch(self, session));
       case Propose proposal -> proposals.consider(self, proposal);
@@ -91,21 +92,26 @@ final class User implements Behavior<UserMessage> {
   @Override
   public void onDown(Context<UserMessage> self, Down down) {
     sessions.remove(down.pid());
+    proposals.onDown(down.pid());
   }
 
-  private void open(
-      Context<UserMessage> self, Pid<SessionMessage> session, @Nullable Set<String> expected) {
+  private void open(Context<UserMessage> self, Open open) {
+    Set<String> expected = open.expected();
     if (expected == null) {
       doubtIfConverging(self);
     } else if (!expected.equals(feeds.limits().keySet())) {
       memberships.doubtAll(self);
     }
-    self.continueWith(new Local.Admit(session));
+    self.continueWith(new Local.Admit(open));
   }
 
-  private void admit(Context<UserMessage> self, Pid<SessionMessage> session) {
+  private void admit(Context<UserMessage> self, Open open) {
+    Pid<SessionMessage> session = open.session();
     if (sessions.add(session)) {
       self.monitor(session);
+      if (open.returns()) {
+        proposals.onReturned(session);
+      }
     }
     sessions.send(self, session, new Rooms(feeds.limits()));
     feeds.repeatHeads();

@@ -23,8 +23,10 @@ sealed interface UserMessage
    * Asks for {@link FromUser.Rooms} now and at every change, and for all updates.
    *
    * @param expected the rooms that the session or its client last knew of; null if it is new
+   * @param returns whether the session has been signed in before
    */
-  record Open(Pid<SessionMessage> session, @Nullable Set<String> expected) implements UserMessage {}
+  record Open(Pid<SessionMessage> session, @Nullable Set<String> expected, boolean returns)
+      implements UserMessage {}
 
   /** Asks for a save, which is made if the session's change proves to be still open. */
   record Propose(Save save) implements UserMessage {}

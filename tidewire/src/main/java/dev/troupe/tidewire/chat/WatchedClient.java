@@ -57,6 +57,11 @@ record WatchedClient(Client client, AtomicInteger edges) implements Client {
   }
 
   @Override
+  public void challenge() {
+    client.challenge();
+  }
+
+  @Override
   public void onDismissed() {
     client.onDismissed();
   }

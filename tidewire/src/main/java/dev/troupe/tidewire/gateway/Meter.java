@@ -33,7 +33,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     quietSince = System.nanoTime();
     isPinged = false;
-    if (frame instanceof PongWebSocketFrame && outbox.onPong()) {
+    if (frame instanceof PongWebSocketFrame && outbox.onPong(frame.content())) {
       return; // It is free, or a quick reader of much would be a flood.
     }
     allowance.spend(frame.content().readableBytes(), quietSince, sweep.recentStall(quietSince));

@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.gateway;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -84,6 +85,12 @@ final class Outbox {
   /** Null unless something waits. */
   private @Nullable Backlog backlog;
 
+  /** Null until the first. Only the event loop uses it. */
+  private @Nullable Challenges challenges;
+
+  /** A client may answer only the last of several pings, so each repeats the last challenge. */
+  private Frame ping = PING;
+
   private int bytesSincePing;
   private int pongsDue;
 
@@ -122,8 +129,22 @@ final class Outbox {
     send(nextPing());
   }
 
+  /** Sends a ping whose pong every later {@link #lookForClose} waits for. */
+  void challenge() {
+    onEventLoop(this::sendChallenge);
+  }
+
+  private synchronized void sendChallenge() {
+    challenges = challenges == null ? new Challenges(channel.eventLoop()) : challenges;
+    ping = challenges.issue();
+    ping();
+  }
+
   /** A pong has come. Returns whether a ping has asked for it. */
-  synchronized boolean onPong() {
+  synchronized boolean onPong(ByteBuf content) {
+    if (challenges != null) {
+      challenges.onPong(content);
+    }
     boolean wasDue = pongsDue > 0;
     pongsDue -= wasDue ? 1 : 0;
     hasAnswered |= wasDue;
@@ -183,10 +204,21 @@ final class Outbox {
 
   /**
    * Reads all that the kernel has from the client, and tells whether the connection is still open
-   * after that. It tells nothing if the gateway has stopped.
+   * after that, and has met its challenges. It tells nothing if the gateway has stopped.
    */
   void lookForClose(Consumer<Boolean> then) {
-    onEventLoop(() -> then.accept(!isClosing && channel.readAll() && !isClosing));
+    onEventLoop(
+        () -> {
+          if (challenges == null || challenges.areAllMet()) {
+            then.accept(isStillOpen());
+          } else { // A pong comes in the middle of a read, where no other can begin.
+            challenges.await(areMet -> onEventLoop(() -> then.accept(areMet && isStillOpen())));
+          }
+        });
+  }
+
+  private boolean isStillOpen() {
+    return !isClosing && channel.readAll() && !isClosing;
   }
 
   boolean isOpen() {
@@ -257,7 +289,7 @@ final class Outbox {
   private Frame nextPing() {
     bytesSincePing = 0;
     pongsDue = Math.min(MOST_PONGS_DUE, pongsDue + 1);
-    return PING;
+    return ping;
   }
 
   private void append(Frame frame) {

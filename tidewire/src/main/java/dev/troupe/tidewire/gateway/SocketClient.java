@@ -89,6 +89,11 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public void challenge() {
+    outbox.challenge();
+  }
+
+  @Override
   public void onDismissed() {
     outbox.close(Farewell.GOING_AWAY);
   }

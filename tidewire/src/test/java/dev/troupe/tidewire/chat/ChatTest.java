@@ -145,7 +145,7 @@ class ChatTest {
 
       // Neither the replica nor the session, which was cut off, knows that the user has left.
       started.send(new UserMessage.Stored(Map.of("gone", Joins.LONG_AGO), Set.of()));
-      started.send(new UserMessage.Open(session, Set.of("gone")));
+      started.send(new UserMessage.Open(session, Set.of("gone"), false));
       await().during(Duration.ofMillis(300)).until(told::isEmpty);
       started.send(new UserMessage.Stored(Map.of(), Set.of("gone")));
 

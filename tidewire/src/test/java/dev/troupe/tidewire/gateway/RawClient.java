@@ -46,6 +46,10 @@ final class RawClient {
     socket.getOutputStream().write(new byte[] {(byte) FINAL_PONG, (byte) MASKED, 0, 0, 0, 0});
   }
 
+  static void pong(Socket socket, byte[] content) throws IOException {
+    send(socket, FINAL_PONG, content);
+  }
+
   static void ping(Socket socket, byte[] content) throws IOException {
     send(socket, FINAL_PING, content);
   }

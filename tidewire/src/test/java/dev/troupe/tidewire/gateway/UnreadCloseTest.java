@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
@@ -89,7 +88,6 @@ class UnreadCloseTest implements Hooks {
    * and the close for longer, so the test sends them only when they arrive.
    */
   @Test
-  @KnownBug("W36")
   void soDoesAJoinAfterACloseThatIsStillOnTheNetwork(@TempDir Path folder) throws Exception {
     var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), "s".repeat(32)));
     var anyPort = new InetSocketAddress("127.0.0.1", 0);
