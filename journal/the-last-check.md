@@ -76,5 +76,5 @@ Testers read the tests that were changed after that, and judged each as strict.
 - Just after a restart of all nodes, in a cut of two from three, `stop()` failed on the larger side for about a quarter of the ids, and said so. That was so before N56's fix too.
 - One run of `partition` gave a client that was signing in a `NEW_EPOCH` that the audit could not explain.
 - With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
-- With a backlog in many shards, `status` counted only one as lagging. If every node's pulse file is unreadable after a crash, it warns of lost writes although none is.
+- Two leads about `status` were followed later, and both were true. It counted too few shards as lagging ([D48](bugs/D48-status-misses-a-backlog-in-many-shards.md), fixed). And it warns that writes may be lost if all pulse files are unreadable after a crash, [as it must](bugs/D47-an-unreadable-pulse-passes-for-the-first-lineage.md).
 - By reading: a subscription that races the release of an unused topic may get a needless `Gap`; a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.

@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** After a crash and one failed read of that file, a sound folder counts as another disk, and `status` warns until `down` is given the last start. That was so already if another node had heard of the folder.
+If that befalls all homes of a shard, `status` also says that their folders were old, empty or damaged, and that writes may be lost. Five real nodes with emptied pulse files did so, and had lost nothing.
+The warning stays. Had their stores been replaced before a start that crashed before it was admitted, only those files would say so, and the writes would be lost indeed.

@@ -222,6 +222,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D45](D45-a-newer-node-undoes-part-of-a-restore.md). A node that joined after the backup undoes part of a restore (*open*)
 - [D46](D46-status-is-well-before-a-fifth-node-has-seats.md). `status` is well before a fifth node has seats, so two stops halt the chat
 - [D47](D47-an-unreadable-pulse-passes-for-the-first-lineage.md). A folder whose pulse cannot be read passes for its earlier self
+- [D48](D48-status-misses-a-backlog-in-many-shards.md). `status` misses a backlog that lies in many shards
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

@@ -19,7 +19,8 @@ import java.util.function.IntPredicate;
 
 /** Answers the homes that ask what this node holds, and for the facts that they lack. */
 public final class Donor {
-  private static final int WEIGHT_PER_ANSWER = 4096;
+  /** An answer that weighs this much is full, and may have left shards out. */
+  static final int WEIGHT_PER_ANSWER = 4096;
 
   /** After a heal a hundred homes ask for their hints at once, and most get a handful. */
   private static final int LIKELY_WEIGHT_OF_HINTS = 256;

@@ -101,11 +101,16 @@ public final class Puller {
     source.answered = true;
     traffic.noteSupplies(answer.supplies());
     answer.supplies().forEach(supply -> outliner.onSupply(source, supply));
+    int weight = answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum();
+    if (weight >= Donor.WEIGHT_PER_ANSWER) {
+      // Any other shard that it has offered may lack as much, and its turn may be long in coming.
+      source.backlog.addAll(source.wanted.keySet());
+    }
     long view = peers.view().number();
     queue
         .repair()
         .change(
-            answer.supplies().stream().mapToInt(supply -> supply.facts().weight()).sum(),
+            weight,
             store -> merge(store, answer.supplies()),
             merged -> {
               traffic.countRepaired(merged.newBytes);
@@ -129,7 +134,7 @@ public final class Puller {
     return reach.hasJustHealed() ? pulling : pullingWhatWasMissed && reach.isConverging();
   }
 
-  /** The shards in service of which this node lacks more than one pull could bring. */
+  /** The shards in service that this node has yet to fetch from one whose answer was full. */
   public List<Integer> shardsLagging() {
     return sources.values().stream()
         .flatMap(source -> source.backlog.stream())

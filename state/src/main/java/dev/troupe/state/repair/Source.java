@@ -24,7 +24,9 @@ final class Source {
    */
   final Set<Integer> missedInCut = new HashSet<>();
 
-  /** The wanted shards of which its last answer had no room for all that this node lacks. */
+  /**
+   * The shards that were wanted when an answer was full, and have not been supplied in full since.
+   */
   final Set<Integer> backlog = new HashSet<>();
 
   /** By shard, the many buckets that it has asked to have outlined since it last supplied all. */
