@@ -219,7 +219,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D42](D42-a-damaged-store-on-a-mount-point-stays.md). A damaged store cannot be set aside if its folder is a mount point
 - [D43](D43-get-of-a-fence-key-stops-three-nodes.md). `get` of a key of fences stops three nodes
 - [D44](D44-status-is-well-while-a-home-lags.md). `status` is well while a home lacks writes, so replacing folders two at a time loses them
-- [D45](D45-a-newer-node-undoes-part-of-a-restore.md). A node that joined after the backup undoes part of a restore (*open*)
+- [D45](D45-a-newer-node-undoes-part-of-a-restore.md). A node that joined after the backup undoes part of a restore
 - [D46](D46-status-is-well-before-a-fifth-node-has-seats.md). `status` is well before a fifth node has seats, so two stops halt the chat
 - [D47](D47-an-unreadable-pulse-passes-for-the-first-lineage.md). A folder whose pulse cannot be read passes for its earlier self
 - [D48](D48-status-misses-a-backlog-in-many-shards.md). `status` misses a backlog that lies in many shards

@@ -76,7 +76,7 @@ final class Assembly {
             : new NoStreams(new Member(engine.id(), NoStreams.NOWHERE, settings.zone()));
     remote = new RemoteProcesses(engine, streams, this::view);
     remote.register(messages.toArray(Class<?>[]::new));
-    folder.claim(ownerOf(settings));
+    folder.claim(Ownership.of(settings));
 
     var hosts =
         new ThreadHosts(streams, remote.codec(), cause -> lifetime.fail("a protocol threw", cause));
@@ -268,13 +268,6 @@ final class Assembly {
   private static DataFolder openFolder(Settings settings) throws IOException {
     var path = settings.dataFolder();
     return path.isPresent() ? DataFolder.open(path.get()) : DataFolder.temporary();
-  }
-
-  private static String ownerOf(Settings settings) {
-    return "node '%s' %s"
-        .formatted(
-            settings.name(),
-            settings.network().map(it -> "of cluster '" + it.cluster() + "'").orElse("on its own"));
   }
 
   private static EngineSettings engineSettings(Settings settings) {

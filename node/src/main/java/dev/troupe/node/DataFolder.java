@@ -94,13 +94,14 @@ final class DataFolder implements AutoCloseable {
 
   /** Refuses a folder that another owner has claimed, or that this version would misread. */
   void claim(String owner) throws IOException {
-    Optional<String> earlier = read(OWNER);
+    Optional<String> earlier = owner();
     if (earlier.isEmpty()) {
       write(FORMAT, CURRENT_FORMAT);
       write(OWNER, owner);
     } else if (!earlier.get().equals(owner)) {
       throw new IOException(
-          "the data folder %s belongs to %s, not to %s; correct the settings, or use an empty folder"
+          ("the data folder %s belongs to %s, not to %s; correct the settings, or use an empty"
+                  + " folder. Only if it is from the backup that you are restoring, run 'bin/troupe restore'")
               .formatted(path, earlier.get(), owner));
     }
     String format = read(FORMAT).orElse(UNMARKED_FORMAT);
@@ -115,6 +116,16 @@ final class DataFolder implements AutoCloseable {
     if (Files.notExists(store()) || StateService.wasRolledBack(store())) {
       disownLastStart();
     }
+  }
+
+  /** Who has claimed it. */
+  Optional<String> owner() throws IOException {
+    return read(OWNER);
+  }
+
+  /** Lets another owner claim it, with all that it holds. */
+  void passTo(String owner) throws IOException {
+    write(OWNER, owner);
   }
 
   /** The folder of shared state. */

@@ -147,6 +147,19 @@ public final class NodeBuilder {
     return node;
   }
 
+  /**
+   * Marks the data folder as put back from a backup, and starts nothing. The {@link #cluster} must
+   * have been given a name that it has never had. Only marked folders and empty ones get into the
+   * cluster of that name, so none that is newer than the backup can undo the restore.
+   *
+   * @throws IllegalArgumentException if the folder is empty or another node's, or if it belongs to
+   *     the cluster of that name already
+   * @throws java.io.UncheckedIOException if it is in use, or cannot be written
+   */
+  public void markRestored() {
+    Ownership.markRestored(Settings.from(sheet));
+  }
+
   /** Prints as well, since an application may have no logger. */
   private static void exit(NodeFailedException failure) {
     try {

@@ -1,10 +1,10 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
@@ -132,9 +132,8 @@ class PuttingBackSomeFoldersTest {
         .contains("MAY BE LOST", "n0, n1, n2");
   }
 
-  /** The backup has none of the keys. The nodes must keep them if the five disks were only lost. */
+  /** D45. The backup has none of the keys, and nobody moves the sixth folder away. */
   @Test
-  @KnownBug(value = "D45", race = true)
   void aRestoreHoldsBesideANodeThatJoinedAfterTheBackup() throws IOException {
     ClusterFolder.open(folder).add(plan(5, port));
     restart(List.of("n5"), List.of());
@@ -143,15 +142,39 @@ class PuttingBackSomeFoldersTest {
         .until(() -> KEYS.stream().anyMatch(key -> witness().state().homes(key).contains("n5")));
     await().atMost(PATIENCE).until(() -> status().problems().isEmpty());
     stopAll();
+    nodes.clear();
     for (String name : ALL) {
       Path home = folder.resolve(name);
       Files.move(home.resolve("data"), home.resolve("newer"));
       Files.move(home.resolve("backup"), home.resolve("data"));
+      renameCluster(name);
+      builder(name).markRestored();
     }
 
-    restart(List.copyOf(nodes.keySet()), List.of());
+    Node newer = builder("n5").start();
+    try (newer) {
+      restart(ALL, List.of());
+      assertThatThrownBy(() -> newer.awaitReady(Duration.ofSeconds(3)))
+          .hasMessageContaining("is not ready");
+      assertThat(lostWrites()).hasSameSizeAs(KEYS);
+    }
 
+    renameCluster("n5");
+    assertThatThrownBy(builder("n5")::start).hasMessageContaining("bin/troupe restore");
+    Files.move(folder.resolve("n5/data"), folder.resolve("n5/newer"));
+    restart(List.of("n5"), List.of());
     assertThat(lostWrites()).hasSameSizeAs(KEYS);
+  }
+
+  private void renameCluster(String node) throws IOException {
+    Path file = ClusterFolder.open(folder).configuration(node);
+    Files.writeString(file, Files.readString(file).replaceAll("(?m)^cluster = .*", "$0-restored"));
+  }
+
+  private NodeBuilder builder(String name) {
+    return Node.fromFile(ClusterFolder.open(folder).configuration(name))
+        .set("shards", "64")
+        .onFailure(_ -> {});
   }
 
   /** Returns the first status without a problem. */
@@ -160,11 +183,9 @@ class PuttingBackSomeFoldersTest {
     for (String name : names) {
       nodes.put(
           name,
-          Node.fromFile(ClusterFolder.open(folder).configuration(name))
+          builder(name)
               .dataFolder(
                   folder.resolve(name).resolve(fromBackup.contains(name) ? "backup" : "data"))
-              .set("shards", "64")
-              .onFailure(_ -> {})
               .start());
     }
     nodes.values().forEach(node -> node.awaitReady(PATIENCE));

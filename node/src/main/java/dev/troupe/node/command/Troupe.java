@@ -25,7 +25,8 @@ import picocli.CommandLine.ScopeType;
       Revive.class,
       Drain.class,
       Down.class,
-      Confirm.class
+      Confirm.class,
+      Restore.class
     })
 public final class Troupe {
   @Option(

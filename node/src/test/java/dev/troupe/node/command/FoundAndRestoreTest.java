@@ -94,6 +94,28 @@ class FoundAndRestoreTest {
     assertThat(List.of(first, second, token())).isSorted().doesNotHaveDuplicates();
   }
 
+  /** D45. */
+  @Test
+  void onlyAStoppedNodesOwnFolderIsMarkedAsRestoredAndOnlyUnderANewName() throws IOException {
+    Path file = ClusterFolder.open(folder).configuration("n0");
+    Path data = folder.resolve("n0/unused");
+    NodeBuilder renamed = Node.fromFile(file).cluster("restored").onFailure(_ -> {});
+    assertThatThrownBy(renamed::markRestored).hasMessageContaining("holds no node's data");
+    nodes.add(Node.fromFile(file).onFailure(_ -> {}).start());
+    assertThatThrownBy(renamed::markRestored).hasMessageContaining("is locked");
+    stopAll();
+    assertThatThrownBy(Node.fromFile(file)::markRestored).hasMessageContaining("has never had");
+    assertThatThrownBy(builder("n1", "any").cluster("restored").dataFolder(data)::markRestored)
+        .hasMessageContaining("put back the folder of 'n1'");
+    assertThatThrownBy(renamed::start).hasMessageContaining("bin/troupe restore");
+
+    Files.writeString(
+        file, Files.readString(file).replaceAll("(?m)^cluster = .*", "cluster = restored"));
+    assertThat(Troupe.commandLine().execute("restore", "-c", file.toString())).isZero();
+
+    nodes.add(renamed.start());
+  }
+
   private long token() {
     nodes.forEach(node -> node.awaitReady(PATIENCE));
     var name = nodes.getFirst().name("leader", String.class);
