@@ -12,7 +12,14 @@
 
 **What failed on the way.** At first the 2 s were counted wrongly ([N49](N49-given-up-last-sends-follow-the-successor.md)), and were also waited for the process's own name ([N50](N50-a-note-to-its-own-name-slows-a-drain.md)).
 
-**What is left.** The wait needs its bound. If two dead processes have last sends for each other, each successor waits for the other's start. After 2 s they start all the same, and can overtake as before. So can one whose receiver is down for over 2 s.
-`#andKeepTheirOrder` shows that, and is expected to fail. A successor on the same node [keeps the order](N11-last-sends-keep-a-process-down.md) without waiting. Left to try: pass the places of the waiting sends on to the heir's node in the same way.
+**The second fix.** The wait needs its bound: if two dead processes have last sends for each other, each successor waits for the other's start. After the 2 s, the old node now tells every node in reach for which names sends are left,
+and only then gives up the name (`Stragglers`). A successor on any of them starts with a marker for each, as [one on the same node](N11-last-sends-keep-a-process-down.md) does, until the old node says that they have arrived or been dropped.
+All nodes are told, and not just the heir, since after a stop, a passivation or a second move the next run can be anywhere.
+`MovingTogetherTest#andKeepTheirOrder` and four stories of `StragglersTest` failed without it. It has not been run on real nodes.
+
+**What is left.** A node that has no stream to the old one keeps no place, so a successor there can overtake as before. `StragglersTest#butNotIfItIsOnlyCutOffFromTheSuccessor` is expected to fail.
+That node cannot tell a cut from the old node's death. To keep the place all the same would hold up the successor for ever after a death. The old node could drop its sends whenever any stream ends, which would turn a rare reordering into a less rare loss, and was not built.
+Nor is a place kept by a node that takes over 500 ms to read of it, or beyond 131,072 places for all other nodes together, which is 1,100 waiting names among 120 nodes.
 
 **Cost.** A move takes as much longer as its receivers need to start, and 2 s longer in such a circle. A drain of 1,250 such pairs took 12.5 s, since each wait keeps one of the 256 moves that a node makes at once.
+For each name that is still down after that, every node gets two small notes, and the move takes one more round trip, or 500 ms if a node is silent. The wire's version is raised. Not measured.

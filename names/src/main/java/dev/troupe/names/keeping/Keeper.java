@@ -43,6 +43,7 @@ public final class Keeper {
 
   public final OpenWrites writes;
   public final Predecessors predecessors;
+  public final Stragglers stragglers;
   public final SharedTokens tokens;
   public final Latecomers latecomers;
   final Site site;
@@ -74,6 +75,7 @@ public final class Keeper {
     this.directory = directory;
     writes = new OpenWrites(site);
     predecessors = new Predecessors(writes);
+    stragglers = new Stragglers(site, writes);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
     calm = new Calm(site, holder);
@@ -173,6 +175,8 @@ public final class Keeper {
       case Question.Move(String name, String heir) -> move(name, heir, asker);
       case Question.IsCalm(long view) -> asker.reply(calm.isSeenHere(view) ? Plain.YES : Plain.NO);
       case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
+      case Question.KeepPlace keep -> stragglers.onKeep(asker, keep);
+      case Question.FreePlace free -> stragglers.onFree(asker.node(), free);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }
@@ -242,6 +246,7 @@ public final class Keeper {
   public void onPeerDown(NodeId peer) {
     market.onPeerDown(peer);
     mover.onPeerDown();
+    stragglers.onPeerDown(peer);
   }
 
   public void tick() {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the successor of a kept process behind the messages that the dead one has in lobbies. For a
  * holder that is not running it waits only 2 s, since that one may be dead too, and its successor
- * waiting for the messages that it has sent to this one. The sender's lock guards this.
+ * waiting for the messages that it has sent to this one. The successor then keeps their places in
+ * the order of its own sends, on whichever node it starts. The sender's lock guards this.
  *
  * <p>Messages that only wait for their holder's room would keep the successor waiting for as long
  * as that holder is behind. So after a second they are {@linkplain Fetching fetched} on its behalf,
@@ -24,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and keep their places in the order of its own sends: the holder may be waiting for its answer.
  */
 final class LastSends {
-  /** The sends by one route, and when they have all left or been dropped. */
-  record Awaited(Route<?> route, CompletableFuture<?> gone) {}
-
   private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
   private static final long BEFORE_FETCHING = Duration.ofSeconds(1).toNanos();
   private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
@@ -42,7 +40,7 @@ final class LastSends {
   private final Runnable finish;
 
   /** By name, those that a successor has asked for. */
-  private final Map<String, Awaited> followed = new LinkedHashMap<>(0);
+  private final Map<String, Place> followed = new LinkedHashMap<>(0);
 
   /** The names that may have a running holder. Null until the first call of advance. */
   private @Nullable Set<String> awaited;
@@ -76,11 +74,11 @@ final class LastSends {
   }
 
   /** What a successor's sends must still wait for. This and the above take the lock themselves. */
-  List<Awaited> awaited() {
+  List<Place> places() {
     synchronized (sender) {
       for (String name : order.names()) {
         if (holdsSuccessorBack(name)) {
-          followed.putIfAbsent(name, new Awaited(order.routeOf(name), new CompletableFuture<>()));
+          followed.putIfAbsent(name, new Place(name, new CompletableFuture<>()));
         }
       }
       return List.copyOf(followed.values());
@@ -113,18 +111,19 @@ final class LastSends {
   void end() {
     if (!over) {
       over = true;
-      releaseFollowers();
       router.engine.execute(finish);
     }
+    releaseFollowers();
   }
 
+  /** Once the wait is over, those that it was still for have been given up. */
   private boolean holdsSuccessorBack(String name) {
-    return !over && order.waitsFor(name) && !isNotAwaited(name);
+    return order.waitsFor(name) && !name.equals(ownName) && (!over || isNotAwaited(name));
   }
 
   private void releaseFollowers() {
     for (String name : List.copyOf(followed.keySet())) {
-      if (!holdsSuccessorBack(name) && followed.remove(name) instanceof Awaited place) {
+      if (!holdsSuccessorBack(name) && followed.remove(name) instanceof Place place) {
         router.engine.execute(() -> place.gone().complete(null));
       }
     }

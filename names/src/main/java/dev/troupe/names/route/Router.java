@@ -94,20 +94,21 @@ public final class Router {
     return lastSendsOf(engine, dead) instanceof LastSends last && last.arePaced();
   }
 
-  /**
-   * Keeps all that the calling process sends from overtaking the last sends of such processes. It
-   * must have sent nothing yet.
-   */
-  public static void sendBehind(Engine engine, List<Pid<?>> dead) {
-    List<LastSends.Awaited> places = new ArrayList<>();
-    for (Pid<?> each : dead) {
-      if (lastSendsOf(engine, each) instanceof LastSends last) {
-        places.addAll(last.awaited());
-      }
-    }
+  /** The sends of such a process that its successor's could still overtake. */
+  public static List<Place> placesOf(Engine engine, Pid<?> dead) {
+    return lastSendsOf(engine, dead) instanceof LastSends last ? last.places() : List.of();
+  }
+
+  /** Keeps all that the calling process sends behind these. It must have sent nothing yet. */
+  public void sendBehind(List<Place> places) {
     if (!places.isEmpty()) {
-      Sender.beginBehind(places.getFirst().route().routes.router, places);
+      Sender.beginBehind(this, places);
     }
+  }
+
+  /** A route that only stands for its name, whose kind this node need not have declared. */
+  Route<Object> routeTo(String name) {
+    return new Route<>(routes(Keys.kind(name)), Keys.id(name)) {};
   }
 
   private static @Nullable LastSends lastSendsOf(Engine engine, Pid<?> dead) {

@@ -74,8 +74,8 @@ final class Sender implements Sequencer {
     sender.step(() -> sender.sendByName(mail, message, bytes, offered));
   }
 
-  /** For a caller that has no sender, its sends by each route wait until that future completes. */
-  static void beginBehind(Router router, List<LastSends.Awaited> places) {
+  /** For a caller that has no sender, its sends by each name wait until that future completes. */
+  static void beginBehind(Router router, List<Place> places) {
     Sender sender = attachToCaller(router);
     sender.step(() -> places.forEach(sender::holdPlace));
   }
@@ -348,8 +348,9 @@ final class Sender implements Sequencer {
   }
 
   /** It counts as a send in a lobby, but is in none and is never delivered. */
-  private void holdPlace(LastSends.Awaited place) {
-    var marker = new SendByName(this, ++sends, new Mail.Plain(place.route()), place, 0, 0, false);
+  private void holdPlace(Place place) {
+    var mail = new Mail.Plain(router.routeTo(place.receiver()));
+    var marker = new SendByName(this, ++sends, mail, place, 0, 0, false);
     add(marker);
     marker.inLobby = true;
     inLobbies++;

@@ -2,9 +2,11 @@ package dev.troupe.names.runtime;
 
 import dev.troupe.names.Kept;
 import dev.troupe.names.keeping.OpenWrites;
+import dev.troupe.names.keeping.Stragglers;
 import dev.troupe.names.keeping.Worker;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
+import dev.troupe.names.route.Place;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Trail;
 import dev.troupe.names.wire.Keys;
@@ -20,6 +22,7 @@ import dev.troupe.process.supervision.RestartBudget;
 import dev.troupe.state.author.Author;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,7 +55,8 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     Behavior<M> make(String id, @Nullable Resource resource);
   }
 
-  static <M> Worker.Factory factory(Desk desk, Behaviors<M> behaviors, SpawnOptions options) {
+  static <M> Worker.Factory factory(
+      Desk desk, Router router, Behaviors<M> behaviors, SpawnOptions options) {
     return new Worker.Factory() {
       @Override
       public void onRestart(String name, Reason reason) {
@@ -63,7 +67,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
       public Worker spawn(String name, Hold hold, @Nullable Resource resource) {
         var run = new KeptRun(desk, name, hold);
         try {
-          run.pid = desk.engine.spawn(new Birth<>(run, behaviors, resource), options, run);
+          run.pid = desk.engine.spawn(new Birth<>(run, router, behaviors, resource), options, run);
         } catch (IllegalStateException closed) {
           run.pid = desk.engine.nobody();
         }
@@ -109,6 +113,7 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
    * same streams, so only the release of the name has to wait.
    */
   private void onLastSendsGone(Pid<?> dead, Reason reason) {
+    Router.placesOf(desk.engine, dead).forEach(this::leaveBehind);
     if (trail != 0 && reason != Reason.NAME_LOST) {
       OpenWrites open = desk.protocol.keeper.writes;
       open.onMade(name);
@@ -117,12 +122,26 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     desk.protocol.keeper.onDeath(name, this, reason);
   }
 
-  private void sendBehindPredecessors() {
-    List<Worker> dead = desk.protocol.keeper.predecessors.of(name);
-    if (!dead.isEmpty()) {
-      Router.sendBehind(
-          desk.engine, dead.stream().<Pid<?>>map(it -> ((KeptRun) it).pid()).toList());
+  /** See {@link Stragglers}. */
+  private void leaveBehind(Place place) {
+    Runnable free = desk.protocol.keeper.stragglers.announce(name, number(), place.receiver());
+    var _ =
+        place
+            .gone()
+            .thenRun(() -> desk.post(() -> desk.transit.afterMessagesFrom(number(), this, free)));
+  }
+
+  /** The sends of a predecessor are stragglers before it ceases to be one, so this misses none. */
+  private List<Place> placesOfEarlierRuns() {
+    List<Place> places = new ArrayList<>();
+    for (Worker dead : desk.protocol.keeper.predecessors.of(name)) {
+      places.addAll(Router.placesOf(desk.engine, ((KeptRun) dead).pid()));
     }
+    for (Stragglers.Entry each : desk.protocol.keeper.stragglers.of(name)) {
+      var onAWorker = each.gone().thenRunAsync(() -> {}, desk.engine::execute);
+      places.add(new Place(each.receiver(), onAWorker));
+    }
+    return places;
   }
 
   @Override
@@ -250,11 +269,12 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   /** Runs the application's factory inside the new process, where it may be slow or throw. */
-  private record Birth<M>(KeptRun run, Behaviors<M> behaviors, @Nullable Resource resource)
+  private record Birth<M>(
+      KeptRun run, Router router, Behaviors<M> behaviors, @Nullable Resource resource)
       implements Behavior<M> {
     @Override
     public void onStart(Context<M> self) throws Exception {
-      run.sendBehindPredecessors();
+      router.sendBehind(run.placesOfEarlierRuns());
       Behavior<M> behavior = behaviors.make(Keys.id(run.name), resource);
       self.become(behavior);
       behavior.onStart(self);

@@ -197,7 +197,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         new Kind(
             kind,
             options,
-            KeptRun.factory(desk, factory, spawning),
+            KeptRun.factory(desk, router, factory, spawning),
             resources,
             escalation -> desk.engine.execute(() -> escalate(escalation, options)));
     desk.post(() -> protocol.keeper.declare(local));

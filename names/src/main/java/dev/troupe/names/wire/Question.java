@@ -69,6 +69,12 @@ public sealed interface Question {
   /** I am closing. Answer once the starts that you are writing now have had an outcome. */
   record AwaitStarts() implements ToKeeper {}
 
+  /** Sends of this dead run of mine wait for that receiver. A successor must send behind them. */
+  record KeepPlace(String name, long run, String receiver) implements ToKeeper {}
+
+  /** They have arrived, or have been dropped. */
+  record FreePlace(String name, long run, String receiver) implements ToKeeper {}
+
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}
 

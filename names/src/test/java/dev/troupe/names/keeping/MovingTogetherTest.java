@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -44,7 +43,6 @@ class MovingTogetherTest {
 
   /** One of the two successors has to start before its predecessor's message can be delivered. */
   @Test
-  @KnownBug("N44")
   void andKeepTheirOrder() {
     roomsSayGoodbye = true;
     moveAll();
