@@ -15,7 +15,7 @@ Otherwise a `Vigil` looks after the senders. It drops the last sends once sender
 
 **What failed on the way.** The first fix had only the `Vigil`, and left the process down for 7 to 10 s. It also dropped sends that only waited for room ([N41](N41-a-move-drops-messages-for-a-slow-receiver.md)).
 
-**What is left.** After a move, a stop, or an end by the process's own wish, the successor may start on another node, which has no markers. So it still waits for 7 to 10 s. `#norDoesAMoveKeepTheCallerWaiting` shows that, and is expected to fail.
+**What is left.** Since the second fix of [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md), one that was stopped or has ended by its own wish starts here too (`#norDoesAStop`, which failed without that). After a move the successor starts on another node, which has no markers. So it still waits for 7 to 10 s. `#norDoesAMoveKeepTheCallerWaiting` shows that, and is expected to fail.
 A shorter wait would drop last sends whose receiver is only moving or being revived. Left to try: pass the markers on to the heir's node, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md).
 
 **Cost.** In those cases, last sends that would have found their holder between the seventh and the tenth second are dropped, if others are waiting.

@@ -184,8 +184,9 @@ final class Bookkeeper {
         var rest = new ArrayList<>(wards.subList(NAMES_PER_WRITE, wards.size()));
         unsaved.put(next.getKey(), new Starts(first, rest));
       }
-      List<Enrolment> batch =
-          wards.stream().limit(NAMES_PER_WRITE).filter(Enrolment::isKept).toList();
+      List<Enrolment> due = wards.stream().limit(NAMES_PER_WRITE).toList();
+      due.stream().filter(ward -> !ward.isKept()).forEach(Enrolment::onNotSaved);
+      List<Enrolment> batch = due.stream().filter(Enrolment::isKept).toList();
       if (!batch.isEmpty()) {
         writing.add(first);
         stamp(batch.getFirst(), stamp -> write(next.getKey(), new Starts(first, batch), stamp));

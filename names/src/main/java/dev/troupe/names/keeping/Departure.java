@@ -83,6 +83,21 @@ final class Departure implements Phase {
     then.accept(false);
   }
 
+  /** Whether the process may run here again instead. See {@link Comeback}. */
+  boolean mayGiveWay(boolean mayBeCycle) {
+    return heir != null ? mayBeCycle : ending == Ending.STOP || ending == Ending.RETIREMENT;
+  }
+
+  /** A move has then failed. A stop is done, and the use that follows it needs the same starts. */
+  void giveWay() {
+    over = true;
+    shutdown.cancel();
+    if (heir != null) {
+      keeper.predecessors.putOffMoves(ward.name());
+    }
+    then.accept(ending == Ending.STOP);
+  }
+
   private void letGo() {
     awaitsTransit = true;
     keeper.writes.afterAll(ward.name(), this::release);

@@ -121,9 +121,12 @@ abstract class Enrolment extends Resident {
   }
 
   final void onNotSaved() {
-    if (saving == Saving.WRITING && isKept()) {
-      saving = Saving.UNKNOWN;
-      hasPast = true;
+    if (saving != Saving.WRITING) {
+      return;
+    }
+    saving = Saving.UNKNOWN; // Even one that is ending may run here again.
+    hasPast = true;
+    if (isKept()) {
       keeper.reviewer.reviewLater(this);
       onWritten(false);
     }

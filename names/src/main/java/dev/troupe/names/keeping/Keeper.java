@@ -194,18 +194,8 @@ public final class Keeper {
 
   /** A worker has been dead for a while, and its last sends still wait for their holders. */
   public void onSlowLastSends(String name, Worker worker, Reason reason) {
-    if (directory.get(name) instanceof Ward ward
-        && ward.worker() == worker
-        && ward.isRunning()
-        && !worker.wasDisplaced()) {
-      boolean loss = worker.diedOfLoss(reason);
-      if (!reason.isOrderly() || loss) {
-        predecessors.add(name, worker);
-        ward.onDeath(reason, loss);
-      } else if (ward.phase instanceof Passivation && ward.hasWaitingSenders() && !closing) {
-        predecessors.add(name, worker);
-        ward.runAgain();
-      }
+    if (directory.get(name) instanceof Ward ward && !worker.wasDisplaced()) {
+      new Comeback(ward, worker).consider(reason);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.process.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -16,6 +17,9 @@ import java.util.stream.Stream;
 public final class Predecessors {
   private final OpenWrites writes;
   private final Map<String, List<Worker>> byName = new ConcurrentHashMap<>();
+
+  /** The names whose move has given way to a new run here. Another try would only do the same. */
+  private final Set<String> staying = ConcurrentHashMap.newKeySet();
 
   Predecessors(OpenWrites writes) {
     this.writes = writes;
@@ -36,8 +40,20 @@ public final class Predecessors {
     if (of(name).contains(dead)) {
       List<Worker> rest = of(name).stream().filter(it -> it != dead).toList();
       byName.compute(name, (_, _) -> rest.isEmpty() ? null : rest);
+      if (rest.isEmpty()) {
+        staying.remove(name);
+      }
       writes.onEnded(name);
     }
+  }
+
+  /** The name must have a predecessor, and stays on this node for as long as it has any. */
+  void putOffMoves(String name) {
+    staying.add(name);
+  }
+
+  boolean keepHere(String name) {
+    return staying.contains(name);
   }
 
   /** The name is lost, so their sends could come after those of a successor elsewhere. */

@@ -89,7 +89,9 @@ final class Ward extends KeptName {
   }
 
   boolean mayMove() {
-    return mayLeave() && (resourceHold == null || resourceHold.mayMove());
+    return mayLeave()
+        && !keeper.predecessors.keepHere(name())
+        && (resourceHold == null || resourceHold.mayMove());
   }
 
   @Nullable Worker worker() {
@@ -319,11 +321,11 @@ final class Ward extends KeptName {
     }
   }
 
-  /** It has been passivated and is wanted again, before it could give up its name. */
+  /** It has ended and is wanted again, before it could give up its name. */
   void runAgain() {
     dropWorker();
     takeCachers();
-    run();
+    begin();
   }
 
   /** On a node that is closing it waits to be closed, which lets its writes end. */

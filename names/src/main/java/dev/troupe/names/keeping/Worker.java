@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
@@ -51,6 +52,16 @@ public interface Worker extends Occupant {
    * must not be dropped for the sake of those who wait for its successor.
    */
   default boolean hasPacedLastSends() {
+    return false;
+  }
+
+  /** Whether it is dead, and some of its last sends have been queued behind others ever since. */
+  default boolean hasQueuedLastSends() {
+    return false;
+  }
+
+  /** Whether their receiver may be behind because it waits for a sender on that node. */
+  default boolean lastSendsMayWaitFor(NodeId node) {
     return false;
   }
 

@@ -1,5 +1,7 @@
 package dev.troupe.names.route;
 
+import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.LastWords;
 import java.time.Duration;
@@ -9,8 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ final class LastSends {
   private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
   private static final long BEFORE_FETCHING = Duration.ofSeconds(1).toNanos();
   private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
+  private static final long STALL = Duration.ofSeconds(10).toNanos();
 
   private final Router router;
   private final Sender sender;
@@ -38,6 +43,7 @@ final class LastSends {
 
   private final Runnable ifSlow;
   private final Runnable finish;
+  private final long diedAt;
 
   /** By name, those that a successor has asked for. */
   private final Map<String, Place> followed = new LinkedHashMap<>(0);
@@ -48,6 +54,10 @@ final class LastSends {
   /** Since when each name has had no running holder at every answer. */
   private final Map<String, Long> downSince = new HashMap<>(0);
 
+  /** How many sends were waiting at the last look, and when that number last changed. */
+  private int left;
+
+  private long lastLeftAt;
   private boolean over;
 
   LastSends(
@@ -63,17 +73,43 @@ final class LastSends {
     this.ownName = ownName;
     this.ifSlow = ifSlow;
     this.finish = finish;
+    diedAt = router.engine.nanoTime();
+    lastLeftAt = diedAt;
     router.after(BEFORE_FETCHING, this::look);
   }
 
   /** Whether a message is waiting for room in the mailbox of a holder that has been found. */
   boolean arePaced() {
     synchronized (sender) {
-      return !over && order.names().stream().anyMatch(it -> order.routeOf(it).slowHolder() != null);
+      return !over && !slowHolders().isEmpty();
     }
   }
 
-  /** What a successor's sends must still wait for. This and the above take the lock themselves. */
+  /** Whether some have been queued in the sender, and so in no lobby, ever since its death. */
+  boolean areQueued() {
+    synchronized (sender) {
+      return awaited == null;
+    }
+  }
+
+  /**
+   * Whether a holder that has no room may be waiting for a sender on that node: it runs there, or
+   * has stalled, as it does if it waits by way of another process.
+   */
+  boolean mayWaitFor(NodeId node) {
+    synchronized (sender) {
+      long now = router.engine.nanoTime();
+      boolean hasStalled = now - lastLeftAt > STALL;
+      boolean fetchHasFailed = now - diedAt >= 2 * BEFORE_FETCHING;
+      return !over
+          && fetchHasFailed
+          && slowHolders().stream().anyMatch(it -> hasStalled || it.node().equals(node));
+    }
+  }
+
+  /**
+   * What a successor's sends must still wait for. This and those above take the lock themselves.
+   */
   List<Place> places() {
     synchronized (sender) {
       for (String name : order.names()) {
@@ -116,6 +152,13 @@ final class LastSends {
     releaseFollowers();
   }
 
+  private Set<Pid<?>> slowHolders() {
+    return order.names().stream()
+        .map(name -> order.routeOf(name).slowHolder())
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
   /** Once the wait is over, those that it was still for have been given up. */
   private boolean holdsSuccessorBack(String name) {
     return order.waitsFor(name) && !name.equals(ownName) && (!over || isNotAwaited(name));
@@ -137,8 +180,11 @@ final class LastSends {
           if (!over) {
             order.names().stream().map(order::routeOf).forEach(routes::add);
             router.after(BETWEEN_FETCHES, this::look);
-            if (awaited != null) {
-              ifSlow.run(); // Only sends by name are left, and those have places that can be kept.
+            lastLeftAt = order.size() == left ? lastLeftAt : router.engine.nanoTime();
+            left = order.size();
+            // The place of a name also holds back what is sent to its holder's pid.
+            if (awaited != null || slowHolders().containsAll(order.pids())) {
+              ifSlow.run();
             }
           }
         });

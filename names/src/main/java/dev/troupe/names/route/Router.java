@@ -94,6 +94,16 @@ public final class Router {
     return lastSendsOf(engine, dead) instanceof LastSends last && last.arePaced();
   }
 
+  /** See {@link LastSends#areQueued}. */
+  public static boolean hasQueuedLastSends(Engine engine, Pid<?> dead) {
+    return lastSendsOf(engine, dead) instanceof LastSends last && last.areQueued();
+  }
+
+  /** See {@link LastSends#mayWaitFor}. */
+  public static boolean lastSendsMayWaitFor(Engine engine, Pid<?> dead, NodeId node) {
+    return lastSendsOf(engine, dead) instanceof LastSends last && last.mayWaitFor(node);
+  }
+
   /** The sends of such a process that its successor's could still overtake. */
   public static List<Place> placesOf(Engine engine, Pid<?> dead) {
     return lastSendsOf(engine, dead) instanceof LastSends last ? last.places() : List.of();

@@ -117,6 +117,10 @@ final class SendOrder {
     return queuesLike(name).containsKey(name);
   }
 
+  List<Pid<?>> pids() {
+    return List.copyOf(byPid.keySet());
+  }
+
   List<String> names() {
     return Stream.concat(byKeptName.keySet().stream(), byRegisteredName.keySet().stream()).toList();
   }

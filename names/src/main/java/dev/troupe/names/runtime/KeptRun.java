@@ -12,6 +12,7 @@ import dev.troupe.names.route.Trail;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.SpawnOptions;
@@ -190,6 +191,16 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   public boolean hasPacedLastSends() {
     return Router.hasPacedLastSends(desk.engine, pid());
+  }
+
+  @Override
+  public boolean hasQueuedLastSends() {
+    return Router.hasQueuedLastSends(desk.engine, pid());
+  }
+
+  @Override
+  public boolean lastSendsMayWaitFor(NodeId node) {
+    return Router.lastSendsMayWaitFor(desk.engine, pid(), node);
   }
 
   @Override

@@ -82,6 +82,18 @@ class RestartBehindLastSendsTest {
     assertThat(starts).isEqualTo(2);
   }
 
+  @Test
+  void norDoesAStop() {
+    Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
+    CompletableFuture<Boolean> stopped = user.stop();
+    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
+    CompletableFuture<Boolean> answer = user.ask(Ping::new, ofSeconds(30));
+    cluster.simulation().runFor(ofSeconds(4));
+
+    assertThat(answer).isCompletedWithValue(true);
+    assertThat(stopped).isCompletedWithValue(true);
+  }
+
   /** The room is out of reach from the end of the first run until some time into the second. */
   @ParameterizedTest
   @ValueSource(ints = {1_500, 2_500, 4_000, 6_000})

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -30,7 +29,7 @@ class SlowConsumerTest {
   enum Ending {
     MOVE,
     PASSIVATION,
-    /** The last row goes by pid, and has no place that a successor could keep. */
+    /** The last row goes by pid, so a successor waits unless that could be a cycle. */
     PASSIVATION_WITH_A_PID,
     MOVE_OF_BOTH
   }
@@ -45,6 +44,8 @@ class SlowConsumerTest {
 
   record Crash() {}
 
+  record Quit() {}
+
   record Sleep() {}
 
   record Ping(Pid<Boolean> reply) {}
@@ -53,6 +54,7 @@ class SlowConsumerTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private Duration perRow = ofMillis(200);
   private boolean callsBack;
+  private String callee = "producer";
   private int sent;
   private int accepted;
 
@@ -131,15 +133,75 @@ class SlowConsumerTest {
     assertThatCallingBackLosesNoRow(ofMillis(500), () -> producer().send(new Crash()));
   }
 
-  /** A successor on another node cannot keep the places of the rows, and still waits for them. */
+  /** A successor on another node would have to wait for the rows, so the move is put off. */
   @Test
-  @KnownBug("N54")
   void andOneThatIsMoved() {
     assertThatCallingBackLosesNoRow(
         ofMillis(500),
         () -> {
           var _ = producer().moveTo("n2");
         });
+  }
+
+  @Test
+  void andOneWhoseNodeIsDrainedOnceTheRowsHaveLeft() {
+    List<CompletableFuture<?>> drain = new ArrayList<>();
+    assertThatCallingBackLosesNoRow(ofMillis(500), () -> drain.add(cluster.node(1).drain()));
+
+    assertThat(drain.getFirst()).isCompleted();
+  }
+
+  @Test
+  void andOneThatIsStopped() {
+    assertThatCallingBackLosesNoRow(
+        ofMillis(500),
+        () -> {
+          var _ = producer().stop();
+        });
+  }
+
+  @Test
+  void andOneThatHasEndedByItsOwnWish() {
+    assertThatCallingBackLosesNoRow(ofMillis(500), () -> producer().send(new Quit()));
+  }
+
+  @Test
+  void alsoByWayOfAProcessOnAThirdNode() {
+    callee = "agent";
+    cluster.await(cluster.node(2).kept("agent", "main").start(Placement.on("n2")));
+    andOneThatIsMoved();
+  }
+
+  /** The successor's own row by pid stays behind that of its predecessor. */
+  @ParameterizedTest
+  @ValueSource(strings = {"passivation", "crash", "move"})
+  void alsoIfASendByPidIsQueuedBehindTheRows(String ending) {
+    perRow = ofMillis(500);
+    callsBack = true;
+    start("n1");
+    Pid<Row> pid = cluster.await(consumer().whereIs()).orElseThrow();
+    sendHeavyRows(Ending.PASSIVATION_WITH_A_PID);
+    cluster.simulation().runFor(ofMillis(500));
+    if (ending.equals("crash")) {
+      producer().send(new Crash());
+    } else if (ending.equals("move")) {
+      var _ = producer().moveTo("n2");
+    }
+    cluster.simulation().runFor(ofSeconds(10));
+    producer().send(new SendRowTo(pid));
+    cluster.simulation().runFor(ofSeconds(200));
+
+    assertThat(handled).isEqualTo(numbersBelow(101));
+  }
+
+  @Test
+  void andIfTheMoveWaitsForTheRowsOfAnEarlierRun() {
+    perRow = ofSeconds(1);
+    callsBack = true;
+    killASuccessorThatIsBeingMoved();
+    cluster.simulation().runFor(ofSeconds(260));
+
+    assertThat(handled).isEqualTo(numbersBelow(100));
   }
 
   /** N54. It starts at once, and neither it nor its own successor overtakes a row. */
@@ -168,6 +230,15 @@ class SlowConsumerTest {
   @Test
   void mailWaitsForAMoveThatWaitsForAnEarlierRunsRows() {
     perRow = ofMillis(2_500);
+    killASuccessorThatIsBeingMoved();
+    CompletableFuture<Boolean> answer = producer().ask(Ping::new, ofSeconds(300));
+    cluster.simulation().runFor(ofSeconds(260));
+
+    assertThat(handled).isEqualTo(numbersBelow(100));
+    assertThat(answer).isCompletedWithValue(true);
+  }
+
+  private void killASuccessorThatIsBeingMoved() {
     start("n1");
     producer().send(new SendRows(100, 1_000_000));
     cluster.await(endAndCall(Ending.PASSIVATION));
@@ -177,11 +248,6 @@ class SlowConsumerTest {
     var _ = producer().moveTo("n2");
     cluster.simulation().runFor(ofMillis(100));
     cluster.node(1).processes().kill(successor);
-    CompletableFuture<Boolean> answer = producer().ask(Ping::new, ofSeconds(300));
-    cluster.simulation().runFor(ofSeconds(260));
-
-    assertThat(handled).isEqualTo(numbersBelow(100));
-    assertThat(answer).isCompletedWithValue(true);
   }
 
   private void assertThatCallingBackLosesNoRow(Duration perRow) {
@@ -261,6 +327,7 @@ class SlowConsumerTest {
             SendRowTo.class,
             OfferRows.class,
             Crash.class,
+            Quit.class,
             Sleep.class,
             Ping.class)
         .forEach(node.cluster()::register);
@@ -273,7 +340,7 @@ class SlowConsumerTest {
                   self.processes().sleep(perRow);
                   handled.add(row.number());
                   if (callsBack && row.number() >= 8) {
-                    node.<Object>kept("producer", "main").<Boolean>call(Ping::new, ofSeconds(60));
+                    node.<Object>kept(callee, "main").<Boolean>call(Ping::new, ofSeconds(60));
                   }
                 },
             options.withMailbox(new MailboxLimit(200, 8 << 20)));
@@ -282,6 +349,8 @@ class SlowConsumerTest {
             "producer",
             _ -> new Producer(node.kept("consumer", "main")),
             options.withIdleTimeout(ofSeconds(2)));
+    node.names()
+        .keepAlive("agent", _ -> (_, ping) -> node.kept("producer", "main").send(ping), options);
   }
 
   private final class Producer implements Behavior<Object> {
@@ -298,6 +367,7 @@ class SlowConsumerTest {
             numbersBelow(count).forEach(_ -> consumer.send(nextRow(bytes)));
         case SendRowTo(Pid<Row> pid) -> pid.send(nextRow(0));
         case Crash _ -> throw new IllegalStateException("It was told to crash");
+        case Quit _ -> self.stop();
         case Sleep _ -> self.processes().sleep(ofSeconds(1));
         case OfferRows(int count) -> offerUpTo(self, count);
         case Ping(Pid<Boolean> reply) -> reply.send(true);
