@@ -12,7 +12,20 @@ With the consumer's node empty it ended after 1.2 s, and all were handled. Befor
 **Test.** `StopBesideAFullNodeTest#noRowIsLostIfTheyFitBelowTheBrim`. With 140 and with 190 MB of 256 MiB in use, 22 of 50 rows were handled without the fix.
 It replaces a test in `ManySlowConsumersTest` that did not show this bug: its consumers had no room for 30 s, got all their rows [at once](../../docs/names.md#sending), and died of `MAILBOX_OVERFLOW` before the stop began.
 
-**What is left.** Last sends that do not fit below the brim, or weigh more than a mailbox may be overdrawn by, are still dropped, and a watcher gets `NO_CONNECTION`. `#norAreTheyLost` is expected to fail.
-Their node must end, and to force them on the receiver's node would end its processes ([N47](N47-fetches-together-pass-the-nodes-budget.md)). Only a third node could keep them, which was not tried.
+**The second fix.** Last sends that did not fit below the brim, or weighed more than a mailbox may be overdrawn by, were still dropped. Their node must end, and to force them on the receiver's node would end its processes ([N47](N47-fetches-together-pass-the-nodes-budget.md)).
+So what the urgent fetch leaves now goes to a third node (`Relay`).
+- That node hosts both kinds, and starts a `Courier`, which sends them by name and ends. They are then its last sends: they wait in a lobby for the receiver's room, a drain waits for them, and a stop passes them on again.
+- All nodes first keep their place, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), so the producer's successor stays behind them. A watcher gets `NO_CONNECTION` as before, and they follow.
+- A node that still ends with last sends logs an error. It had said nothing.
+
+`#norAreTheyLost`, the four other stories of `CourierTest`, and `LastSendsOfAClosingNodeTest` on three real nodes in one JVM failed without it.
+
+**What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
+- No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.
+  Some such bound must exist, since messages are kept only in memory and a stop must end. To share one backlog among several nodes would raise it, and was not built.
+- Their order with the process's other sends could not be kept from another node: a send by pid is queued behind them, there are several names and one is a registered one, or they are themselves queued behind those of an earlier run.
+- Some are calls or tracked sends, whose outcome is on the closing node.
 
 **Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also go in one burst, and in one run with slow TLS that ended the stream, so that 258 of 300 arrived.
+The way by a third node is such a burst too, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
+The names have one more question on the wire.

@@ -75,7 +75,7 @@ public final class Keeper {
     this.directory = directory;
     writes = new OpenWrites(site);
     predecessors = new Predecessors(writes);
-    stragglers = new Stragglers(site, writes);
+    stragglers = new Stragglers(site);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
     calm = new Calm(site, holder);
@@ -258,6 +258,11 @@ public final class Keeper {
         .limit(limit)
         .map(ward -> Keys.id(ward.name()))
         .toList();
+  }
+
+  /** Whether that node is in reach, and would take a process of this kind now. */
+  public boolean isHostOf(String kind, NodeId node) {
+    return market.hosts(node, kind);
   }
 
   boolean isClosing() {

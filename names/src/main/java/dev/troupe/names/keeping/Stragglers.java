@@ -35,13 +35,11 @@ public final class Stragglers {
   private static final Duration FOR_ANSWERS = Duration.ofMillis(500);
 
   private final Site site;
-  private final OpenWrites writes;
   private final Map<String, List<Entry>> bySender = new ConcurrentHashMap<>();
   private int kept;
 
-  Stragglers(Site site, OpenWrites writes) {
+  Stragglers(Site site) {
     this.site = site;
-    this.writes = writes;
   }
 
   /** The places that a new run of this name must keep. Thread-safe. */
@@ -52,17 +50,19 @@ public final class Stragglers {
   /**
    * A run of this node has left sends behind. Beyond the bound nobody keeps their place.
    *
+   * @param whenTold runs once the other nodes have answered
    * @return what to run, in a step of the protocol, once they have arrived or been dropped
    */
-  public Runnable announce(String name, long run, String receiver) {
+  public Runnable announce(String name, long run, String receiver, Runnable whenTold) {
     List<NodeId> others = site.peers().stream().filter(it -> !it.equals(site.self())).toList();
     if (kept + others.size() > MOST_KEPT) {
+      whenTold.run();
       return () -> {};
     }
     kept += others.size();
     var keep = new Question.KeepPlace(name, run, receiver);
     add(site.self(), keep);
-    askAll(others, keep);
+    askAll(others, keep, whenTold);
     return () -> {
       kept -= others.size();
       var free = new Question.FreePlace(name, run, receiver);
@@ -92,14 +92,13 @@ public final class Stragglers {
     List.copyOf(bySender.keySet()).forEach(name -> remove(name, it -> it.node().equals(peer)));
   }
 
-  /** The name stays here until all have answered. */
-  private void askAll(List<NodeId> nodes, Question.KeepPlace keep) {
+  private void askAll(List<NodeId> nodes, Question.KeepPlace keep, Runnable then) {
     if (nodes.isEmpty()) {
+      then.run();
       return;
     }
     var told = new CompletableFuture<Boolean>();
-    writes.onMade(keep.name());
-    var _ = told.thenRun(() -> writes.onEnded(keep.name()));
+    var _ = told.thenRun(then);
     site.after(FOR_ANSWERS, () -> told.complete(false));
     Set<NodeId> awaited = new HashSet<>(nodes);
     for (NodeId node : nodes) {

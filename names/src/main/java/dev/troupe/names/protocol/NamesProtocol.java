@@ -32,6 +32,11 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
 
     /** See {@link Question.Reprieve}. */
     default void reprieve(String name) {}
+
+    /** See {@link Question.Carry}. */
+    default void carry(Asker asker, Question.Carry carry) {
+      asker.reply(Answer.Plain.NO);
+    }
   }
 
   public final Site site;
@@ -112,6 +117,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
       case Question.Reprieve(String name) -> cache.reprieve(name);
+      case Question.Carry carry -> cache.carry(asker, carry);
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }
   }

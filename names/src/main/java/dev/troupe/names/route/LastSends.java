@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Messages that only wait for their holder's room would keep the successor waiting for as long
  * as that holder is behind. So after a second they are {@linkplain Fetching fetched} on its behalf,
  * if its node has room for them. And a successor on this node may then start before they are over,
- * and keep their places in the order of its own sends: the holder may be waiting for its answer.
+ * and keep their places in the order of its own sends: the holder may be waiting for its answer. A
+ * closing node {@linkplain Relay relays} those that even an urgent fetch has left.
  */
 final class LastSends {
   private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
@@ -37,6 +40,7 @@ final class LastSends {
   private final Router router;
   private final Sender sender;
   private final SendOrder order;
+  private final @Nullable DeathSignals signals;
 
   /** Messages for this are never waited for, since only the successor can take them. */
   private final String ownName;
@@ -60,16 +64,23 @@ final class LastSends {
   private long lastLeftAt;
   private boolean over;
 
+  /** The names for which a courier is being looked for. */
+  private final Set<String> relaying = ConcurrentHashMap.newKeySet(0);
+
+  private volatile boolean hasFetchedUrgently;
+
   LastSends(
       Router router,
       Sender sender,
       SendOrder order,
+      @Nullable DeathSignals signals,
       String ownName,
       Runnable ifSlow,
       Runnable finish) {
     this.router = router;
     this.sender = sender;
     this.order = order;
+    this.signals = signals;
     this.ownName = ownName;
     this.ifSlow = ifSlow;
     this.finish = finish;
@@ -192,7 +203,41 @@ final class LastSends {
       if (route.slowHolder() instanceof AnyPid<?> holder) {
         var fetch = new LastWords.Fetch(holder, List.of(route.name()), false);
         route.onFetch(fetch, router.lastSendsUrgency(), _ -> {});
+        if (hasFetchedUrgently) {
+          relay(route, holder);
+        }
       }
+    }
+    hasFetchedUrgently = router.isClosing();
+  }
+
+  private void relay(Route<?> route, AnyPid<?> holder) {
+    String name = route.name();
+    if (!relaying.add(name)) {
+      return;
+    }
+    var relay = new Relay(sender, order, route, () -> onRelayed(name));
+    long bytes = relay.weight();
+    if (bytes == 0) {
+      relaying.remove(name);
+      return;
+    }
+    router.resolver.findCourier(
+        new Question.Carry(ownName, name, bytes),
+        holder.node(),
+        courier -> {
+          courier.ifPresent(it -> relay.handTo(it, holder));
+          relaying.remove(name);
+        });
+  }
+
+  /**
+   * What a successor on this node has queued behind them must not go now, and ends with the node.
+   */
+  private void onRelayed(String name) {
+    followed.remove(name);
+    if (signals != null) {
+      signals.onGivingUp();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.troupe.names.route;
 
+import dev.troupe.names.wire.Question;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
@@ -75,6 +76,12 @@ public interface Resolver {
 
   /** Whether a process holds the name and may still handle messages, or that cannot be told. */
   CompletableFuture<Boolean> mayBeHeld(String name);
+
+  /**
+   * Asks a node that is neither this one nor the {@code holder}'s for a {@link Courier}. {@code
+   * answer} runs on a worker.
+   */
+  void findCourier(Question.Carry carry, NodeId holder, Consumer<Optional<Pid<?>>> answer);
 
   /** A pid of that node which stands for no process, for what concerns the node as a whole. */
   AnyPid<?> nobodyOn(NodeId node);

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Router {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final long MOST_WAITING_BYTES = 256 << 20;
-  private static final int BYTES_PER_SEND = 200;
+  static final int BYTES_PER_SEND = 200;
   private static final long BETWEEN_WARNINGS = Duration.ofSeconds(5).toNanos();
 
   final Engine engine;
@@ -73,6 +73,11 @@ public final class Router {
 
   /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
   public void close() {
+    if (hasLastSends()) {
+      LOG.error(
+          "This node ends before {} dead processes are done with their last messages. Any that still wait are lost",
+          deadSenders.get());
+    }
     byKind.values().forEach(Routes::close);
   }
 
@@ -152,6 +157,15 @@ public final class Router {
   /** How many messages have been dropped because their holder was not reached, or had no room. */
   public long undelivered() {
     return undelivered.get();
+  }
+
+  /** Whether so much more could wait here without holding back this node's own senders. */
+  public boolean hasRoomFor(long bytes) {
+    return waitingBytes.get() + bytes <= MOST_WAITING_BYTES / 2;
+  }
+
+  boolean isClosing() {
+    return lastSendsUrgency == Urgency.SIGNAL_WAITS;
   }
 
   Urgency lastSendsUrgency() {

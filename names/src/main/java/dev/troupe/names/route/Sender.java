@@ -188,8 +188,8 @@ final class Sender implements Sequencer {
   }
 
   /** See {@link Router#afterLastSends}. */
-  void afterSendsToRunningHolders(String ownName, Runnable ifSlow, Runnable then) {
-    step(() -> lastSends = new LastSends(router, this, order, ownName, ifSlow, then));
+  void afterSendsToRunningHolders(String own, Runnable ifSlow, Runnable then) {
+    step(() -> lastSends = new LastSends(router, this, order, deathSignals, own, ifSlow, then));
   }
 
   synchronized @Nullable LastSends lastSends() {

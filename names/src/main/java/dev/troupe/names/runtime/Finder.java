@@ -199,6 +199,37 @@ record Finder(
   }
 
   @Override
+  public void findCourier(Question.Carry carry, NodeId holder, Consumer<Optional<Pid<?>>> then) {
+    Site site = desk.protocol.site;
+    desk.post(
+        () -> {
+          List<NodeId> able =
+              site.peers().stream()
+                  .filter(node -> !node.equals(site.self()) && !node.equals(holder))
+                  .filter(node -> knows(node, carry.name()) && knows(node, carry.receiver()))
+                  .toList();
+          if (able.isEmpty()) {
+            desk.engine.execute(() -> then.accept(Optional.empty()));
+            return;
+          }
+          NodeId node = able.get(site.random().nextInt(able.size()));
+          site.ask(
+              node, carry, answer -> desk.engine.execute(() -> then.accept(pidIn(answer, node))));
+        });
+  }
+
+  /** A host of both kinds can read the messages, and send by the receiver's name. */
+  private boolean knows(NodeId node, String name) {
+    return !Keys.isKept(name) || desk.protocol.keeper.isHostOf(Keys.kind(name), node);
+  }
+
+  private Optional<Pid<?>> pidIn(Answer answer, NodeId node) {
+    return answer instanceof Answer.Here(long number)
+        ? Optional.of(pids.apply(node, number))
+        : Optional.empty();
+  }
+
+  @Override
   public AnyPid<?> nobodyOn(NodeId node) {
     return AnyPid.of(pids.apply(node, 0L));
   }

@@ -123,9 +123,13 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
     desk.protocol.keeper.onDeath(name, this, reason);
   }
 
-  /** See {@link Stragglers}. */
+  /** The name stays here until the other nodes know of these {@link Stragglers}. */
   private void leaveBehind(Place place) {
-    Runnable free = desk.protocol.keeper.stragglers.announce(name, number(), place.receiver());
+    OpenWrites open = desk.protocol.keeper.writes;
+    open.onMade(name);
+    Runnable free =
+        desk.protocol.keeper.stragglers.announce(
+            name, number(), place.receiver(), () -> open.onEnded(name));
     var _ =
         place
             .gone()

@@ -18,8 +18,10 @@ import dev.troupe.names.resource.Resource;
 import dev.troupe.names.resource.Resources;
 import dev.troupe.names.route.Router;
 import dev.troupe.names.route.Routes;
+import dev.troupe.names.site.Asker;
 import dev.troupe.names.wire.Keys;
 import dev.troupe.names.wire.NamesMessage;
+import dev.troupe.names.wire.Question;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.NodeId;
@@ -79,6 +81,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   private final Desk desk;
   private final Finder finder;
   private final Router router;
+  private final Couriers couriers;
   private final NamesProtocol protocol;
   private final Map<String, KeepAliveOptions> declared = new ConcurrentHashMap<>();
   private final Map<String, Declared<?>> kinds = new ConcurrentSkipListMap<>();
@@ -121,6 +124,7 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         new Finder(
             desk, new Reaches(desk.protocol.seeker), pids, this::placementOf, this::mailboxOf);
     router = new Router(engine, finder);
+    couriers = new Couriers(desk, router);
   }
 
   @Override
@@ -416,6 +420,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     @Override
     public void reprieve(String name) {
       router.reprieve(name);
+    }
+
+    @Override
+    public void carry(Asker asker, Question.Carry carry) {
+      couriers.onAsked(asker, carry);
     }
   }
 

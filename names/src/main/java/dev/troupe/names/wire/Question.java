@@ -39,6 +39,12 @@ public sealed interface Question {
   /** The process that you are waiting for is slow to end, so let your messages wait on. */
   record Reprieve(String name) implements Question {}
 
+  /**
+   * I am closing. Start a courier for the last sends of that process to that receiver, and answer
+   * with its number.
+   */
+  record Carry(String name, String receiver, long bytes) implements Question {}
+
   /** Do you still want an answer to your question of this number? */
   record StillWanted(long number) implements Question {}
 

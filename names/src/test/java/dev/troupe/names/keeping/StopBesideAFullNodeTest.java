@@ -3,7 +3,6 @@ package dev.troupe.names.keeping;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -47,7 +46,6 @@ class StopBesideAFullNodeTest {
   }
 
   @Test
-  @KnownBug("N52")
   void norAreTheyLost() {
     stopTheProducersNode(230);
 

@@ -1,0 +1,155 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * N52. The node n1 of a kept producer is stopped while more of its rows wait for a slow consumer on
+ * n0 than that node will take at once.
+ */
+class CourierTest {
+  record Row(int number, Bytes padding) {}
+
+  record SendRows(int count, int bytes) {}
+
+  private final List<Integer> handled = new ArrayList<>();
+  private final List<Reason> deaths = new ArrayList<>();
+  private int sent;
+
+  @Test
+  void aThirdNodeDeliversThemAndTheSuccessorStaysBehind() {
+    SimulatedCluster cluster = sendRows(3, 110);
+    stop(cluster, 1);
+    producer(cluster).send(new SendRows(5, 0));
+
+    assertThatAllAreHandled(cluster, 115);
+  }
+
+  @Test
+  void itPacesThemAlthoughItHasCachedTheConsumer() {
+    SimulatedCluster cluster = sendRows(3, 110);
+    cluster.node(2).kept("consumer", "main").send("hello");
+    cluster.simulation().runFor(ofMillis(200));
+    stop(cluster, 1);
+
+    assertThatAllAreHandled(cluster, 110);
+  }
+
+  @Test
+  void itPassesThemOnIfItIsStoppedInItsTurn() {
+    SimulatedCluster cluster = sendRows(7, 120);
+    stop(cluster, 1);
+    cluster.simulation().runFor(ofSeconds(1));
+    int third =
+        IntStream.range(2, 7)
+            .filter(node -> !cluster.node(node).whenLastSendsHaveLeft().isDone())
+            .findFirst()
+            .orElseThrow();
+    stop(cluster, third);
+
+    assertThatAllAreHandled(cluster, 120);
+  }
+
+  @Test
+  void aWatcherIsNotToldThatTheyHaveGone() {
+    SimulatedCluster cluster = sendRows(3, 110);
+    cluster.node(0).kept("consumer", "main").send(cluster.await(producer(cluster).whereIs()).get());
+    cluster.simulation().runFor(ofSeconds(10));
+    stop(cluster, 1);
+
+    assertThatAllAreHandled(cluster, 110, Reason.NO_CONNECTION);
+  }
+
+  /** A third node takes no more than half of what may wait in its lobbies. */
+  @Test
+  @KnownBug("N52")
+  void norAreTheyLostIfTheyAreTooHeavyForIt() {
+    SimulatedCluster cluster = sendRows(3, 160);
+    stop(cluster, 1);
+
+    assertThatAllAreHandled(cluster, 160);
+  }
+
+  private SimulatedCluster sendRows(int nodes, int count) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, nodes, this::declare);
+    Pid<Object> consumer =
+        cluster.await(cluster.node(0).kept("consumer", "main").start(Placement.on("n0")));
+    var _ = cluster.node(0).processes().whenDown(consumer).thenAccept(deaths::add);
+    cluster.await(producer(cluster).start(Placement.on("n1"))).send(new SendRows(count, 1_000_000));
+    cluster.simulation().runFor(ofSeconds(1));
+    return cluster;
+  }
+
+  private static void stop(SimulatedCluster cluster, int node) {
+    var _ = cluster.node(node).drain();
+    cluster.simulation().runFor(ofSeconds(1));
+    var _ = cluster.node(node).whenLastSendsHaveLeft();
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.machine(node).crash();
+  }
+
+  private void assertThatAllAreHandled(SimulatedCluster cluster, int count, Reason... signals) {
+    cluster.simulation().runFor(ofSeconds(count + 10));
+    assertThat(deaths).containsExactly(signals);
+    assertThat(handled).isEqualTo(IntStream.range(0, count).boxed().toList());
+  }
+
+  private static Kept<SendRows> producer(SimulatedCluster cluster) {
+    return cluster.node(0).kept("producer", "main");
+  }
+
+  private void declare(WholeNode node) {
+    List.of(Row.class, SendRows.class).forEach(node.cluster()::register);
+    var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
+    node.names()
+        .keepAlive(
+            "consumer", _ -> new Consumer(), options.withMailbox(new MailboxLimit(200, 8 << 20)));
+    node.names()
+        .<SendRows>keepAlive(
+            "producer",
+            _ ->
+                (_, rows) -> {
+                  for (int row = 0; row < rows.count(); row++) {
+                    var padding = Bytes.copyOf(new byte[rows.bytes()]);
+                    node.kept("consumer", "main").send(new Row(sent++, padding));
+                  }
+                },
+            options);
+  }
+
+  private final class Consumer implements Behavior<Object> {
+    @Override
+    public void onMessage(Context<Object> self, Object message) {
+      if (message instanceof Row row) {
+        self.processes().sleep(ofSeconds(1));
+        handled.add(row.number());
+      } else if (message instanceof Pid<?> producer) {
+        var _ = self.monitor(producer);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Object> self, Down down) {
+      deaths.add(down.reason());
+    }
+  }
+}

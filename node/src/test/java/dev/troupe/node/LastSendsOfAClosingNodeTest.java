@@ -1,0 +1,92 @@
+package dev.troupe.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.MailboxLimit;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** N52. A producer's node is closed while rows wait that weigh too much for the consumer's. */
+class LastSendsOfAClosingNodeTest {
+  record Row(int number, Bytes padding) {}
+
+  private record Handles(Kept<Row> consumer, Kept<Integer> producer) {}
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int ROWS = 200;
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Integer> handled = new CopyOnWriteArrayList<>();
+  private final AtomicInteger sent = new AtomicInteger();
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  @AfterEach
+  void close() {
+    closed.countDown();
+    nodes.forEach(Node::close);
+  }
+
+  @Test
+  void aThirdNodeDeliversThem(@TempDir Path folder) {
+    List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
+    var cluster = ClusterFolder.init(folder, plans);
+    for (var plan : plans) {
+      var builder = Node.fromFile(cluster.configuration(plan.name())).messages(Row.class);
+      nodes.add(builder.set("mailbox-budget-mb", "64").start());
+    }
+    Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
+    first.consumer().start(Placement.on("n0")).join();
+    Kept<Integer> producer = first.producer();
+    producer.start(Placement.on("n1")).join().send(ROWS);
+    await().atMost(PATIENCE).until(() -> sent.get() == ROWS);
+
+    nodes.get(1).close();
+    producer.send(5);
+    await().atMost(PATIENCE).until(() -> sent.get() == ROWS + 5);
+    closed.countDown();
+
+    List<Integer> all = IntStream.range(0, ROWS + 5).boxed().toList();
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(handled).isEqualTo(all));
+  }
+
+  private Handles declare(Node node) {
+    var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
+    Kept<Row> consumer =
+        node.<Row>keepAlive(
+                "consumer",
+                _ ->
+                    (_, row) -> {
+                      closed.await();
+                      handled.add(row.number());
+                    },
+                options.withMailbox(new MailboxLimit(200, 8 << 20)))
+            .get("main");
+    Kept<Integer> producer =
+        node.<Integer>keepAlive(
+                "producer",
+                _ ->
+                    (_, count) -> {
+                      for (int row = 0; row < count; row++) {
+                        var padding = Bytes.copyOf(new byte[128_000]);
+                        consumer.send(new Row(sent.getAndIncrement(), padding));
+                      }
+                    },
+                options)
+            .get("main");
+    return new Handles(consumer, producer);
+  }
+}
