@@ -13,4 +13,4 @@ A node that was doing so missed the admission of all, and its messages expired b
 
 **What failed on the way.** Nothing.
 
-**Cost.** A message can wait for as long as its receiver takes to finish, and 10 s more.
+**Cost.** A message can wait for as long as its receiver takes to finish, and 10 s more, or since [N57](N57-a-call-that-was-turned-away-fails-late.md) 4.5 s more.

@@ -10,6 +10,7 @@ import dev.troupe.names.wire.Question.Purpose;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.WorkClass;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class Quest<T> implements Backlog.Job {
   private Host.@Nullable Scheduled timeout;
   private long deadline;
   private long queuedAt;
+  private BooleanSupplier abandoned = () -> false;
   private boolean strict;
   private int attempts;
   private int failures;
@@ -72,6 +74,12 @@ final class Quest<T> implements Backlog.Job {
     return this;
   }
 
+  /** Once this holds, it tells no node that it is still waiting, and makes no more attempts. */
+  Quest<T> unless(BooleanSupplier abandoned) {
+    this.abandoned = abandoned;
+    return this;
+  }
+
   /** Puts it in line for an attempt. */
   void enqueue() {
     if (done) {
@@ -90,7 +98,7 @@ final class Quest<T> implements Backlog.Job {
     if (!strict) {
       deadline += site.now() - queuedAt;
     }
-    if (done || site.now() >= deadline) {
+    if (!isWanted() || site.now() >= deadline) {
       finish(otherwise);
     } else {
       attempts++;
@@ -116,7 +124,8 @@ final class Quest<T> implements Backlog.Job {
         node,
         isLive(),
         question,
-        new Request(() -> !done, transferable, answer -> onAnswer(node, question, reader, answer)));
+        new Request(
+            this::isWanted, transferable, answer -> onAnswer(node, question, reader, answer)));
   }
 
   private void onAnswer(NodeId node, Question question, Reader reader, Answer answer) {
@@ -145,6 +154,10 @@ final class Quest<T> implements Backlog.Job {
 
   boolean isLive() {
     return backlog.workClass() == WorkClass.LIVE;
+  }
+
+  private boolean isWanted() {
+    return !done && !abandoned.getAsBoolean();
   }
 
   private void endAttempt() {

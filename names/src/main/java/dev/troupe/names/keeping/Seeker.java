@@ -78,15 +78,20 @@ public final class Seeker {
 
   /** Finds a kept process to send to and cache, and starts it if need be. */
   public void use(String name, Placement placement, Consumer<Sighting> then) {
-    use(name, placement, PATIENCE, then);
+    use(name, placement, PATIENCE, () -> false, then);
   }
 
-  /** The same, within another time. */
-  public void use(String name, Placement placement, Duration patience, Consumer<Sighting> then) {
+  /** The same, within another time, and unless it is {@code abandoned} before. */
+  public void use(
+      String name,
+      Placement placement,
+      Duration patience,
+      BooleanSupplier abandoned,
+      Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest ->
             lookUp(quest, briefObstacles, name, true, found -> use(quest, name, placement, found));
-    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().enqueue();
+    new Quest<>(site, live, patience, UNSURE, attempt, then).strict().unless(abandoned).enqueue();
   }
 
   /**

@@ -38,9 +38,6 @@ final class Lobby extends Gated implements Slot {
    */
   private static final long HOLD_BACK = Duration.ofSeconds(5).toNanos();
 
-  /** Long enough for the next reprieve to come, or for a successor to start. */
-  private static final long REPRIEVE = Duration.ofSeconds(5).toNanos();
-
   /** Senders on other nodes wait while a holder that has been recalled is still being served. */
   private static final long AFTER_A_RECALL = Duration.ofSeconds(1).toNanos();
 
@@ -51,6 +48,7 @@ final class Lobby extends Gated implements Slot {
   private final Router router;
   private final String id;
   private final Expiry expiry;
+  private final Reprieve reprieve;
 
   /** Those that were here before the present search began, or before its holder was recalled. */
   private final ArrayDeque<Parcel> earlier = new ArrayDeque<>(1);
@@ -69,9 +67,6 @@ final class Lobby extends Gated implements Slot {
   /** The last to have made a message wait for room. */
   private volatile @Nullable Ration pacing;
 
-  /** No message expires before this. */
-  private long reprievedUntil;
-
   /** Null from a search's result until the next begins. */
   private @Nullable Search current;
 
@@ -89,7 +84,7 @@ final class Lobby extends Gated implements Slot {
     this.id = id;
     expiry = new Expiry(router, this::expire);
     openedAt = router.engine.nanoTime();
-    reprievedUntil = openedAt;
+    reprieve = new Reprieve(this, router.engine, expiry);
   }
 
   /** Returns false if the lobby has closed, and the caller must look again. */
@@ -159,7 +154,7 @@ final class Lobby extends Gated implements Slot {
 
   /** Lets the messages wait a little longer, since a holder is known to be on its way. */
   synchronized void reprieve() {
-    reprieveFor(REPRIEVE);
+    reprieve.grant(Reprieve.BRIEF);
   }
 
   /** The holder for whose room messages have lately waited, if it is still in reach. */
@@ -178,10 +173,6 @@ final class Lobby extends Gated implements Slot {
     failed.forEach(parcel -> parcel.fail(Reason.SHUTDOWN));
   }
 
-  private void reprieveFor(long nanos) {
-    reprievedUntil = Math.max(reprievedUntil, router.engine.nanoTime() + nanos);
-  }
-
   private int size() {
     return earlier.size() + later.size();
   }
@@ -191,7 +182,7 @@ final class Lobby extends Gated implements Slot {
   }
 
   private long deadlineOf(Parcel parcel) {
-    return parcel.isMessage() ? Math.max(parcel.deadline(), reprievedUntil) : parcel.deadline();
+    return parcel.isMessage() ? Math.max(parcel.deadline(), reprieve.until()) : parcel.deadline();
   }
 
   private void markEarlier() {
@@ -219,7 +210,8 @@ final class Lobby extends Gated implements Slot {
           if (end(search)) {
             router.engine.execute(() -> onNotFound(reason));
           }
-        });
+        },
+        () -> search.isAbandoned);
     hurried = false;
     earlier.forEach(this::hurryFor);
   }
@@ -342,7 +334,7 @@ final class Lobby extends Gated implements Slot {
   private synchronized boolean endsOverdueRecall(Binding binding) {
     boolean overdue = !recalls.isEmpty() && router.engine.nanoTime() - recalledAt > AFTER_A_RECALL;
     if (overdue) {
-      reprieveFor(router.resolver.patience(routes.name(id)).toNanos());
+      reprieve.grant(router.resolver.patience(routes.name(id)));
       endFlush(binding);
     }
     return overdue;
@@ -363,15 +355,17 @@ final class Lobby extends Gated implements Slot {
     Predicate<SendByName> goes =
         send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send);
     hand(binding, parcel -> !(parcel instanceof SendByName send) || goes.test(send));
-    binding.recall(this::onLeavingHolderServed);
+    binding.recall(() -> onLeavingHolderServed(binding.holder));
   }
 
   /**
    * What is left has its time anew. That holder lets everybody in before they have waited too long,
    * but this node misses that if it is just asking again.
    */
-  private synchronized void onLeavingHolderServed() {
-    reprieveFor(router.resolver.patience(routes.name(id)).toNanos());
+  private synchronized void onLeavingHolderServed(AnyPid<?> holder) {
+    if (size() > 0) {
+      reprieve.onTurnedAwayBy(holder, router.resolver.patience(routes.name(id)));
+    }
     found = null;
     recalls.forEach(Runnable::run);
     recalls.clear();
@@ -440,9 +434,8 @@ final class Lobby extends Gated implements Slot {
 
   private void endFlush(Binding binding) {
     found = null;
-    if (binding.isLost() && reprievedUntil != openedAt) {
-      reprievedUntil = openedAt;
-      expiry.noLaterThan(router.engine.nanoTime());
+    if (binding.isLost()) {
+      reprieve.revoke();
     }
     if (size() == 0 && recalls.isEmpty()) {
       close();
@@ -467,6 +460,9 @@ final class Lobby extends Gated implements Slot {
     List<Parcel> overdue;
     synchronized (this) {
       overdue = take(parcel -> deadlineOf(parcel) <= now);
+      if (size() == 0 && current != null && reprieve.wasCutShort()) {
+        current.isAbandoned = true;
+      }
       expiry.cancel();
       deadlines().min().ifPresent(next -> expiry.noLaterThan(Math.max(next, now + Expiry.GRAIN)));
     }
@@ -486,6 +482,7 @@ final class Lobby extends Gated implements Slot {
 
   private void close() {
     closed = true;
+    reprieve.unwatch();
     expiry.cancel();
     heldBack.forEach(Wait::open);
   }

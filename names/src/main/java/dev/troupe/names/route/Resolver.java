@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -26,14 +27,15 @@ public interface Resolver {
   /**
    * Finds the holder to cache, within {@code patience}. {@code found} must run before the holder's
    * recall is passed to {@link Routes#recall}. So must {@code leaving}, which runs instead for a
-   * holder that is finishing its work.
+   * holder that is finishing its work. Once it is {@code abandoned}, it starts no kept process.
    */
   void resolve(
       String name,
       Duration patience,
       Consumer<Pid<?>> found,
       Consumer<Pid<?>> leaving,
-      Consumer<Reason> failed);
+      Consumer<Reason> failed,
+      BooleanSupplier abandoned);
 
   /**
    * Like {@link #resolve}, but it asks only {@code node}, and only once. That takes neither a view

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -60,7 +61,8 @@ record Finder(
       Duration patience,
       Consumer<Pid<?>> found,
       Consumer<Pid<?>> leaving,
-      Consumer<Reason> failed) {
+      Consumer<Reason> failed,
+      BooleanSupplier abandoned) {
     Consumer<Sighting> then =
         sighting -> {
           if (sighting instanceof Sighting.Found holder) {
@@ -75,7 +77,7 @@ record Finder(
       failed.accept(Reason.SHUTDOWN);
     } else if (Keys.isKept(name)) {
       Placement placement = placementOfKind.apply(Keys.kind(name));
-      desk.post(() -> desk.protocol.seeker.use(name, placement, patience, then));
+      desk.post(() -> desk.protocol.seeker.use(name, placement, patience, abandoned, then));
     } else {
       desk.post(() -> desk.protocol.seeker.find(name, true, patience, then));
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Violation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.testkit.cluster.JavaCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -51,7 +50,6 @@ class SimulateTest {
   }
 
   @Test
-  @KnownBug("N57")
   void aCallThatALeavingHolderTurnedAwayEndsInTime() {
     Run run = run(new Simulate(), "--scenario stranded --seed 91000181 --nodes 9");
 
