@@ -39,6 +39,9 @@ final class Shutdown {
   private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);
   private static final int STALLS_PER_FULL_ADMISSION = 3;
 
+  /** With less than this left of its time, a process may well drop what it is given. */
+  private static final long LAST_STRETCH = Duration.ofSeconds(1).toNanos();
+
   /** From the end of its time until it is killed. */
   static final Duration FOR_STOP_HOOK = Duration.ofSeconds(5);
 
@@ -208,7 +211,10 @@ final class Shutdown {
       whenWaiting.run();
     }
     boolean overdue = isOverdueAfter(betweenChecks);
-    if ((stalled || overdue) && ward.hasWaitingSenders() && withdraw()) {
+    if ((stalled || overdue)
+        && !leavesSendersToSuccessor()
+        && ward.hasWaitingSenders()
+        && withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
@@ -269,6 +275,12 @@ final class Shutdown {
     if (!worker.hasPacedLastSends()) {
       worker.evict(reason);
     }
+  }
+
+  /** Whether its time is nearly up, and the senders can wait until it is. */
+  private boolean leavesSendersToSuccessor() {
+    long left = allowance - (site.now() - began);
+    return left < Math.min(LAST_STRETCH, allowance / 10) && !isOverdueAfter(left + FIRST_CHECK);
   }
 
   private boolean isOverdueAfter(long delay) {
