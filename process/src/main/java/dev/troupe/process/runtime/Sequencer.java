@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * Keeps the sends of one process or thread in order while an earlier one is still looking for its
  * receiver, as a send by name may be. A sender has one only for so long. Up to {@link #takesEnd}
- * its methods run on the sender's thread, and the rest on any. Only {@link #pace} may block.
+ * its methods run on the sender's thread, but for a {@link DeferredSend}, and the rest on any. Only
+ * {@link #pace} may block.
  */
 public interface Sequencer extends Attachment {
   /**

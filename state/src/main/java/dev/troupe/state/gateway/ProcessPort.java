@@ -4,6 +4,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.state.author.Author;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,14 @@ public interface ProcessPort {
 
   /** Sends one message to many. */
   <M> void sendAll(List<Pid<M>> receivers, M message);
+
+  /**
+   * Returns a {@link #sendAll} that any thread may use later, and that overtakes nothing which the
+   * calling process or thread has sent so far.
+   */
+  default <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
+    return this::sendAll;
+  }
 
   /**
    * Makes a write on behalf of the calling thread, and tells {@code write} which entity that is

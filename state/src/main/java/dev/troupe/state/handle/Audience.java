@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,11 @@ final class Audience<M> implements Follower {
   private static final int MAX_WAITING = 10_000;
   private static final long MAX_WAITING_BYTES = MailboxLimit.DEFAULT.bytes();
 
-  private record Waiting<M>(M message, int bytes, CompletableFuture<Integer> published) {}
+  private record Waiting<M>(
+      M message,
+      int bytes,
+      BiConsumer<List<Pid<M>>, M> sendAll,
+      CompletableFuture<Integer> published) {}
 
   private enum Phase {
     NEW,
@@ -68,7 +73,9 @@ final class Audience<M> implements Follower {
         return CompletableFuture.completedFuture(now.size());
       }
       // A mutable message must fail in the sender, and not later.
-      var held = new Waiting<>(message, Messages.weigh(message), new CompletableFuture<>());
+      int bytes = Messages.weigh(message);
+      BiConsumer<List<Pid<M>>, M> sendAll = gateway.processes().sendAllBehindCaller();
+      var held = new Waiting<>(message, bytes, sendAll, new CompletableFuture<>());
       Phase found = lock.getInTurn(() -> hold(held));
       if (found == Phase.NEW) {
         gateway.follow(this);
@@ -150,7 +157,7 @@ final class Audience<M> implements Follower {
     while (lock.get(this::nextWaiting).orElse(null) instanceof Waiting<M> next) {
       List<Pid<M>> now = lock.get(this::receivers);
       try {
-        gateway.processes().sendAll(now, next.message);
+        next.sendAll.accept(now, next.message);
         gateway.processes().execute(() -> next.published.complete(now.size()));
       } catch (RuntimeException failure) {
         gateway.processes().execute(() -> next.published.completeExceptionally(failure));

@@ -5,12 +5,14 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
+import dev.troupe.process.runtime.DeferredSend;
 import dev.troupe.process.runtime.Engine;
 import dev.troupe.process.runtime.Watch;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,11 @@ record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implement
   @Override
   public <M> void sendAll(List<Pid<M>> receivers, M message) {
     engine.sendAll(receivers, message);
+  }
+
+  @Override
+  public <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
+    return DeferredSend.ofCaller(engine)::sendAll;
   }
 
   @Override
