@@ -31,7 +31,10 @@ class HeldBackSenderTest {
     assertThat(engine.budget.isFull()).isTrue();
     assertThat(engine.isAlive(receiver)).isTrue();
 
+    Process<?> process = (Process<?>) receiver;
+    long kibibytes = process.budgetedBytes() >> 10;
     receiver.send(1);
+    assertThat(process.budgetedBytes() >> 10).as("its mailbox, in KiB").isEqualTo(kibibytes);
     runAll();
 
     assertThat(engine.isAlive(receiver)).isFalse();
