@@ -46,7 +46,9 @@ After `94b311c9` the main code changed only by the few lines of [R17](bugs/R17-a
 | The same with `--basic`, on six cores | 11108 | 87% | **Failed** before any fault, and again when it was traced: some node always had shards to hand over, as slow homes kept getting stand-ins ([O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md)). At half the load it passed. `8194a745` failed in the same way in one run of three |
 
 **The simulator** made 16,510 runs on that code, with seeds from 91000000: 780 in each of 17 scenarios, and 650 in the other five. That is short of the 20,000 that were planned. Three failed, all with the late call of [N57](bugs/N57-a-call-that-was-turned-away-fails-late.md); two of them were traced.
-Two more random seeds had failed among the fixes. `resources` 56037, on five nodes, misses the check of progress, as it does with the names of `823ce348`. In `node` 8382234048, on nine, a process reaches its stop timeout with a message unhandled, which the promise allows and the check does not excuse. Neither has a marked test.
+Two more random seeds had failed among the fixes. `resources` 56037, on five nodes, misses the check of progress, as it does with the names of `823ce348`. In `node` 8382234048, on nine, a process reaches its stop timeout with a message unhandled, which the promise allows and the check does not excuse. The second is now [N58](bugs/N58-senders-are-let-in-just-before-the-stop-timeout.md), and fixed.
+In the first the scenario was wrong. The cluster waited 21 s for its operator and 20 s more for a removal, so it was calm only 45 s after the healing. It then took a name to ask the ledger about it, and the scenario's resource
+needed that name for a random time of up to 20 s, past the 60 s at which the check called it unused. Now a resource that is made in the first 50 s is needed no longer than 59 s. The rule and its deadline are unchanged.
 
 The [workloads](../docs/performance.md#all-the-fixes-together) have their own table.
 

@@ -28,12 +28,22 @@ public final class Handovers implements Scenario {
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(10);
   private static final Duration LONGEST_NEED = Duration.ofSeconds(20);
 
+  /**
+   * Progress is due 60 s after the healing, and a cluster that waits for its operator and for the
+   * removal of a node is calm only after 45 s. A resource that is made in the first 50 s is needed
+   * no longer than 59 s, since a name that is needed is rightly held.
+   */
+  private static final long MADE_IN_TIME = Duration.ofSeconds(50).toNanos();
+
+  private static final long LAST_NEED = Duration.ofSeconds(59).toNanos();
+
   private final Simulation simulation;
   private final Stage stage;
   private final HoldHistory history;
   private final Cycles cycles;
   private final Set<String> locatedSinceHealing = new HashSet<>();
   private boolean healed;
+  private long healedAt;
 
   /** Load for a scenario that has installed the protocol of names. */
   public Handovers(Simulation simulation) {
@@ -77,6 +87,7 @@ public final class Handovers implements Scenario {
   @Override
   public void onHealed() {
     healed = true;
+    healedAt = simulation.now();
     cycles.onHealed();
     IntStream.range(0, NAMES).forEach(id -> locateUntilFound(Integer.toString(id)));
   }
@@ -94,6 +105,10 @@ public final class Handovers implements Scenario {
 
   private void needForAWhile(HoldHistory.Entry resource) {
     long need = simulation.between(Duration.ofMillis(10), LONGEST_NEED);
+    long sinceHealing = simulation.now() - healedAt;
+    if (healed && sinceHealing < MADE_IN_TIME) {
+      need = Math.min(need, LAST_NEED - sinceHealing);
+    }
     simulation.after(Duration.ofNanos(need), resource::setUnused);
   }
 
