@@ -77,7 +77,8 @@ public interface Kept<M> extends Named<M> {
    * forgets its id. A later message starts it anew.
    *
    * <p>The stop is confirmed once it is on three disks, where it leaves one small row for good: no
-   * start that was written before it, however late that arrives, brings the process back.
+   * start that was written before it, however late that arrives, brings the process back. Two of
+   * those must be its homes, so it can fail on the larger side of a cut too.
    *
    * @return whether it was running; fails with {@link NameUnavailableException} if the stop is not
    *     confirmed within 10 s, in which case the process may come back

@@ -2,13 +2,16 @@ package dev.troupe.names.keeping;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.names.Kept;
+import dev.troupe.names.NameUnavailableException;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +97,23 @@ class StartedDuringACutTest {
     assertThat(starts).isEqualTo(ROOMS);
   }
 
+  /** A later read may ask just the two homes that would lack it. */
+  @Test
+  void aStopIsNotConfirmedOnTheLargerSideWithoutMostOfItsHomes() {
+    Kept<String> room =
+        rooms().filter(StartedDuringACutTest::hasTwoHomesBeyondTheCut).findFirst().orElseThrow();
+    cluster.await(room.start(Placement.NEAR_CALLER));
+    Damage cut = cutOffTwoNodes();
+
+    assertThatThrownBy(() -> cluster.await(room.stop()))
+        .hasCauseInstanceOf(NameUnavailableException.class);
+
+    cut.heal();
+    cluster.simulation().runFor(ofSeconds(5));
+    cluster.await(room.stop());
+    assertThat(cluster.await(room.whereIs())).isEmpty();
+  }
+
   private Damage cutOffTwoNodes() {
     Damage cut = cluster.simulation().network().isolate(cluster.machine(3), cluster.machine(4));
     cluster.simulation().runFor(ofSeconds(5));
@@ -106,11 +126,14 @@ class StartedDuringACutTest {
 
   /** A stop needs most of its homes, so these have at most one beyond the cut. */
   private Kept<String> room(int index) {
-    return IntStream.range(0, 1_000)
-        .mapToObj(id -> cluster.node(0).<String>kept("room", "" + id))
-        .filter(it -> !it.replicaGroup().subList(0, 3).containsAll(List.of("n3", "n4")))
-        .skip(index)
-        .findFirst()
-        .orElseThrow();
+    return rooms().filter(it -> !hasTwoHomesBeyondTheCut(it)).skip(index).findFirst().orElseThrow();
+  }
+
+  private Stream<Kept<String>> rooms() {
+    return IntStream.range(0, 1_000).mapToObj(id -> cluster.node(0).kept("room", "" + id));
+  }
+
+  private static boolean hasTwoHomesBeyondTheCut(Kept<String> room) {
+    return room.replicaGroup().subList(0, 3).containsAll(List.of("n3", "n4"));
   }
 }
