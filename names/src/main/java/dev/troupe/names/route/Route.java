@@ -226,6 +226,16 @@ public abstract class Route<M> extends Destination<M> {
     return binding;
   }
 
+  /** Completes once all that the caller has sent by this name has left, or has been dropped. */
+  protected final CompletableFuture<?> whenCallersSendsAreGone() {
+    if (callersSequencer() instanceof Sender sender) {
+      synchronized (sender) {
+        return sender.order.whenGone(name());
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Whether this process of this node holds the name. */
   protected final boolean isHeldBy(AnyPid<?> process) {
     Binding binding = binding();

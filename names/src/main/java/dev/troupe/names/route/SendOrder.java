@@ -5,6 +5,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Addressees;
 import dev.troupe.process.runtime.Engine;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class SendOrder {
   /** For each process, the number of the last send to it that went past a send by name. */
   private final SequencedMap<Pid<?>, Long> passes = new LinkedHashMap<>(2);
 
+  /** For the few sends whose end somebody waits for. */
+  private final Map<Send, CompletableFuture<?>> awaited = new HashMap<>(0);
+
   SendOrder(Router router, Sender sender) {
     this.router = router;
     this.sender = sender;
@@ -67,6 +72,9 @@ final class SendOrder {
     AtomicLong cohort = Objects.requireNonNull(waiting.remove(send));
     queue.remove(send, due::add);
     router.discharge(send, cohort);
+    if (!awaited.isEmpty() && awaited.remove(send) instanceof CompletableFuture<?> gone) {
+      router.engine.execute(() -> gone.complete(null));
+    }
     if (!queue.isEmpty()) {
       due.add(queue);
     } else if (send instanceof Send.ToPid toPid) {
@@ -119,6 +127,13 @@ final class SendOrder {
 
   List<Pid<?>> pids() {
     return List.copyOf(byPid.keySet());
+  }
+
+  /** Completes once the sends that now wait for this name have been delivered or dropped. */
+  CompletableFuture<?> whenGone(String name) {
+    return queuesLike(name).get(name) instanceof SendQueue queue
+        ? awaited.computeIfAbsent(queue.last(), _ -> new CompletableFuture<>())
+        : CompletableFuture.completedFuture(null);
   }
 
   List<String> names() {

@@ -31,9 +31,9 @@ final class Sender implements Sequencer {
   private static final long NOTICEABLE_WAIT = Duration.ofMillis(10).toNanos();
 
   final Author author;
+  final SendOrder order;
 
   private final Router router;
-  private final SendOrder order;
   private final LossSignals losses;
   private final @Nullable Trail trail;
   private long sends;

@@ -66,9 +66,20 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     return yesOrNo("move", then -> protocol().seeker.move(name(), node, then));
   }
 
+  /** An earlier message that the stop had overtaken would start the process again. */
   @Override
   public CompletableFuture<Boolean> stop() {
-    return yesOrNo("stop", then -> protocol().seeker.stop(name(), then));
+    CompletableFuture<?> earlier = whenCallersSendsAreGone();
+    return yesOrNo("stop", then -> after(earlier, () -> protocol().seeker.stop(name(), then)));
+  }
+
+  /** From within the protocol. */
+  private void after(CompletableFuture<?> earlier, Runnable task) {
+    if (earlier.isDone()) {
+      task.run();
+    } else {
+      var _ = earlier.thenRun(() -> finder.desk().post(task));
+    }
   }
 
   /** Both requests end the process, which may be the very one that is asking. */

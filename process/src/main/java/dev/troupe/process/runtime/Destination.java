@@ -146,4 +146,9 @@ public abstract class Destination<M> implements Recipient<M>, Opaque {
       Function<Pid<R>, ? extends M> request, Duration timeout) {
     return Call.withFuture(this, request, timeout);
   }
+
+  /** What the sends of the calling process or thread must pass through just now, if anything. */
+  protected final @Nullable Sequencer callersSequencer() {
+    return Turn.ofCaller().sequencer(this);
+  }
 }
