@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Memberships {
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
+  private static final Duration WHILE_HOMES_ARE_AWAY = Duration.ofSeconds(1);
 
   /**
    * A leave that some home may lack is believed only after this time. By then a user that is cut
@@ -53,6 +54,9 @@ final class Memberships {
 
     /** A read may lack any join that had not ended when the read began. */
     boolean mayLackAJoin;
+
+    /** It is a leave that too few homes have. That may last, so it keeps no session waiting. */
+    boolean awaitsHomes;
   }
 
   private final Chat chat;
@@ -104,7 +108,9 @@ final class Memberships {
   }
 
   boolean isInDoubt() {
-    return joinedDuringRead != null || doubts.keySet().stream().anyMatch(this::differs);
+    return joinedDuringRead != null
+        || doubts.entrySet().stream()
+            .anyMatch(doubt -> !doubt.getValue().awaitsHomes && differs(doubt.getKey()));
   }
 
   /** The replica may lack changes, so it is compared with the homes. */
@@ -151,7 +157,7 @@ final class Memberships {
     }
   }
 
-  /** {@code then} runs whenever the read has ended a doubt. */
+  /** {@code then} runs whenever the read has ended a doubt, or found that it may last. */
   void confirm(Context<UserMessage> self, Confirm confirm, Runnable then) {
     if (confirm.room() instanceof String room) {
       confirmRoom(self, room, then);
@@ -283,6 +289,7 @@ final class Memberships {
       }
     }
     doubt.since = self.processes().nanoTime();
+    doubt.awaitsHomes = false;
   }
 
   private void confirmRoom(Context<UserMessage> self, String room, Runnable then) {
@@ -295,15 +302,40 @@ final class Memberships {
     self.onComplete(
         joins.at(room).readAgreed(),
         agreed -> {
-          if (settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
-            doubts.remove(room);
-            believe(room);
-            then.run();
-          } else {
+          if (!settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
             self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
+          } else if (agreed.value().isEmpty() && !agreed.byAllHomes() && chat.isLarge()) {
+            confirmLeave(self, room, agreed, then);
+          } else {
+            settle(room, then);
           }
         },
         _ -> self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room)));
+  }
+
+  /** See {@link Chat#twoHomesLack}. Until they do, the user stays in the room. */
+  private void confirmLeave(
+      Context<UserMessage> self, String room, Agreed<Set<Position>> agreed, Runnable then) {
+    Doubt doubt = Objects.requireNonNull(doubts.get(room));
+    self.onComplete(
+        chat.twoHomesLack(user, Set.of(room)),
+        lack -> {
+          if (!settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
+            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
+          } else if (lack) {
+            settle(room, then);
+          } else {
+            doubt.awaitsHomes = true;
+            self.sendAfter(WHILE_HOMES_ARE_AWAY, new Confirm(room));
+            then.run();
+          }
+        });
+  }
+
+  private void settle(String room, Runnable then) {
+    doubts.remove(room);
+    believe(room);
+    then.run();
   }
 
   /**

@@ -140,7 +140,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       }
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
-      case FromUser.Rooms(var joinedAt) -> take(self, joinedAt.keySet(), credible(self, joinedAt));
+      case FromUser.Rooms rooms -> take(self, rooms.joinedAt().keySet(), credible(self, rooms));
+      case FromUser.NotAdmitted _ -> {
+        client.onStranded(); // A new session lets it keep its position in that room.
+        withhold(self);
+      }
       case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
       case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
@@ -299,9 +303,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
    * A room that the client has no position in may be one that it was told it had left, and all its
    * posts would come again. So it is not taken on the word of homes that may have missed that.
    */
-  private Map<String, Position> credible(
-      Context<SessionMessage> self, Map<String, Position> joinedAt) {
-    if (!isWithholding && !chat.mayLackALeave(client.user())) {
+  private Map<String, Position> credible(Context<SessionMessage> self, FromUser.Rooms told) {
+    Map<String, Position> joinedAt = told.joinedAt();
+    if (!isWithholding && !told.mayLackALeave() && !chat.mayLackALeave(client.user())) {
       return joinedAt;
     }
     Optional<Map<String, Position>> brought = client.positions();
@@ -316,16 +320,22 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
             rooms.remove(room);
           }
         });
-    if (!isWithholding && rooms.size() < joinedAt.size()) {
-      isWithholding = true;
-      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
+    if (rooms.size() < joinedAt.size()) {
+      withhold(self);
     }
     return rooms;
   }
 
+  private void withhold(Context<SessionMessage> self) {
+    if (!isWithholding) {
+      isWithholding = true;
+      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
+    }
+  }
+
   /** The user compares its rooms with the homes before it answers. */
   private void lookAtHomes(Context<SessionMessage> self) {
-    isWithholding = chat.mayLackALeave(client.user());
+    isWithholding = chat.mayLackALeave(client.user()) || chat.lacksHomes(client.user());
     if (isWithholding) {
       self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
       if (user != null && withheld.isTimeToAsk()) {
