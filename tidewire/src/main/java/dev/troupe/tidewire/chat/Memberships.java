@@ -59,6 +59,12 @@ final class Memberships {
     boolean awaitsHomes;
   }
 
+  /**
+   * A member's repeated join, which will prune the room's stored joins. It spares what it and later
+   * ones have stored, since a leave that is in doubt may remove all the rest.
+   */
+  private record Pruning(Save join, Set<Position> spared) {}
+
   private final Chat chat;
   private final String user;
   private final SharedMap<String, SharedSet<Position>, Set<Position>> joins;
@@ -75,6 +81,7 @@ final class Memberships {
   /** The joins that have no outcome yet, and such leaves as no join has followed. */
   private final List<Save> open = new ArrayList<>();
 
+  private final List<Pruning> prunings = new ArrayList<>();
   private final UnconfirmedJoins unconfirmed = new UnconfirmedJoins();
 
   /** Each has one {@link Confirm} or read under way, which alone removes it. */
@@ -192,11 +199,13 @@ final class Memberships {
           unconfirmed.onEnded(save, outcome);
           if (!(outcome instanceof WriteOutcome.Acknowledged)) {
             expected.remove(room);
+            endPruning(save);
           } else if (head == null) {
             awaitHomes(self, save, then);
             return;
           } else if (isMember) {
-            self.onComplete(joins.at(room).read(), all -> prune(room, all, head), _ -> {});
+            self.onComplete(
+                joins.at(room).read(), all -> prune(save, all, head), _ -> endPruning(save));
           }
           end(save, answer(save.tag(), outcome), then);
         });
@@ -222,10 +231,23 @@ final class Memberships {
   }
 
   /** The replica that was read may still have a join that the user knows to be gone. */
-  private void prune(String room, Set<Position> all, Position latest) {
+  private void prune(Save repeated, Set<Position> all, Position latest) {
+    String room = repeated.room();
+    Set<Position> spared = endPruning(repeated);
     Joins.superfluous(all, latest)
+        .filter(join -> !spared.contains(join))
         .filter(join -> !join.equals(heard().get(room)) && !join.equals(believed().get(room)))
         .forEach(joins.at(room)::remove);
+  }
+
+  /** Returns what is to be spared. */
+  private Set<Position> endPruning(Save join) {
+    for (int i = 0; i < prunings.size(); i++) {
+      if (prunings.get(i).join().equals(join)) {
+        return prunings.remove(i).spared();
+      }
+    }
+    return Set.of();
   }
 
   private Write beginLeave(Save leave) {
@@ -245,7 +267,14 @@ final class Memberships {
       joinedDuringRead.add(join.room());
     }
     Position start = isMember ? Joins.repeating(heard().get(join.room()), head) : head;
-    return joins.at(join.room()).add(unconfirmed.onJoin(join, start));
+    Position stored = unconfirmed.onJoin(join, start);
+    if (isMember) {
+      prunings.add(new Pruning(join, new HashSet<>()));
+    }
+    prunings.stream()
+        .filter(pruning -> pruning.join().room().equals(join.room()))
+        .forEach(pruning -> pruning.spared().add(stored));
+    return joins.at(join.room()).add(stored);
   }
 
   /** The replica may yet show a join that came just before, and then the leave. */

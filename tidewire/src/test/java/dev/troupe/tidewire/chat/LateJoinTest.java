@@ -15,6 +15,7 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -116,6 +117,25 @@ class LateJoinTest {
     await().atMost(PATIENCE).until(() -> ada.events.poll() instanceof Event.Live);
 
     assertThatASecondJoinCostsHerNoPost(chat, ada);
+  }
+
+  /** W42. A leave that is in doubt would remove only the first of her joins. */
+  @Test
+  void aRepeatedJoinThatFollowsAnUnconfirmedOneDoesNotTidyItselfAway() {
+    var outcome = CompletableFuture.completedFuture(UNKNOWN);
+    Chat chat =
+        changingJoins(
+            "add", real -> firstJoin.complete(real) ? new StagedWrite(outcome) : real.call());
+    rooms.at("attic").add(Joins.LONG_AGO).retrying(PATIENCE).join();
+    var ada = new Person(chat, "ada");
+    assertThat(ask(ada, new Request.Join(1, "attic"))).isInstanceOf(Notice.Unconfirmed.class);
+    await().atMost(PATIENCE).until(() -> ada.say("attic", "hello") instanceof Notice.Accepted);
+
+    assertThat(ask(ada, new Request.Join(2, "attic"))).isEqualTo(new Notice.Done(2));
+
+    await()
+        .during(Duration.ofSeconds(1))
+        .untilAsserted(() -> assertThat(rooms.at("attic").read().join()).hasSize(2));
   }
 
   private void assertThatASecondJoinCostsHerNoPost(Chat chat, Person ada) {
