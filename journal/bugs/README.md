@@ -240,7 +240,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W10](W10-joins-at-once-pass-the-limit.md). Joins that do not wait for each other pass the limit of 1,000 rooms (*open*)
 - [W11](W11-the-audit-passes-an-unanswered-join.md). The benchmark's audit passes a join that is never answered
 - [W12](W12-names-of-fields-stall-the-gateway.md). A stranger's names of fields stall all clients of a node
-- [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall (*open*)
+- [W13](W13-a-wrong-clock-moves-a-members-limit.md). With a wrong clock, a repeated join withholds posts, and numbers fall
 - [W14](W14-slow-clients-that-catch-up-fill-the-heap.md). Slow clients that catch up fill the heap
 - [W15](W15-a-slow-replay-holds-up-live-rooms.md). A slow client's replay holds up its live rooms
 - [W16](W16-lists-of-members-end-streams.md). Requests for a large room's members end streams

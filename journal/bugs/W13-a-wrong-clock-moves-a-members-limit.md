@@ -18,5 +18,7 @@ Each reads its machine's time of day only when it starts, and goes on by its ste
 **Cost.** A room that is joined again in another epoch begins with a fetch. Each link carries one more message every 10 s, if a kind is numbered by the time of day.
 One node that starts with its clock ahead now lifts the numbers of all later epochs, on every node.
 
-**What is left.** The time is only in memory. If all nodes restart at once, with that clock put right, the numbers fall, with a gap before them. `WrongClockTest#andAlthoughAllNodesRestartWithThatClockPutRight` is expected to fail.
-Each node could note the time in its folder. That was not built, and would make the numbers of a clock that is centuries ahead stay for good.
+**A restart of all nodes.** At first the time was only in memory, so the numbers fell if all nodes restarted at once with that clock put right. Now each node notes it in its folder's file `time`, 4 s ahead, every 2 s and when it has risen by over 0.1 s, and a start goes on from there (`NotedTime`).
+`WrongClockTest#andAlthoughAllNodesRestartWithThatClockPutRight` was expected to fail, and now passes. `NotedTimeTest` has a real folder. Nothing waits for the note, so it helps only if some node's disk has taken one of the last 4 s, and is not put back to an older copy.
+
+That costs one small synced write every 2 s, if a kind is numbered by the time of day. A restart in under 4 s lifts the numbers by the rest. The numbers of a clock that was far ahead now stay, until that file is deleted in every folder while all nodes are stopped.

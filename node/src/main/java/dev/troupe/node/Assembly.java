@@ -101,6 +101,9 @@ final class Assembly {
                 settings.retention(),
                 new SecureRandom()::nextLong,
                 System::currentTimeMillis));
+    if (settings.dataFolder().isPresent()) {
+      topics.keepTime(folder.notedTime(), lifetime.own(new NotedTime(folder)));
+    }
     var removal =
         new Removal(
             state.handover(),

@@ -35,6 +35,7 @@ final class DataFolder implements AutoCloseable {
   private static final String ID = "id";
   private static final String STOPPED = "stopped";
   private static final String VOUCHED = "vouched";
+  private static final String TIME = "time";
   private static final String STORE = "state";
   private static final String LOCK = "lock";
   private static final String FORMAT = "format";
@@ -205,6 +206,15 @@ final class DataFolder implements AutoCloseable {
 
   void forgetFounders() throws IOException {
     Files.deleteIfExists(path.resolve(FOUNDERS));
+  }
+
+  /** The last time that was noted, or else 0. See {@link NotedTime}. */
+  long notedTime() {
+    return readEvidence(TIME).map(Long::parseLong).orElse(0L);
+  }
+
+  void noteTime(long micros) throws IOException {
+    write(TIME, Long.toString(micros));
   }
 
   Path resolve(String part) {

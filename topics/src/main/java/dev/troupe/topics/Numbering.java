@@ -7,8 +7,8 @@ public enum Numbering {
 
   /**
    * Offsets begin at the microseconds since 1970, by the cluster's clock that is furthest ahead. So
-   * they rise from one epoch to the next as well, and can serve as a topic's message numbers. Only
-   * a restart of all nodes at once forgets that a clock was ahead.
+   * they rise from one epoch to the next as well, and can serve as a topic's message numbers. Each
+   * node notes that time in its folder's file {@code time}, so no restart sets it back.
    */
   FROM_TIME_OF_DAY
 }

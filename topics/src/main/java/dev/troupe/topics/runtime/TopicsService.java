@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -132,6 +133,17 @@ public final class TopicsService implements PubSub, AutoCloseable {
       kinds.remove(kind, local);
       throw refused;
     }
+  }
+
+  /**
+   * Lets offsets that begin at the time of day rise across restarts, whatever the clock says then.
+   * Call it before the node goes on the network. Both are in microseconds since 1970.
+   *
+   * @param lastNote the greatest that {@code notes} was given in earlier starts, or 0
+   * @param notes is called from any thread, and must not block
+   */
+  public void keepTime(long lastNote, LongConsumer notes) {
+    parts.links().time().keep(lastNote, notes);
   }
 
   /** Figures for metrics. */

@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time of day by the clock that is furthest ahead of all that this node has heard of, also
@@ -13,13 +15,19 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Invariant: it is never ahead of what the nodes in reach have been told by more than a moment.
  * So when a node is lost, the others go on from its time. For that the machine's own time of day is
- * read only once, since it may jump.
+ * read only once, since it may jump. And it is never ahead of what this node has noted, unless the
+ * disk is slow. So it goes on after a restart of all nodes too.
  */
 public final class LatestTime {
   /** Clocks that differ in rate by 1% part by as much as is passed on at once in this time. */
   private static final long BETWEEN_TELLINGS = Duration.ofSeconds(10).toNanos();
 
   private static final long PASSED_ON_AT_ONCE_MICROS = 100_000;
+
+  private static final long BETWEEN_NOTES = Duration.ofSeconds(2).toNanos();
+
+  /** A note holds until the next is on disk. A restart that is quicker skips the rest. */
+  private static final long NOTED_AHEAD_MICROS = 4_000_000;
 
   private final Engine engine;
   private final Collection<Link> links;
@@ -28,6 +36,7 @@ public final class LatestTime {
   private final AtomicLong lead;
 
   private final AtomicBoolean isShared = new AtomicBoolean();
+  private volatile @Nullable LongConsumer notes;
 
   LatestTime(Engine engine, Collection<Link> links, long millisSince1970) {
     this.engine = engine;
@@ -40,10 +49,17 @@ public final class LatestTime {
     return steadyMicros() + lead.get();
   }
 
+  /** Goes on from the last note of an earlier start, and makes notes once it is shared. */
+  public void keep(long lastNote, LongConsumer notes) {
+    lead.accumulateAndGet(lastNote - steadyMicros(), Math::max);
+    this.notes = notes;
+  }
+
   /** Tells the other nodes from now on. A cluster that numbers nothing by it is spared that. */
   public void share() {
     if (isShared.compareAndSet(false, true)) {
       engine.execute(this::tellAgainAndAgain);
+      noteAgainAndAgain();
     }
   }
 
@@ -51,6 +67,7 @@ public final class LatestTime {
     long heardLead = micros - steadyMicros();
     if (heardLead - lead.getAndAccumulate(heardLead, Math::max) > PASSED_ON_AT_ONCE_MICROS) {
       engine.execute(() -> links.forEach(this::tell));
+      note();
     }
     share();
   }
@@ -65,6 +82,19 @@ public final class LatestTime {
   private void tellAgainAndAgain() {
     links.forEach(this::tell);
     engine.clock().after(BETWEEN_TELLINGS, () -> engine.execute(this::tellAgainAndAgain));
+  }
+
+  private void noteAgainAndAgain() {
+    if (notes != null) {
+      note();
+      engine.clock().after(BETWEEN_NOTES, () -> engine.execute(this::noteAgainAndAgain));
+    }
+  }
+
+  private void note() {
+    if (notes instanceof LongConsumer kept) {
+      kept.accept(micros() + NOTED_AHEAD_MICROS);
+    }
   }
 
   private void tell(Link link) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.SimulatedProcesses;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -15,7 +14,9 @@ import dev.troupe.topics.Numbering;
 import dev.troupe.topics.runtime.TopicsService;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ class WrongClockTest {
   private final Random random = new Random(1);
   private final List<EntityTopics<String, String>> rooms = new ArrayList<>();
   private final List<Integer> machines = new ArrayList<>();
+
+  /** What each machine has noted in its folder. */
+  private final Map<Integer, Long> notes = new HashMap<>();
 
   @Test
   void offsetsRiseAlthoughTheLastOwnersClockWasAhead() {
@@ -54,7 +58,6 @@ class WrongClockTest {
   }
 
   @Test
-  @KnownBug("W13")
   void andAlthoughAllNodesRestartWithThatClockPutRight() {
     var ahead = new AtomicReference<>(Duration.ofMinutes(5));
     var nodes = SimulatedCluster.start(1, 5, whole -> declare(whole, ahead.get()));
@@ -100,6 +103,7 @@ class WrongClockTest {
             TopicCluster.AMPLE,
             random::nextLong,
             () -> atStart.plusNanos(processes.engine().nanoTime() - began).toMillis());
+    service.keepTime(notes.getOrDefault(machine, 0L), micros -> notes.put(machine, micros));
     machines.add(machine);
     rooms.add(
         service.entityTopics(
