@@ -15,24 +15,36 @@ The fence spares an earlier run's row that is newer in the unknown parts, be it 
 - What the later run knows is that run's, also where it replaces a constant that it does not know. So is an unknown field that has no place left in its value.
 - If the unknown parts come from two writers and differ, the register has a value with each.
 
-**Still open.** The late row's unknown parts are lost where no later row of the entity has a place for them:
+Another writer's `set` may replace the later row before the late one arrives. So while a node is away or has just come back, a `set` that replaces one such row of its own version inherits its lineage (`Legacy`), and takes in the late row in its place. So do the `set`s after that.
 
-- Another writer has set the register without having seen the late row. To keep that row as a concurrent value was built, and brought overwritten and cleared values back ([S44](S44-an-overwritten-value-comes-back.md)). A cure needs each writer's row to inherit the lineages of those that it replaces, which was not built.
+An earlier run's `clear` leaves no row to spare. It needs a home and three disks, though. So a run's first `set` that would carry unknown parts is refused while one of the key's homes and three nodes in all are out of reach.
+
+**Still open.** The late row's unknown parts are lost where no later row has a place for them:
+
+- Another writer's `set` has inherited nothing: it replaced several values at once, or is of a third version, or four more entities have set the register since.
 - The late row lies under another spelling of the key than the later one ([S43](S43-a-value-under-a-second-key-is-hidden.md)).
 - The later run has dropped or replaced the part that holds them, or they are a second element or key that it reads as equal to another. Without the cut its `set` would have been refused.
 - By the code, they are constants of an enum that lies in an `Object` field or in no record, which no lineage lists.
 
-And an earlier run's `clear` beyond the cut leaves no row to spare, so the later `set` brings back the unknown fields that it has carried.
+By the code, fields that an earlier run has cleared still come back if the cut has lasted until that home was replaced, or if the `set` is made before the `clear` has got to any node that it asks.
 If another writer clears the register and the later run then sets it afresh, the late row's unknown parts join that value. The lineage caused this case: that `set` cannot tell a cleared register from one whose only value is beyond the cut.
-`SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet`, `anOwnerThatAnEarlierRunHasClearedStaysAway` and `anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` show the first case and these two, as known bugs.
+`SparedValuesTest.anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` shows that, as a known bug. The `clear` had not seen the late row, so the result is that of the order `clear`, late `set`, later `set`.
+
+No cure was built for what is listed here. One is left that would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not.
 
 **Test.** `UpgradedEntitiesTest` and `SparedValuesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the refusal. `fieldsThatOnlyStandInsHaveAreKeptToo` and five of the first nine tests of `SparedValuesTest` were seen to fail without the lineage; the other four show what must not be spared.
 `fieldsThatOnlyStandInsHaveAreKeptToo` used to ask for the earlier run's `mode` as well, although the last run had written that field. It now asks for one value, with the last run's count and mode and all four unknown fields.
 `WanderingEntityTest` moves an entity at random between two versions and across changing cuts. It passed 1,200 seeds, and keeps 33.
+`SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12.
+`anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal.
 
 **What failed on the way.** A fence that only spared the row left two values, and the next `set` was refused. Subscribers at first saw two as well, since their copy of a row had no stamp.
 In 12 of 300 seeds of `WanderingEntityTest` an emptied field came back, since a row without unknown parts was never spared.
+To keep the late row as a concurrent value beside another writer's was built, and brought overwritten and cleared values back ([S44](S44-an-overwritten-value-comes-back.md)).
+At first the late row became a value again if its fence had been collected and the heir's writer then set the register without a home. So that fence now stays for as long as the row does (`theLateValueGoesWithItsHeirEvenLongAfterTheHeal`, which failed before).
 Copying the fields into a new row at the homes was not built: that row would outlive another writer's remove.
 
 **Cost.** Availability: a kept process that has started or moved on a side without the key's homes cannot `set` such a register until the heal, upgrade or not. It could not read it either.
+If the register holds a field that it does not know, even one that was removed for good, it cannot either while a home and two more nodes are away. After the loss of a zone that lasts until the home is replaced, a minute by default. `overwrite` is not refused.
+A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.

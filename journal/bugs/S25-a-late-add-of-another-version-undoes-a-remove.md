@@ -25,6 +25,7 @@ By reading, the same holds beyond 15 foreseen spellings, and for filled-in field
 
 A home cannot close that gap. It gets the same bytes, a fence over `java` and a late add of `Java`, whether or not the remover's constructor makes them equal. In one case it must drop the row, and in the other that would lose an add.
 Its own constructor does not tell, since it may run a third version. Only a node that is known to run the remover's very code could, and nodes do not know that of each other.
+One cure is left, and was not built: a fence could carry a fingerprint of all the code that its node runs, and stay until a node with that fingerprint has searched again. The record's own class would not do for that, as its constructor may call any other. It would not help once that build runs nowhere.
 
 **What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
 

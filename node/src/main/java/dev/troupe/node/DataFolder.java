@@ -41,10 +41,10 @@ final class DataFolder implements AutoCloseable {
   private static final String FORMAT = "format";
 
   /** Raise this with any change after which what was stored before would be misread. */
-  private static final String CURRENT_FORMAT = "5";
+  private static final String CURRENT_FORMAT = "6";
 
   /** This version reads these rightly, but those that wrote them would misread what it adds. */
-  private static final Set<String> FORMER_FORMATS = Set.of("3", "4");
+  private static final Set<String> FORMER_FORMATS = Set.of("3", "4", "5");
 
   private static final String UNMARKED_FORMAT = "1";
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * one. Only rows that are stored at one place are merged so.
  *
  * @param carries whether the value has unknown parts, which an earlier run may have emptied since
+ * @param legacies those of the other entities whose late rows this one takes in too
  */
-public record Lineage(Vocabulary known, Origin origin, boolean carries) {
+public record Lineage(Vocabulary known, Origin origin, boolean carries, List<Legacy> legacies) {
+  private static final int CARRIES = 1;
+
+  /** One that has inherited nothing. */
+  public Lineage(Vocabulary known, Origin origin, boolean carries) {
+    this(known, origin, carries, List.of());
+  }
+
   /**
    * Who wrote the unknown parts of a value.
    *
@@ -74,34 +83,76 @@ public record Lineage(Vocabulary known, Origin origin, boolean carries) {
         values.add(row.value());
       }
     }
-    byEntity.values().forEach(own -> values.addAll(valuesOfOneEntity(own)));
+    byEntity.values().forEach(own -> own.sort(Comparator.comparing(Point::of)));
+    List<Row> heirs = rows.stream().filter(row -> !Legacy.in(row).isEmpty()).toList();
+    byEntity.forEach(
+        (at, own) -> {
+          if (!hasHeir(own.getLast(), at.leaf, heirs)) {
+            values.addAll(withLegacies(valuesOfOneEntity(own), own.getLast(), at.leaf, byEntity));
+          }
+        });
     return values.stream().distinct().toList();
   }
 
-  /** If two writers may differ in the unknown parts, those stay as concurrent values. */
+  /** A store keeps a late row beside any heir, even one that is late or displaced itself. */
+  private static boolean hasHeir(Row row, Bytes leaf, List<Row> heirs) {
+    return heirs.stream()
+        .filter(other -> Legacy.in(other).stream().anyMatch(legacy -> legacy.follows(row)))
+        .anyMatch(heir -> Omissions.leafOf(heir.asWritten().place()).equals(leaf));
+  }
+
+  /** The values of a row, once it has taken in the late rows of the entities that it is heir to. */
+  private static List<Bytes> withLegacies(
+      List<Bytes> own, Row row, Bytes leaf, Map<EntityAt, List<Row>> byEntity) {
+    List<Bytes> values = own;
+    if (Stamp.lineageOf(row) instanceof Lineage heir) {
+      for (Legacy legacy : heir.legacies) {
+        List<Row> late =
+            byEntity.getOrDefault(new EntityAt(legacy.entity(), leaf), List.of()).stream()
+                .filter(legacy::follows)
+                .toList();
+        var left = new Lineage(heir.known, legacy.origin(), legacy.carries());
+        values = values.stream().flatMap(it -> left.takingIn(late, it).stream()).toList();
+      }
+    }
+    return values;
+  }
+
+  /** The rows are in the order in which they were written. */
   private static List<Bytes> valuesOfOneEntity(List<Row> rows) {
-    rows.sort(Comparator.comparing(Point::of));
     Row last = rows.getLast();
     if (rows.size() == 1 || !(Stamp.lineageOf(last) instanceof Lineage lineage)) {
       return rows.stream().map(Row::value).toList();
     }
+    return lineage.takingIn(
+        rows.stream().filter(row -> Stamp.of(row).token() < Stamp.of(last).token()).toList(),
+        last.value());
+  }
+
+  /** If two writers may differ in the unknown parts, those stay as concurrent values. */
+  private List<Bytes> takingIn(List<Row> ofEarlierRuns, Bytes written) {
     List<Row> spared =
-        rows.stream()
-            .filter(row -> Stamp.of(row).token() < Stamp.of(last).token() && lineage.spares(row))
-            .sorted(Comparator.comparing(row -> lineage.originOf(row).point))
+        ofEarlierRuns.stream()
+            .filter(this::spares)
+            .sorted(Comparator.comparing(row -> originOf(row).point))
             .toList();
     var values = new ArrayList<Bytes>();
-    Bytes value = last.value();
-    boolean isShared = lineage.origin.isShared;
+    Bytes value = written;
+    boolean isShared = origin.isShared;
     for (Row row : spared) {
-      isShared |= lineage.originOf(row).isShared;
+      isShared |= originOf(row).isShared;
       if (isShared) {
         values.add(value);
       }
-      value = lineage.known.withUnknownPartsOf(row.value(), value, lineage.authorOf(row));
+      value = known.withUnknownPartsOf(row.value(), value, authorOf(row));
     }
     values.add(value);
     return values;
+  }
+
+  /** The same with these legacies. */
+  public Lineage inheriting(List<Legacy> left) {
+    return new Lineage(known, origin, carries, left);
   }
 
   /** Whether a row of an earlier run may be newer in the unknown parts than the set is. */
@@ -137,22 +188,36 @@ public record Lineage(Vocabulary known, Origin origin, boolean carries) {
       return null;
     }
     ByteBuffer in = encoded.asBuffer();
-    var origin = new Origin(new Point(in.getLong(), in.getLong(), Varints.read(in)), in.get() != 0);
-    boolean carries = in.get() != 0;
+    Origin origin = readOrigin(in);
+    int flags = in.get();
+    var legacies = new ArrayList<Legacy>(0);
+    for (int left = flags >> 1; left > 0; left--) {
+      legacies.add(new Legacy(in.getLong(), in.getLong(), readOrigin(in), in.get() != 0));
+    }
     byte[] known = new byte[in.remaining()];
     in.get(known);
-    return new Lineage(Vocabulary.decode(Bytes.copyOf(known)), origin, carries);
+    return new Lineage(
+        Vocabulary.decode(Bytes.copyOf(known)), origin, (flags & CARRIES) != 0, legacies);
+  }
+
+  private static Origin readOrigin(ByteBuffer in) {
+    return new Origin(new Point(in.getLong(), in.getLong(), Varints.read(in)), in.get() != 0);
   }
 
   Bytes encode() {
-    Point point = origin.point;
-    return new ByteSink()
-        .writeLong(point.token())
-        .writeLong(point.writer())
-        .writeVarint(point.counter())
-        .writeVarint(origin.isShared ? 1 : 0)
-        .writeVarint(carries ? 1 : 0)
-        .write(known.encode())
-        .toBytes();
+    ByteSink out = write(origin, new ByteSink());
+    out.writeVarint(legacies.size() << 1 | (carries ? CARRIES : 0));
+    for (Legacy legacy : legacies) {
+      write(legacy.origin(), out.writeLong(legacy.entity()).writeLong(legacy.token()));
+      out.writeVarint(legacy.carries() ? CARRIES : 0);
+    }
+    return out.write(known.encode()).toBytes();
+  }
+
+  private static ByteSink write(Origin origin, ByteSink out) {
+    return out.writeLong(origin.point.token())
+        .writeLong(origin.point.writer())
+        .writeVarint(origin.point.counter())
+        .writeVarint(origin.isShared ? 1 : 0);
   }
 }

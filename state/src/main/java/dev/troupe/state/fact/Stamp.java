@@ -8,7 +8,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says which entity wrote a row, and under which fencing token. Rows of other writers have none.
+ * Says which entity wrote a row, and under which fencing token. Rows of other writers have none,
+ * unless they have a {@link Legacy}.
  *
  * @param entity a hash of the entity's name
  */
@@ -37,9 +38,19 @@ public record Stamp(long entity, long token) {
     if (!row.isStamped() || row.value().length() == 0) {
       return row.stamp();
     }
-    var stamp = ByteBuffer.wrap(row.stamp().toArray());
-    byte[] both = new ByteSink().writeLong(stamp.getLong(0)).write(place).toBytes().toArray();
-    return Bytes.copyOf(stamp.putLong(0, hash(both)).array());
+    var moved = new Stamp(hash(of(row).entity, place), of(row).token);
+    if (!(lineageOf(row) instanceof Lineage lineage)) {
+      return moved.encode();
+    }
+    return moved.encode(
+        lineage.inheriting(
+            lineage.legacies().stream()
+                .map(legacy -> legacy.withEntity(hash(legacy.entity(), place)))
+                .toList()));
+  }
+
+  private static long hash(long entity, Bytes place) {
+    return hash(new ByteSink().writeLong(entity).write(place).toBytes().toArray());
   }
 
   private static long hash(byte[] bytes) {

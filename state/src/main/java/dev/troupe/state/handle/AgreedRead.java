@@ -6,6 +6,7 @@ import dev.troupe.state.Agreed;
 import dev.troupe.state.StateUnavailableException;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
+import dev.troupe.state.fact.Legacy;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.gateway.Gateway;
@@ -161,7 +162,9 @@ final class AgreedRead<V> {
     List<Long> entities =
         slice.rows().stream()
             .filter(Row::isStamped)
-            .map(row -> Stamp.of(row).entity())
+            .map(Stamp::of)
+            .filter(stamp -> stamp.token() != Legacy.NO_TOKEN)
+            .map(Stamp::entity)
             .distinct()
             .limit(MOST_ENTITIES + 1)
             .toList();

@@ -229,7 +229,7 @@ public final class FenceCollector {
             && store.hasLookedThroughLenses(shard, fences)
             && store.ledger(shard).unseenAmong(seen).isEmpty();
     if (needless) {
-      store.merge(new Delta(shard, List.of(), fences.encode()));
+      store.merge(new Delta(shard, List.of(), fences.without(store.neededFences(shard)).encode()));
     }
     return needless;
   }

@@ -141,11 +141,17 @@ final class Fences {
     byShard.computeIfAbsent(shard, _ -> new Dots()).add(row.writer(), row.counter());
   }
 
-  /** The dots of up to {@code limit} of a shard's fences. */
+  /** The dots of up to {@code limit} of a shard's fences, but none that is {@link #needed}. */
   Dots in(int shard, Ledger ledger, int limit) {
     Dots live = ledger.liveAmong(stored.getOrDefault(shard, new Dots()));
     stored.compute(shard, (_, _) -> live.isEmpty() ? null : live);
-    return live.first(limit);
+    Dots needed = needed(shard);
+    return (needed.isEmpty() ? live : live.without(needed)).first(limit);
+  }
+
+  /** See {@link Spared#neededFences}. */
+  Dots needed(int shard) {
+    return spared.neededFences(shard);
   }
 
   /** Whether all that has arrived in a shard has been checked. */

@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Fence.Point;
+import dev.troupe.state.fact.Legacy;
 import dev.troupe.state.fact.Lineage;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
@@ -19,8 +20,9 @@ import java.util.function.BiConsumer;
 /**
  * The rows that fences have left to the readers. See {@link Lineage}.
  *
- * <p>Invariant: such a row stays only beside a later row of its entity, into which readers take its
- * unknown parts. Alone it would be a value again. So it is checked anew when that row goes.
+ * <p>Invariant: such a row stays only beside a later row of its entity or one with its {@link
+ * Legacy}, into which readers take its unknown parts. Alone it would be a value again. So it is
+ * checked anew when that row goes.
  */
 final class Spared {
   /** Beyond so many in a shard, the oldest are not checked anew. */
@@ -31,8 +33,12 @@ final class Spared {
 
   private record Dot(long writer, int counter) {}
 
-  /** A row stays for as long as all of its {@code grounds} are live, of which it is one. */
-  private record Stay(Row row, Dots grounds) {}
+  /**
+   * A row stays for as long as all of its {@code grounds} are live, of which it is one.
+   *
+   * @param needed its fence, if only heirs stand beside the row
+   */
+  private record Stay(Row row, Dots grounds, Dots needed) {}
 
   private final Rows rows;
   private final Map<Integer, LinkedHashMap<Dot, Stay>> byShard = new HashMap<>();
@@ -55,7 +61,9 @@ final class Spared {
       return false;
     }
     var stays = byShard.computeIfAbsent(fence.shard(), _ -> new LinkedHashMap<>());
-    stays.put(new Dot(row.writer(), row.counter()), new Stay(row.withoutValue(), grounds));
+    boolean hasOnlyHeirs = !later.isEmpty() && later.stream().noneMatch(it -> isLater(it, fence));
+    Dots needed = Dots.of(hasOnlyHeirs ? List.of(fenceRow) : List.of());
+    stays.put(new Dot(row.writer(), row.counter()), new Stay(row.withoutValue(), grounds, needed));
     if (stays.size() > MOST_PER_SHARD) {
       stays.pollFirstEntry();
     }
@@ -68,9 +76,28 @@ final class Spared {
         .stored(fence.shard(), fence.key(), leaf, Bytes.EMPTY, MOST_VALUES, false)
         .rows()
         .stream()
-        .filter(other -> other.isStamped() && Stamp.of(other).entity() == fence.entity())
-        .filter(own -> Point.of(own).compareTo(fence.before()) >= 0)
+        .filter(other -> other.isStamped() && (isLater(other, fence) || isHeir(other, row)))
         .toList();
+  }
+
+  private static boolean isLater(Row row, Fence fence) {
+    return Stamp.of(row).entity() == fence.entity() && Point.of(row).compareTo(fence.before()) >= 0;
+  }
+
+  private static boolean isHeir(Row row, Row late) {
+    return Legacy.in(row).stream().anyMatch(legacy -> legacy.follows(late));
+  }
+
+  /**
+   * The fences that must stay. An heir's writer may replace it without seeing the row beside it,
+   * and unlike that row's entity it makes no new fence over that row.
+   */
+  Dots neededFences(int shard) {
+    var needed = new Dots();
+    if (byShard.get(shard) instanceof LinkedHashMap<Dot, Stay> stays) {
+      stays.values().forEach(stay -> needed.addAll(stay.needed));
+    }
+    return needed;
   }
 
   /** Something has been merged into a shard. */

@@ -155,9 +155,14 @@ public final class Store {
     return watched.takeChanges(rows);
   }
 
-  /** The dots of up to {@code limit} of a shard's fences. */
+  /** The dots of up to {@code limit} of a shard's fences that may be collected. */
   public Dots fences(int shard, int limit) {
     return shards.find(shard) != null ? fences.in(shard, ledger(shard), limit) : new Dots();
+  }
+
+  /** The fences of a shard that may yet have to remove a row which they have spared. */
+  public Dots neededFences(int shard) {
+    return fences.needed(shard);
   }
 
   /** Whether no fence of a shard has anything left to remove here. */

@@ -6,7 +6,9 @@ import dev.troupe.cluster.codec.Vocabulary;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Legacy;
 import dev.troupe.state.fact.Lineage;
+import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Stamp;
 import dev.troupe.state.fact.Trace;
@@ -59,6 +61,35 @@ record CarriedValue(Bytes value, List<Row> replaced) {
     return known.isEmpty()
         ? null
         : Lineage.of(known, origin, known.lacksPartsOf(value), by.entity(), replaced);
+  }
+
+  /**
+   * The row with the legacies of the one that it replaces, if that has left any. A writer that is
+   * no entity then stands in the stamp itself.
+   */
+  Row inheriting(Mutation.Replace replace, Row row, @Nullable Lineage lineage) {
+    List<Row> rows = replaced.stream().distinct().toList();
+    Codec codec = replace.codec();
+    if (codec == null
+        || rows.size() != 1
+        || !rows.getFirst().isStamped()
+        || !Omissions.leafOf(rows.getFirst().place()).equals(Omissions.leafOf(row.place()))) {
+      return row;
+    }
+    Stamp by = row.isStamped() ? Stamp.of(row) : new Stamp(row.writer(), Legacy.NO_TOKEN);
+    Lineage own = row.isStamped() ? lineage : lineage(replace, by, Lineage.Origin.NONE);
+    if (own == null) {
+      return row;
+    }
+    List<Legacy> legacies = Legacy.of(rows.getFirst(), by.entity(), own.known());
+    return legacies.isEmpty() ? row : row.stamped(by, own.inheriting(legacies));
+  }
+
+  /** A removal leaves no row that could take back what a later {@code set} has carried over. */
+  static String mayBeCleared(Mutation.Replace replace) {
+    return ("'%s' holds fields that only another version knows, and an earlier run of this process"
+            + " may have cleared them with a home that is out of reach. Try again, or use overwrite")
+        .formatted(replace.key());
   }
 
   static WriteOutcome.Refused refusal(Mutation.Replace replace, DecodeException problem) {

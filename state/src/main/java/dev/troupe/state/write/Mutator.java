@@ -221,6 +221,11 @@ public final class Mutator {
       attempt.finish(CarriedValue.refusal(replace, wouldErase));
       return;
     }
+    boolean carries = !carried.value().equals(replace.value());
+    if (carries && mustSeeEarlierRuns(replace, attempt) && rechecks.mayMissARemoval(shard)) {
+      attempt.decline(WriteOutcome.Why.UNAVAILABLE, CarriedValue.mayBeCleared(replace));
+      return;
+    }
     long serial = mint.next(shard);
     var register = new Spot(replace.key(), replace.place());
     Bytes lastPlace = ownValues.lastPlace(register);
@@ -240,8 +245,10 @@ public final class Mutator {
       var fence = new Fence(shard, row.key(), leaf, by.entity(), point(by, serial), lens, lineage);
       rows.addAll(fences(fence, replacedAt.keySet(), replace.others()));
     }
+    if (rechecks.mayMissRows()) {
+      rows.set(0, carried.inheriting(replace, rows.getFirst(), lineage));
+    }
     own.add(row.writer(), row.counter());
-    boolean carries = !carried.value().equals(replace.value());
     ownValues.put(shard, register, own, rows.getFirst(), carries, lineage);
     Delta delta = traces.completing(shard, rows, all.traces());
     var replaced = new Dots();

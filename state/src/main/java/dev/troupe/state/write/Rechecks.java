@@ -1,6 +1,7 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.protocol.Host;
+import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.StateUnavailableException;
@@ -91,7 +92,7 @@ final class Rechecks {
 
   /** A write puts a fence over these spellings of its scope, and {@code row} is one of those. */
   void onFenced(Fence fence, Set<Bytes> spellings, Row row, SpellingSearch search) {
-    if (isAnyAway() || reach.isConverging()) {
+    if (mayMissRows()) {
       remember(unconfirmed, row, new Recheck(fence, search, new HashSet<>(spellings)));
     }
   }
@@ -113,6 +114,18 @@ final class Rechecks {
     if (all.size() > REMEMBERED) {
       all.pollFirstEntry();
     }
+  }
+
+  /** Whether rows that were written earlier may be out of reach, or still on their way. */
+  boolean mayMissRows() {
+    return isAnyAway() || reach.isConverging();
+  }
+
+  /** Whether a removal can have been acknowledged out of reach: it needs a home and three disks. */
+  boolean mayMissARemoval(int shard) {
+    int away = peers.view().members().size() - peers.membersInReach().size();
+    return away + formerMembers.size() >= Group.HOMES
+        && peers.homesInReach(shard).size() < peers.view().group(shard).homes().size();
   }
 
   private boolean isAnyAway() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -234,9 +235,8 @@ class SparedValuesTest {
     assertHolds(NEW.make(type, "third", NEW.role("HOST"), Map.of(admin, 2)));
   }
 
-  /** The late row goes, as S44 asks, and no later row of its entity is there to take its owner. */
+  /** No later row of its entity is there to take in the late row's owner, but an heir is. */
   @Test
-  @KnownBug("S22")
   void theNewestOwnerOutlastsAnotherWritersSet() {
     setBeyondACut(owned("second", "alice"));
     await(on(3).set(titled("third")));
@@ -248,27 +248,59 @@ class SparedValuesTest {
     assertThat(await(on(0).readAgreed()).value()).contains(owned("other", "alice"));
   }
 
-  /** A clear leaves no row to spare. It needs a home, so the cut leaves it one. */
+  /** The heir's node knows only its own row, and no home is there to show it the late one. */
   @Test
-  @KnownBug("S22")
-  void anOwnerThatAnEarlierRunHasClearedStaysAway() {
-    simulation.runFor(Duration.ofSeconds(5));
+  void theLateValueGoesWithItsHeirEvenLongAfterTheHeal() {
+    setBeyondACut(owned("second", "alice"));
+    await(on(3).set(titled("third")));
     var homes = StateCluster.state(simulation.machine(0).node()).homes(key);
-    Machine home = simulation.machine(homes.getFirst());
-    int next = home.index() == 3 ? 5 : 3;
-    var cut =
-        simulation
-            .network()
-            .isolate(simulation.machine(0), simulation.machine(1), simulation.machine(2), home);
-    simulation.runFor(Duration.ofSeconds(5));
-    await(on(0).clear());
-    cluster.author = new User(2);
-    await(on(next).set(titled("third")));
+    Machine writer =
+        Stream.of(3, 5)
+            .map(simulation::machine)
+            .filter(it -> !homes.contains(it.name()))
+            .findFirst()
+            .orElseThrow();
+    cluster.author = null;
+    await(on(writer.index()).set(titled("other")));
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(60));
 
+    var cut = simulation.network().isolate(simulation.machine(0), simulation.machine(1), writer);
+    simulation.runFor(Duration.ofSeconds(5));
+    await(on(writer.index()).overwrite(titled("last")));
     cut.heal();
     simulation.runFor(Duration.ofSeconds(5));
 
+    assertHolds(owned("last", ""));
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasFences());
+  }
+
+  /** A clear leaves no row to spare, so the set must wait for the home that it was made with. */
+  @Test
+  void anOwnerThatAnEarlierRunHasClearedStaysAway() {
+    int next = clearBeyondACut();
+    WriteOutcome outcome = await(on(next).set(titled("third")).outcome());
+
+    heal.run();
+    if (outcome instanceof WriteOutcome.Refused) {
+      assertHolds();
+      await(on(next).set(titled("third")));
+    }
+
     assertHolds(owned("third", ""));
+  }
+
+  @Test
+  void aHomeThatIsMerelyDownHoldsUpNoSet() {
+    var homes = StateCluster.state(simulation.machine(0).node()).homes(key);
+    Machine home = simulation.machine(homes.getFirst());
+    home.kill();
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.author = new User(2);
+
+    await(on(1).set(titled("second")));
+
+    assertThat(await(on(0).read())).containsOnly(owned("second", "bob"));
   }
 
   /** S47. Unlike an emptied field, a constant that was taken out leaves nothing in the value. */
@@ -316,6 +348,26 @@ class SparedValuesTest {
         };
     await(on(0).set(profile));
     cluster.author = new User(2);
+  }
+
+  /** A clear needs a home, so the cut leaves it one. Returns an old machine on the other side. */
+  private int clearBeyondACut() {
+    simulation.runFor(Duration.ofSeconds(5));
+    var homes = StateCluster.state(simulation.machine(0).node()).homes(key);
+    Machine home = simulation.machine(homes.getFirst());
+    var cut =
+        simulation
+            .network()
+            .isolate(simulation.machine(0), simulation.machine(1), simulation.machine(2), home);
+    simulation.runFor(Duration.ofSeconds(5));
+    heal =
+        () -> {
+          cut.heal();
+          simulation.runFor(Duration.ofSeconds(5));
+        };
+    await(on(0).clear());
+    cluster.author = new User(2);
+    return home.index() == 3 ? 5 : 3;
   }
 
   private void assertHolds(Object... profiles) {

@@ -1,0 +1,52 @@
+package dev.troupe.state.fact;
+
+import dev.troupe.cluster.codec.Vocabulary;
+import dev.troupe.state.fact.Lineage.Origin;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a {@code set} inherits from another entity's row that it replaces. That row stood ready to
+ * take in the unknown parts of an earlier run's late row, and its heir now does so in its place.
+ *
+ * <p>Invariant: a row has a legacy only if its unknown parts are those of that one row, and that
+ * row's fence covers all that its entity wrote at this place under a lower token.
+ *
+ * @param token that of the run which wrote the replaced row
+ * @param origin see {@link Lineage}, also for {@code carries}
+ */
+public record Legacy(long entity, long token, Origin origin, boolean carries) {
+  /** The token in the stamp of an heir that no entity has written. No fence covers its row. */
+  public static final long NO_TOKEN = 0;
+
+  /** Beyond so many entities that have set a register in turn, the earliest are forgotten. */
+  private static final int MOST = 4;
+
+  /** What a row of {@code heir} inherits, whose version knows so much, if it replaces only that. */
+  public static List<Legacy> of(Row replaced, long heir, Vocabulary known) {
+    if (!(Stamp.lineageOf(replaced) instanceof Lineage its) || !its.known().agreesWith(known)) {
+      return List.of();
+    }
+    Stamp by = Stamp.of(replaced);
+    var all = new ArrayList<>(its.legacies());
+    if (by.token() != NO_TOKEN) {
+      all.addFirst(new Legacy(by.entity(), by.token(), its.origin(), its.carries()));
+    }
+    return all.stream().filter(each -> each.entity != heir).limit(MOST).toList();
+  }
+
+  /** Those that a row has. */
+  public static List<Legacy> in(Row row) {
+    return Stamp.lineageOf(row) instanceof Lineage lineage ? lineage.legacies() : List.of();
+  }
+
+  /** Whether a stamped row is of an earlier run than the one that has left this. */
+  public boolean follows(Row row) {
+    return Stamp.of(row).entity() == entity && Stamp.of(row).token() < token;
+  }
+
+  /** The same under another hash of its entity. */
+  Legacy withEntity(long other) {
+    return new Legacy(other, token, origin, carries);
+  }
+}

@@ -1,0 +1,203 @@
+package dev.troupe.state.simulation;
+
+import static dev.troupe.state.simulation.ChangedRecords.Maker.NEW;
+import static dev.troupe.state.simulation.ChangedRecords.Maker.OLD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.cluster.codec.Codec;
+import dev.troupe.cluster.simulation.Machine;
+import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.state.SharedRegister;
+import dev.troupe.state.State;
+import dev.troupe.state.Write;
+import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.author.Author;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** S22. Several writers set one register in a cut. Machines with an even number are newer. */
+class HeirsTest {
+  private static final int MACHINES = 7;
+  private static final int PROFILES = 4;
+  private static final List<String> WRITERS = List.of("ada", "bea", "cyd", "");
+
+  private record Run(String name, long token) implements Author {
+    @Override
+    public boolean beginWrite() {
+      return true;
+    }
+
+    @Override
+    public void endWrite() {}
+
+    @Override
+    public boolean holdsName() {
+      return true;
+    }
+
+    @Override
+    public void drawToken(Runnable then) {
+      then.run();
+    }
+  }
+
+  private static final class Cluster extends TimedCluster {
+    final Simulation world;
+    long token;
+    boolean overwrites;
+
+    Cluster(Simulation world) {
+      super(world, 64);
+      this.world = world;
+    }
+
+    @Override
+    Codec codecForValues() {
+      return new Codec();
+    }
+
+    /** Each write is of a new run. A writer without a name is no entity. */
+    WriteOutcome set(String writer, int machine, String key, String title, String owner) {
+      author = writer.isEmpty() ? null : new Run(writer, ++token);
+      Object value = machine % 2 == 0 ? owned(title, owner) : OLD.make("Profile", title, Set.of());
+      return outcome(
+          overwrites ? register(machine, key).overwrite(value) : register(machine, key).set(value));
+    }
+
+    WriteOutcome outcome(Write write) {
+      return await(write.outcome());
+    }
+
+    State stateOf(int machine) {
+      return StateCluster.state(world.machine(machine).node());
+    }
+
+    SharedRegister<Object> register(int machine, String key) {
+      return stateOf(machine).register(key, (machine % 2 == 0 ? NEW : OLD).type("Profile"));
+    }
+
+    Runnable cut(List<Machine> side) {
+      Runnable heal = world.network().isolate(side.toArray(Machine[]::new))::heal;
+      world.runFor(Duration.ofSeconds(5));
+      return heal;
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+      world.runUntil(Duration.ofSeconds(30), future::isDone);
+      return future.join();
+    }
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theNewestOwnerOutlastsAnyChainOfOlderWriters(int seed) {
+    var cluster = new Cluster(new Simulation(seed));
+    cluster.start(MACHINES);
+    var random = new Random(seed);
+    List<Machine> side = IntStream.range(0, 3).mapToObj(cluster.world::machine).toList();
+    String key =
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> "profile/" + number)
+            .filter(
+                it -> side.stream().noneMatch(m -> cluster.stateOf(0).homes(it).contains(m.name())))
+            .findFirst()
+            .orElseThrow();
+    cluster.set("ada", 0, key, "first", "bob");
+    cluster.world.runFor(Duration.ofSeconds(5));
+    var told = new AtomicReference<Set<Object>>();
+    cluster.register(4, key).subscribe(told::set);
+    Runnable heal = cluster.cut(side);
+    String owner = random.nextInt(4) == 0 ? "" : "alice";
+    cluster.outcome(cluster.register(0, key).set(owned("second", owner)));
+    cluster.set("ada", 3, key, "third", "");
+    for (int left = random.nextInt(5); left >= 0; left--) {
+      String writer = WRITERS.get(1 + random.nextInt(3));
+      cluster.set(writer, random.nextBoolean() ? 3 : 5, key, "other " + left, "");
+    }
+
+    heal.run();
+    cluster.world.runFor(Duration.ofSeconds(random.nextBoolean() ? 5 : 40));
+
+    Set<Object> values = cluster.await(cluster.register(0, key).readAgreed()).value();
+    assertThat(values).containsOnly(owned("other 0", owner));
+    assertThat(told.get()).isEqualTo(values);
+    cluster.set("", 5, key, "last", "");
+    assertThat(cluster.await(cluster.register(0, key).readAgreed()).value())
+        .containsOnly(owned("last", owner));
+  }
+
+  /** S44 must not come back. And the last write is concurrent with some, but replaced by none. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noEntitysEarlierValueComesBackAndTheLastOneIsNeverHidden(int seed) {
+    var cluster = new Cluster(new Simulation(seed));
+    cluster.start(MACHINES);
+    var random = new Random(seed);
+    Map<String, String> lastOfWriter = new HashMap<>();
+    Map<String, String> last = new HashMap<>();
+    Map<String, Set<String>> replaced = new HashMap<>();
+    Set<String> unsure = new HashSet<>();
+    Runnable heal = () -> {};
+    for (int step = 0; step < 90; step++) {
+      if (step % 15 == 0) {
+        heal.run();
+        cluster.world.runFor(Duration.ofMillis(List.of(0, 700, 20_000).get(random.nextInt(3))));
+        var machines = new ArrayList<>(cluster.world.machines());
+        Collections.shuffle(machines, random);
+        heal = cluster.cut(machines.subList(0, 3));
+      }
+      String key = "profile/" + random.nextInt(PROFILES);
+      String writer = WRITERS.get(random.nextInt(WRITERS.size()));
+      int machine = random.nextInt(MACHINES);
+      String title = "<" + step + ">";
+      WriteOutcome outcome;
+      if (random.nextInt(12) == 0) {
+        cluster.author = null;
+        outcome = cluster.outcome(cluster.register(machine, key).clear());
+        last.remove(key);
+      } else {
+        cluster.overwrites = random.nextInt(6) == 0;
+        outcome = cluster.set(writer, machine, key, title, "owner " + random.nextInt(2));
+        if (outcome instanceof WriteOutcome.Acknowledged) {
+          last.put(key, title);
+          if (!writer.isEmpty() && lastOfWriter.put(key + writer, title) instanceof String old) {
+            replaced.computeIfAbsent(key, _ -> new HashSet<>()).add(old);
+          }
+        }
+      }
+      if (outcome instanceof WriteOutcome.Unknown) {
+        unsure.add(key);
+      }
+    }
+    heal.run();
+    cluster.world.runFor(Duration.ofSeconds(random.nextBoolean() ? 5 : 40));
+
+    last.keySet().removeAll(unsure);
+    last.forEach(
+        (key, title) -> {
+          String values = "" + cluster.await(cluster.register(0, key).readAgreed()).value();
+          assertThat(values).as(key).contains(title);
+          assertThat(replaced.getOrDefault(key, Set.of())).as(values).noneMatch(values::contains);
+        });
+  }
+
+  private static Object owned(String title, String owner) {
+    return NEW.make("Profile", title, Set.of(), owner);
+  }
+}
