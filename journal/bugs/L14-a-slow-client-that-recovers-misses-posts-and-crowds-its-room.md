@@ -1,6 +1,6 @@
 # L14. A slow client that recovers misses posts, and has those of others refused
 
-**Found by** a tester who ran `shapes/busy-room-of-large-posts.json` before and after the fixes. It is open.
+**Found by** a tester who ran `shapes/busy-room-of-large-posts.json` before and after the fixes.
 
 **How it showed.** The workload has a room of 40 with about 2,000 posts a second of 1 to 8 KB. A node dies at 3 s, and the 40 busiest sessions are slow from 8 to 16 s. On 16 quiet cores it passed four runs of four at `fd9fed19`, with nothing missed and about 20 overflows.
 At `823ce348` it failed four of four, with no overflow. Nothing was lost unsignalled, repeated or reordered.
@@ -28,9 +28,31 @@ If the way to the session's node is then congested, the fix of [W17](W17-forward
 - *Guessed:* that L2 has made the burst larger, since the sessions now survive and stay live, where they used to come back one by one. And that the old audit excused what there was at `fd9fed19`, by the rule that [L6](L6-noise-excuses-every-overflow.md) removed.
 - *Not tried:* real sockets. The gateway allows a connection 50 frames a second, so there it should take many slow clients that recover together.
 
-**Test.** `SlowClientThatRecoversTest`: `alsoIfTheWayToHerIsCongested` and `herWaitingPostsGetNobodyElsesRefused` are expected to fail. The first pretends the congestion.
+A third cause showed later. A burst of posts pauses a node's attachment, which leaves a hole in what its users forward. A slow session meets that hole only when it catches up, and must then fetch it, just when the others' waiting posts push it out of the room.
 
-**What failed on the way.** We had a user leave out no post while it held some back. Four sessions still got gaps, perhaps since a reader that lacks one post drops all that follow and fetches them. It would also let a crowd that is behind send its posts into a congested stream, which is W17 again. So it was not kept.
+**Fix.** A session times the calls of its client (`WatchedClient`). One that has held it up for 0.1 s, and for over a quarter of the time, counts as slow for up to 5 s more.
+- Its posts are then paced (`Submitter`): eight short ones may be on their way until the session has read them in their rooms, and eight go in 20 ms at most. That widens in the last two seconds. The rest wait in order, for a second at most. A leave or a close sends them first.
+- The session says so in its answers to marks. Its user then sends what it has held back in steps of 32 KB, and leaves none of it out. A node does that for 32 sessions at a time (`Exemptions`), so a crowd is abridged as before.
 
-Nothing was built against the refusals. A room would have to refuse its heaviest posters first, or a session bound its open posts, and either changes who is refused in every overload.
-L2 and W17 stay, since they were worse: with no fault, they ended the sessions of quick clients and the streams between nodes.
+**Test.** `SlowClientThatRecoversTest`: `alsoIfTheWayToHerIsCongested` and `herWaitingPostsGetNobodyElsesRefused` were expected to fail, and now pass. Their client now blocks for 1.25 s, where it blocked for a moment. The first pretends the congestion.
+Its other cases have the order and the bound of the posts that wait, and `CongestedForwardingTest#ofACrowdOfSlowSessionsOnlyAFewAreSentWhatWasHeldBack` has the crowd.
+
+The workload and its audit are as they were. Here all four nodes shared seven cores of a busy machine, with counters added. No run was above capacity in calm, and every run is listed.
+
+| | verdict | missed | failed posts | recovery from the death, s |
+| --- | --- | --- | --- | --- |
+| before the fix | **fails**, **fails**: 149 and 172 retried posts | 45,516; 117,236 | 4,001; 3,275 | 7.4; 8.1 |
+| a bound on a node's open posts only | **fails**: 11 | 122,649 | 2,180 | |
+| a window until they are read, and the exemptions | passes | 44,580 | 4,227 | |
+| and the rounds of 20 ms | passes twice | 164; 45 | 5,098; 6,764 | 6.0; 8.4 |
+| and a window that doubles each second | passes three times | 9,261; 0; 2,302 | 2,931; 6,152; 5,874 | 8.6; 8.3; 7.9 |
+| the fix | **fails**, passes | 0; 3,045 | 6,543; 3,640 | 11.0; 8.8 |
+
+That one failure is of another kind: the recovery from the death took over 10 s on saturated cores, and 320 posts were retried. The example was `UNAVAILABLE` at 14.0 s. We count it under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md), but no run before the fix showed it.
+
+**What failed on the way.** To leave out no post while some are held back was not enough by itself, and would have let a crowd end a stream. Nor was a bound on open posts: a room on the same node answers so fast that the burst was nearly as large.
+
+**Cost.** Two readings of the clock for each call of a client; speed was not measured. A client that was slow can post 400 short posts a second for about 3 s, and while it stays behind, as few as eight in 3 s. More of those clients' posts failed in the runs above.
+A session's waiting posts, up to 4,096 short ones or 8 million characters, do not count towards the node's budget for mailboxes.
+
+**What it does not do.** A slow client that has to fetch still gets a gap if it is further behind than its room retains, which here is about 10 s. The bound is for each session, so several hundred busy posters that recover in one room together can still overload it. Real sockets were not tried.

@@ -284,7 +284,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [L11](L11-a-drain-ends-the-doubt-about-a-disk.md). A drain ends the doubt about a node's disk
 - [L12](L12-voters-that-restart-beside-a-failing-disk-wait.md). Voters that restart beside one whose disk fails wait for that disk (*open*)
 - [L13](L13-a-failing-disk-puts-most-voters-in-one-zone.md). A failing disk puts most voters in one zone
-- [L14](L14-a-slow-client-that-recovers-misses-posts-and-crowds-its-room.md). A slow client that recovers misses posts, and has those of others refused (*open*)
+- [L14](L14-a-slow-client-that-recovers-misses-posts-and-crowds-its-room.md). A slow client that recovers misses posts, and has those of others refused
 
 **Seen from outside**
 - [O1](O1-a-senders-end-is-reported-as-no-connection.md). With no fault, a sender's end is reported as `NO_CONNECTION`

@@ -27,13 +27,17 @@ import org.jspecify.annotations.Nullable;
  * overflow. One that is only behind a busy node stays paced, up to {@link #MOST_HELD} messages.
  *
  * <p>Posts are left out for a session on a node to which the way is congested; see {@link
- * Abridgement}.
+ * Abridgement}. But what has been held back for a slow client is old, and its room may have it no
+ * longer. It goes in short steps, which spare the way, and is not left out while the node has
+ * {@link Exemptions}.
  */
 final class Audience {
   /** In units of one message, or of {@link #CHARACTERS_OF_A_UNIT} if it is a long post. */
   private static final int STEP = 256;
 
   private static final int CHARACTERS_OF_A_UNIT = 2048;
+
+  private static final int CHARACTERS_OF_A_SHORT_STEP = 32 << 10;
 
   /** So many steps stay below the high mark of a session's mailbox. */
   private static final int MOST_MARKS = 6;
@@ -57,6 +61,7 @@ final class Audience {
 
   private final Blockages blockages;
   private final Predicate<NodeId> isCongested;
+  private final Exemptions exemptions;
   private List<Pid<SessionMessage>> all = List.of();
 
   /** Those for which nothing is held back. */
@@ -68,9 +73,10 @@ final class Audience {
   private @Nullable Abridgement abridgement;
   private int sinceMark;
 
-  Audience(Blockages blockages, Predicate<NodeId> isCongested) {
+  Audience(Blockages blockages, Predicate<NodeId> isCongested, Exemptions exemptions) {
     this.blockages = blockages;
     this.isCongested = isCongested;
+    this.exemptions = exemptions;
   }
 
   List<Pid<SessionMessage>> all() {
@@ -164,11 +170,15 @@ final class Audience {
       }
       abridgement.leaveOut(session, post);
     } else {
-      if (abridgement != null) {
-        abridgement.tellHeads(session);
-      }
-      session.send(message);
+      deliverWhole(session, message);
     }
+  }
+
+  private void deliverWhole(Pid<SessionMessage> session, FromUser message) {
+    if (abridgement != null) {
+      abridgement.tellHeads(session);
+    }
+    session.send(message);
   }
 
   private boolean isAnyCongested(List<Pid<SessionMessage>> sessions) {
@@ -190,7 +200,8 @@ final class Audience {
           if (lines.get(session) == line) {
             line.marks--;
             switch (outcome) {
-              case Outcome.Replied<Boolean> _ -> sendAStep(self, session, line);
+              case Outcome.Replied<Boolean>(var isQuick) ->
+                  sendAStep(self, session, line, !isQuick);
               case Outcome.Failed<Boolean>(var why) when why == Reason.TIMEOUT -> {
                 mark(self, session, line); // Its step is still in the session's mailbox.
                 inquire(self, session, line);
@@ -209,17 +220,31 @@ final class Audience {
     }
   }
 
-  private void sendAStep(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
+  private void sendAStep(
+      Context<UserMessage> self, Pid<SessionMessage> session, Line line, boolean wasSlow) {
     if (line.held.peek() instanceof Held oldest
         && self.processes().nanoTime() - oldest.since() > PATIENCE.toNanos()) {
       inquire(self, session, line);
     }
+    boolean isExempt =
+        wasSlow
+            && !line.held.isEmpty()
+            && (!session.node().equals(self.pid().node()) || isCongested.test(session.node()))
+            && exemptions.claim(session, self.processes().nanoTime());
     int sent = 0;
-    while (sent < STEP && line.held.peek() instanceof Held next) {
-      deliver(self, session, line.held.remove().message());
-      sent += units(next.message());
+    int characters = 0;
+    boolean isFull = false;
+    while (!isFull && line.held.poll() instanceof Held(var message, long _)) {
+      if (isExempt) {
+        deliverWhole(session, message);
+        characters += characters(message);
+      } else {
+        deliver(self, session, message);
+      }
+      sent += units(message);
+      isFull = sent >= STEP || characters >= CHARACTERS_OF_A_SHORT_STEP;
     }
-    if (sent >= STEP) {
+    if (isFull) {
       mark(self, session, line);
     } else if (line.marks == 0) {
       dropLine(session);
@@ -243,7 +268,18 @@ final class Audience {
 
   private static int units(FromUser message) {
     return message instanceof Forwarded(Event.Published<Post> post)
-        ? 1 + post.message().text().length() / CHARACTERS_OF_A_UNIT
+        ? units(post.message().text())
         : 1;
+  }
+
+  private static int characters(FromUser message) {
+    return message instanceof Forwarded(Event.Published<Post> post)
+        ? post.message().text().length()
+        : 0;
+  }
+
+  /** What a post with this text counts for. A short one is one unit. */
+  static int units(String text) {
+    return 1 + text.length() / CHARACTERS_OF_A_UNIT;
   }
 }

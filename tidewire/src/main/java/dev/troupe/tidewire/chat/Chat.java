@@ -92,6 +92,7 @@ public final class Chat {
   private final Hooks hooks;
   private final LoadShedder shedder = new LoadShedder();
   private final WatchBudget watchBudget = new WatchBudget();
+  private final Exemptions exemptions = new Exemptions();
   private final Losses losses;
   private final Blockages blockages;
   private final Predicate<NodeId> congestion;
@@ -376,6 +377,10 @@ public final class Chat {
 
   WatchBudget watchBudget() {
     return watchBudget;
+  }
+
+  Exemptions exemptions() {
+    return exemptions;
   }
 
   LoadShedder shedder() {

@@ -40,6 +40,9 @@ sealed interface FromUser extends SessionMessage {
   /** The answer to a save, which has had to wait behind older news. The session passes it on. */
   record Saved(Notice.Answer answer, Pid<Notice.Answer> reply) implements FromUser {}
 
-  /** Asks for an answer once the session has taken up all that came before. */
+  /**
+   * Asks for an answer once the session has taken up all that came before. That is false if its
+   * client has lately been slow.
+   */
   record Mark(Pid<Boolean> reply) implements FromUser {}
 }

@@ -15,11 +15,9 @@ import dev.troupe.tidewire.chat.Notice.Refusal;
 import dev.troupe.tidewire.chat.Notice.Refused;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.From;
-import dev.troupe.topics.Key;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Reader;
 import dev.troupe.topics.Receipt;
-import dev.troupe.topics.Ticket;
 import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.Collection;
@@ -31,8 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one user: reads its rooms, and carries out its client's requests. */
@@ -50,14 +46,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
    * P2's time. Even a cut that this node cannot see is told within 5 s.
    */
   private static final Duration AFTER_A_STALL = Duration.ofMillis(450);
-
-  /** A wait for the client that is this long has held up its requests. */
-  private static final long HELD_UP_NANOS = 1_000_000;
-
-  /**
-   * The mailbox has room for so many beside requests, which may fill half, and its user's steps.
-   */
-  private static final int MOST_RECEIPTS_BY_MAIL = 64;
 
   private static final Backoff RETRIES =
       Backoff.between(Duration.ofMillis(4), Duration.ofMillis(300));
@@ -93,7 +81,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private Stage stage = Stage.NEW;
   private @Nullable Pid<UserMessage> user;
   private int failuresToFindUser;
-  private int receiptsByMail;
+  private @Nullable Submitter submitter;
   private @Nullable Timer grace;
   private @Nullable Watches watches;
   private @Nullable SignIn signIn;
@@ -104,21 +92,17 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private Withheld withheld = Withheld.NONE;
 
-  /** When the client last held this process up. What has waited for that is no sign of load. */
-  private long heldUpUntil;
-
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
 
   Session(Chat chat, Client client) {
     this.chat = chat;
-    this.client = new WatchedClient(client, new AtomicInteger());
+    this.client = new WatchedClient(client, chat);
   }
 
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
-    heldUpUntil = self.processes().nanoTime() - Long.MAX_VALUE / 2;
     chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
@@ -134,10 +118,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
           self.postpone();
       case Forwarded(var update) -> onUpdate(update);
       case Request.Say say -> say(self, say);
-      case Local.Receipted(long tag, var receipt) -> {
-        receiptsByMail--;
-        client.onNotice(Room.answer(tag, receipt));
-      }
+      case Local.Receipted mail -> submitter(self).onReceipt(mail);
+      case Submitter.Look _ -> submitter(self).look();
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
       case FromUser.Rooms rooms -> take(self, rooms.joinedAt().keySet(), credible(self, rooms));
@@ -150,9 +132,12 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Local.LookAtHomes _ -> lookAtHomes(self);
       case FromUser.IsOpen question -> Change.tell(question, changes.get(question.room()), client);
       case FromUser.Saved(var answer, var reply) -> reply.send(answer);
-      case FromUser.Mark(var reply) -> reply.send(true);
+      case FromUser.Mark(var reply) -> reply.send(!client.wasSlowLately(chat.nanoTime()));
       case Request.Join(long tag, var room) -> change(self, tag, room, true);
-      case Request.Leave(long tag, var room) -> change(self, tag, room, false);
+      case Request.Leave(long tag, var room) -> {
+        flushPosts();
+        change(self, tag, room, false);
+      }
       case Change.Expired(var room) -> Objects.requireNonNull(changes.get(room)).expire();
       case Request.ListMembers(long tag, var room) -> listMembers(self, tag, room);
       case Request.Watch(var other) -> watches().add(self.pid(), other, client);
@@ -175,6 +160,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Attendance _ -> Attendance.store(self, chat, client.user());
       case Local.Dismiss _ -> client.onDismissed();
       case Request.Close _ -> {
+        flushPosts();
         client.onClose();
         self.stop();
       }
@@ -191,20 +177,16 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   private void replay(Event<Post> event) throws Exception {
-    awaitCapacity();
-    accept(event);
-  }
-
-  private void awaitCapacity() {
-    long began = chat.nanoTime();
     client.awaitCapacity();
-    long now = chat.nanoTime();
-    heldUpUntil = now - began >= HELD_UP_NANOS ? now : heldUpUntil;
+    accept(event);
   }
 
   @Override
   public void accept(Event<Post> event) throws Exception {
     client.onEvent(event);
+    if (submitter != null && event instanceof Event.Published<Post> read) {
+      submitter.onRead(read.message());
+    }
   }
 
   /** The user has ended, or is out of reach. */
@@ -412,29 +394,25 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     } else if (isTooLate(say)) {
       refuse(tag, Refusal.OVERLOADED);
     } else {
-      submit(self, say);
-    }
-  }
-
-  /** A room that catches up sends thousands of receipts at once. Callbacks overflow no mailbox. */
-  private void submit(Context<SessionMessage> self, Request.Say say) {
-    long tag = say.tag();
-    var post = new Post(client.user(), say.text(), tag);
-    var room = chat.rooms().get(say.room());
-    Key key = say.key() == null ? null : new Key(client.user(), say.key());
-    Function<Ticket, Room.Publish> request = ticket -> new Room.Publish(post, ticket);
-    if (receiptsByMail < MOST_RECEIPTS_BY_MAIL) {
-      receiptsByMail++;
-      room.submit(key, request, self.pid(), receipt -> new Local.Receipted(tag, receipt));
-    } else {
-      self.onComplete(
-          room.submit(key, request), receipt -> client.onNotice(Room.answer(tag, receipt)));
+      submitter(self).submit(say);
     }
   }
 
   private boolean isTooLate(Request.Say say) {
-    long since = say.madeAt() - heldUpUntil < 0 ? heldUpUntil : say.madeAt();
-    return chat.shedder().isTooLate(since, chat.nanoTime());
+    return chat.shedder().isTooLate(client.notHeldUpSince(say.madeAt()), chat.nanoTime());
+  }
+
+  private Submitter submitter(Context<SessionMessage> self) {
+    if (submitter == null) {
+      submitter = new Submitter(self, chat, client, reader);
+    }
+    return submitter;
+  }
+
+  private void flushPosts() throws Exception {
+    if (submitter != null) {
+      submitter.flush();
+    }
   }
 
   private void change(Context<SessionMessage> self, long tag, String room, boolean join)

@@ -9,4 +9,5 @@ public sealed interface SessionMessage
         Change.Expired,
         Attendance,
         Omitted.Check,
-        SignIn.Look {}
+        SignIn.Look,
+        Submitter.Look {}

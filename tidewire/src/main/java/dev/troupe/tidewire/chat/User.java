@@ -56,7 +56,7 @@ final class User implements Behavior<UserMessage> {
     this.chat = chat;
     this.name = name;
     memberships = new Memberships(chat, name);
-    sessions = new Audience(chat.blockages(), chat.congestion());
+    sessions = new Audience(chat.blockages(), chat.congestion(), chat.exemptions());
     proposals = new Proposals(sessions);
     feeds = new Feeds<>(chat.rooms(), FORWARD);
   }

@@ -4,36 +4,87 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.topics.Event;
 import dev.troupe.topics.Position;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A client that shows to the {@link Blockages} whether its session is waiting for it.
- *
- * @param edges how often a call has begun or ended, so it is odd during one
+ * A client that shows to the {@link Blockages} whether its session is waiting for it, and to the
+ * session whether it has been.
  */
-record WatchedClient(Client client, AtomicInteger edges) implements Client {
+final class WatchedClient implements Client {
+  /** A call that is this long has held up the client's requests. */
+  private static final long HELD_UP = Duration.ofMillis(1).toNanos();
+
+  /**
+   * Such calls run up a debt, of which a quarter of the time that passes is forgiven. A client is
+   * slow from this debt on, until it has none. A thread that loses its core stays below it.
+   */
+  private static final long DEBT_OF_THE_SLOW = Duration.ofMillis(100).toNanos();
+
+  /** It takes 5 s to be forgiven, in which a client can send its refused posts again. */
+  private static final long LARGEST_DEBT = Duration.ofMillis(1250).toNanos();
+
+  private final Client client;
+  private final Chat chat;
+  private final AtomicInteger edges = new AtomicInteger();
+
+  /** When the session last had to wait for the client's capacity. */
+  private long heldUpUntil;
+
+  private long debtForgivenAt;
+  private long slowUntil;
+
+  WatchedClient(Client client, Chat chat) {
+    this.client = client;
+    this.chat = chat;
+    heldUpUntil = chat.nanoTime() - Long.MAX_VALUE / 2;
+    debtForgivenAt = heldUpUntil;
+    slowUntil = heldUpUntil;
+  }
+
+  /** How often a call has begun or ended, so it is odd during one. */
+  AtomicInteger edges() {
+    return edges;
+  }
+
+  /** The time from which a wait counts. What has waited for the client is no sign of load. */
+  long notHeldUpSince(long began) {
+    return began - heldUpUntil < 0 ? heldUpUntil : began;
+  }
+
+  /** Whether its posts may have piled up, here or in the client. */
+  boolean wasSlowLately(long now) {
+    return countsAsSlowFor(now) > 0;
+  }
+
+  /** In nanoseconds. */
+  long countsAsSlowFor(long now) {
+    return slowUntil - now;
+  }
+
   @Override
   public void onEvent(Event<Post> event) throws Exception {
-    countEdge();
+    long began = beginCall();
     client.onEvent(event);
-    countEdge();
+    endCall(began);
   }
 
   @Override
   public void onNotice(Notice notice) throws Exception {
-    countEdge();
+    long began = beginCall();
     client.onNotice(notice);
-    countEdge();
+    endCall(began);
   }
 
   @Override
   public void awaitCapacity() {
-    countEdge();
+    long began = beginCall();
     client.awaitCapacity();
-    countEdge();
+    long now = endCall(began);
+    heldUpUntil = now - began >= HELD_UP ? now : heldUpUntil;
   }
 
   @Override
@@ -79,6 +130,23 @@ record WatchedClient(Client client, AtomicInteger edges) implements Client {
   @Override
   public void onFailure(Reason reason, boolean restarting) {
     client.onFailure(reason, restarting);
+  }
+
+  private long beginCall() {
+    countEdge();
+    return chat.nanoTime();
+  }
+
+  /** Returns the time. */
+  private long endCall(long began) {
+    countEdge();
+    long now = chat.nanoTime();
+    if (now - began >= HELD_UP) {
+      long debt = Math.max(0, debtForgivenAt - now) / 4 + (now - began);
+      debtForgivenAt = now + 4 * Math.min(debt, LARGEST_DEBT);
+      slowUntil = debt >= DEBT_OF_THE_SLOW ? debtForgivenAt : slowUntil;
+    }
+    return now;
   }
 
   /** Only the session writes it. */

@@ -45,7 +45,7 @@ class AudienceTest {
     blockages.serve();
     Pid<SessionMessage> mute = session(ofMute, false);
     blockages.add(mute, new AtomicInteger(1));
-    var audience = new Audience(blockages, node.cluster()::isCongested);
+    var audience = new Audience(blockages, node.cluster()::isCongested, new Exemptions());
     audience.add(session(ofQuick, true));
     audience.add(mute);
     Pid<UserMessage> user =

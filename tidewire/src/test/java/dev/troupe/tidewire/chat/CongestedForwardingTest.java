@@ -16,8 +16,11 @@ import dev.troupe.topics.Update;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,12 +76,47 @@ class CongestedForwardingTest {
     assertThat(heard).isEqualTo(texts);
   }
 
+  /** L14. Each session is further behind than its user lets it be, and says that it is slow. */
+  @Test
+  void ofACrowdOfSlowSessionsOnlyAFewAreSentWhatWasHeldBack() {
+    var gotPosts = ConcurrentHashMap.<Pid<?>>newKeySet();
+    var end = new FromUser.Rooms(Map.of());
+    var ended = new AtomicInteger();
+    int crowd = 2 * Exemptions.PLACES;
+    var audience = new Audience(new Blockages(node), _ -> true, new Exemptions());
+    for (int number = 0; number < crowd; number++) {
+      audience.add(
+          node.spawn(
+              (self, message) -> {
+                switch (message) {
+                  case FromUser.Mark(var reply) -> reply.send(false);
+                  case Forwarded(Event.Published<Post> _) -> gotPosts.add(self.pid());
+                  case FromUser.Rooms _ -> ended.incrementAndGet();
+                  default -> {}
+                }
+              }));
+    }
+    Pid<UserMessage> user =
+        node.spawn(
+            (self, message) -> {
+              if (message instanceof Memberships.Confirm) {
+                IntStream.range(0, 1600).forEach(offset -> audience.sendAll(self, post(offset)));
+                audience.sendAll(self, end);
+              }
+            });
+
+    user.send(new Memberships.Confirm(null));
+
+    await().atMost(PATIENCE).until(() -> ended.get() == crowd);
+    assertThat(gotPosts).hasSize(Exemptions.PLACES);
+  }
+
   /** What a session beyond a congested way is sent until the spell is over. */
   private List<SessionMessage> forward(List<Forwarded> updates) {
     var got = new CopyOnWriteArrayList<SessionMessage>();
     var end = new Request.Close();
     Pid<SessionMessage> session = node.spawn((_, message) -> got.add(message));
-    var audience = new Audience(new Blockages(node), _ -> true);
+    var audience = new Audience(new Blockages(node), _ -> true, new Exemptions());
     audience.add(session);
     Pid<UserMessage> user =
         node.spawn(

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.Cluster;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,9 @@ class SlowClientThatRecoversTest {
 
   /** Her user holds back half of them, and a room refuses posts while over 2,000 wait for it. */
   private static final int POSTS = 3000;
+
+  /** After so long, she counts as slow for as long as any client does. */
+  private static final Duration BLOCKED_FOR = Duration.ofMillis(1250);
 
   private volatile boolean isCongested;
   private final CompletableFuture<Boolean> roomMayGoOn = new CompletableFuture<>();
@@ -56,13 +61,11 @@ class SlowClientThatRecoversTest {
   }
 
   @Test
-  @KnownBug("L14")
   void alsoIfTheWayToHerIsCongested() {
     catchUp(true);
   }
 
   @Test
-  @KnownBug("L14")
   void herWaitingPostsGetNobodyElsesRefused() {
     blockAda();
     long neverTooLate = System.nanoTime() + PATIENCE.toNanos();
@@ -77,6 +80,54 @@ class SlowClientThatRecoversTest {
     roomMayGoOn.complete(true);
 
     assertThat(host.next(Notice.Answer.class)).isInstanceOf(Notice.Accepted.class);
+  }
+
+  @Test
+  void herPostsKeepTheirOrderWhileTheyArePaced() {
+    postAfterABlock(12, List.of());
+  }
+
+  @Test
+  void herLeaveDoesNotOvertakeThem() {
+    postAfterABlock(500, List.of(new Request.Leave(0, ROOM)));
+  }
+
+  @Test
+  void norDoesTheEndOfHerSession() {
+    postAfterABlock(500, List.of(new Request.Close()));
+  }
+
+  @Test
+  void thoseThatWaitTooLongAreRefused() {
+    blockAda();
+    host.send(new Request.Say(1, ROOM, "takes a moment", null, System.nanoTime()));
+    await().atMost(PATIENCE).until(() -> roomMayGoOn.getNumberOfDependents() > 0);
+    sayNumbers(500);
+
+    ada.reading.complete(null);
+
+    assertThat(ada.next(Notice.Answer.class))
+        .isInstanceOfSatisfying(
+            Notice.Refused.class, it -> assertThat(it.why()).isEqualTo(Notice.Refusal.OVERLOADED));
+  }
+
+  private void postAfterABlock(int posts, List<Request> then) {
+    blockAda();
+    host.hearUpTo("x".repeat(2000));
+    List<String> texts = sayNumbers(posts);
+    then.forEach(ada::send);
+
+    ada.reading.complete(null);
+
+    assertThat(host.hearUpTo(texts.getLast())).isEqualTo(texts);
+  }
+
+  private List<String> sayNumbers(int posts) {
+    long neverTooLate = System.nanoTime() + PATIENCE.toNanos();
+    for (int tag = 1; tag <= posts; tag++) {
+      ada.send(new Request.Say(tag, ROOM, String.valueOf(tag), null, neverTooLate));
+    }
+    return IntStream.rangeClosed(1, posts).mapToObj(String::valueOf).toList();
   }
 
   private void catchUp(boolean beyondCongestion) {
@@ -99,6 +150,9 @@ class SlowClientThatRecoversTest {
     ada.hearUpTo("first");
     ada.reading = new CompletableFuture<>();
     host.say(ROOM, "x".repeat(2000));
-    await().atMost(PATIENCE).until(() -> ada.reading.getNumberOfDependents() > 0);
+    await()
+        .atMost(PATIENCE)
+        .during(BLOCKED_FOR)
+        .until(() -> ada.reading.getNumberOfDependents() > 0);
   }
 }

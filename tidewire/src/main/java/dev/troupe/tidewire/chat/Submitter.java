@@ -1,0 +1,200 @@
+package dev.troupe.tidewire.chat;
+
+import dev.troupe.process.Context;
+import dev.troupe.tidewire.chat.Notice.Refusal;
+import dev.troupe.tidewire.chat.Notice.Refused;
+import dev.troupe.topics.Key;
+import dev.troupe.topics.Reader;
+import dev.troupe.topics.Receipt;
+import dev.troupe.topics.Ticket;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a session's posts on to their rooms, in order, and answers them. It runs inside the
+ * session.
+ *
+ * <p>Posts pile up behind a slow client, in its session or in the client itself. If they all went
+ * on when it recovers, the room would refuse everybody's. So they are <i>paced</i> for a while:
+ * only a few may be on their way, until the session has read them in their rooms. The rest wait
+ * here. Thus a client that is behind also does not push out of the room what it has yet to fetch.
+ */
+final class Submitter {
+  /**
+   * The mailbox has room for so many beside requests, which may fill half, and its user's steps.
+   */
+  private static final int MOST_RECEIPTS_BY_MAIL = 64;
+
+  /**
+   * So many {@linkplain Audience#units(String) units} may be on their way, or go in one round. It
+   * widens in the last two seconds of the pacing, so that this does not end in a burst.
+   */
+  private static final int WINDOW = 8;
+
+  /** In units too. It is as much as the mailbox takes of short posts. */
+  private static final int MOST_WAITING = 4096;
+
+  /** As for a post that waits in the mailbox. */
+  private static final long LONGEST_WAIT = Duration.ofSeconds(1).toNanos();
+
+  /** A post may never be read, as when its room is left. */
+  private static final long LONGEST_WAY = Duration.ofSeconds(3).toNanos();
+
+  /** A client that has caught up must leave the others time to. */
+  private static final Duration ROUND = Duration.ofMillis(20);
+
+  /** Has the posts that wait looked at. */
+  record Look() implements SessionMessage {}
+
+  private record Paced(Request.Say say, long since) {}
+
+  private final Context<SessionMessage> self;
+  private final Chat chat;
+  private final WatchedClient client;
+  private final Reader<Post> reader;
+  private final Queue<Paced> waiting = new ArrayDeque<>(0);
+  private final Queue<Paced> onTheirWay = new ArrayDeque<>(0);
+  private int waitingUnits;
+  private boolean isLookDue;
+  private long roundBegan;
+  private int unitsInRound;
+  private int receiptsByMail;
+
+  Submitter(Context<SessionMessage> self, Chat chat, WatchedClient client, Reader<Post> reader) {
+    this.self = self;
+    this.chat = chat;
+    this.client = client;
+    this.reader = reader;
+    roundBegan = chat.nanoTime();
+  }
+
+  void submit(Request.Say say) throws Exception {
+    long now = chat.nanoTime();
+    if (waiting.isEmpty() && !client.wasSlowLately(now)) {
+      submitAtOnce(say);
+    } else if (waitingUnits >= MOST_WAITING) {
+      client.onNotice(new Refused(say.tag(), Refusal.OVERLOADED));
+    } else {
+      waiting.add(new Paced(say, now));
+      waitingUnits += Audience.units(say.text());
+      submitWhatFits();
+    }
+  }
+
+  /** A leave or the session's end must not overtake the posts that came before it. */
+  void flush() throws Exception {
+    while (!waiting.isEmpty()) {
+      Request.Say say = takeNext();
+      if (reader.isLive(say.room())) {
+        submitAtOnce(say);
+      } else {
+        client.onNotice(new Refused(say.tag(), Refusal.UNAVAILABLE));
+      }
+    }
+  }
+
+  void onReceipt(Session.Local.Receipted mail) throws Exception {
+    receiptsByMail--;
+    onReceipt(mail.tag(), mail.receipt());
+  }
+
+  /** The client has been given this post. */
+  void onRead(Post post) throws Exception {
+    if (!onTheirWay.isEmpty() && post.author().equals(client.user())) {
+      onArrived(post.tag());
+    }
+  }
+
+  void look() throws Exception {
+    isLookDue = false;
+    submitWhatFits();
+  }
+
+  /** A room that catches up sends thousands of receipts at once. Callbacks overflow no mailbox. */
+  private void submitAtOnce(Request.Say say) {
+    long tag = say.tag();
+    var room = chat.rooms().get(say.room());
+    if (receiptsByMail < MOST_RECEIPTS_BY_MAIL) {
+      receiptsByMail++;
+      room.submit(keyOf(say), request(say), self.pid(), it -> new Session.Local.Receipted(tag, it));
+    } else {
+      self.onComplete(room.submit(keyOf(say), request(say)), receipt -> onReceipt(tag, receipt));
+    }
+  }
+
+  private void submitWhatFits() throws Exception {
+    long now = chat.nanoTime();
+    if (!client.wasSlowLately(now)) {
+      onTheirWay.clear();
+      flush();
+      return;
+    }
+    onTheirWay.removeIf(post -> now - post.since() >= LONGEST_WAY);
+    if (now - roundBegan >= ROUND.toNanos()) {
+      roundBegan = now;
+      unitsInRound = 0;
+    }
+    int window = window(now);
+    while (waiting.peek() instanceof Paced(var say, long since)) {
+      if (!reader.isLive(say.room())) {
+        client.onNotice(new Refused(takeNext().tag(), Refusal.UNAVAILABLE));
+      } else if (now - client.notHeldUpSince(since) >= LONGEST_WAIT) {
+        client.onNotice(new Refused(takeNext().tag(), Refusal.OVERLOADED));
+      } else if (unitsInRound < window && unitsOnTheirWay() < window) {
+        unitsInRound += Audience.units(say.text());
+        onTheirWay.add(new Paced(say, now));
+        submitAtOnce(takeNext());
+      } else {
+        lookLater();
+        return;
+      }
+    }
+  }
+
+  private int window(long now) {
+    long seconds = Duration.ofNanos(client.countsAsSlowFor(now)).toSeconds();
+    return seconds >= 2 ? WINDOW : seconds == 1 ? 4 * WINDOW : 16 * WINDOW;
+  }
+
+  private void lookLater() {
+    if (!isLookDue) {
+      isLookDue = true;
+      self.sendAfter(ROUND, new Look());
+    }
+  }
+
+  private int unitsOnTheirWay() {
+    return onTheirWay.stream().mapToInt(post -> Audience.units(post.say().text())).sum();
+  }
+
+  private void onArrived(long tag) throws Exception {
+    if (onTheirWay.removeIf(post -> post.say().tag() == tag)) {
+      submitWhatFits();
+    }
+  }
+
+  private Request.Say takeNext() {
+    Request.Say next = waiting.remove().say();
+    waitingUnits -= Audience.units(next.text());
+    return next;
+  }
+
+  private @Nullable Key keyOf(Request.Say say) {
+    return say.key() == null ? null : new Key(client.user(), say.key());
+  }
+
+  private Function<Ticket, Room.Publish> request(Request.Say say) {
+    var post = new Post(client.user(), say.text(), say.tag());
+    return ticket -> new Room.Publish(post, ticket);
+  }
+
+  private void onReceipt(long tag, Receipt receipt) throws Exception {
+    client.onNotice(Room.answer(tag, receipt));
+    if (!(receipt instanceof Receipt.Accepted accepted) || accepted.repeat()) {
+      onArrived(tag); // There is nothing to be read.
+    }
+  }
+}
