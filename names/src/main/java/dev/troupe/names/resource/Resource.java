@@ -24,7 +24,8 @@ public interface Resource {
 
   /**
    * Whether the name is to be kept although no process runs under it. Once that is no longer so,
-   * the resource calls {@link Ownership#onUnused}.
+   * the resource calls {@link Ownership#onUnused}. An answer of false is final: {@link #onReleased}
+   * follows at once.
    */
   boolean needsName();
 

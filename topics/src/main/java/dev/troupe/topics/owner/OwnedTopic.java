@@ -196,9 +196,15 @@ public final class OwnedTopic implements Resource {
     }
   }
 
+  /** A no seals the topic at once, or a relay could attach to it just before it is released. */
   @Override
   public boolean needsName() {
-    return lock.get(this::isInUse);
+    return lock.get(
+        () -> {
+          boolean isInUse = isInUse();
+          isSealed |= !isInUse;
+          return isInUse;
+        });
   }
 
   @Override
