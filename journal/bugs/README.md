@@ -169,7 +169,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T29](T29-a-slow-reader-is-live-without-a-post.md). A slow reader is told `Live` while it lacks a message
 - [T30](T30-a-reader-is-left-live-after-an-overtaken-page.md). A reader is left `Live` after the feed has overtaken its page
 - [T31](T31-a-complete-list-names-one-who-has-left.md). A complete list names a subscriber that has left just after its move
-- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time (*open*)
+- [T32](T32-a-cut-is-told-for-eight-topics-at-a-time.md). A reader hears of a cut for only eight topics at a time
 - [T33](T33-a-complete-list-counts-a-mover-twice.md). A complete list counts a subscriber twice that has moved between two answers
 - [T34](T34-a-message-comes-before-the-first-live.md). A reader that begins now gets messages before its first `Live`
 - [T35](T35-equal-local-names-are-counted-once.md). A complete list counts subscribers with the same local name as one

@@ -6,15 +6,12 @@
 
 **Cause.** Its feeds were well, so only a fetch could tell. A reader has eight open at most, and each made a new relay, which takes 4.5 s to call its owner out of reach.
 
-**Fix.** A topic that has to wait for its turn asks for its head at once. Its relay then begins to attach, and can answer the fetch as soon as that comes.
-Those relays retire during a slow replay. So when a fetch is delayed while a node is out of reach, all topics in line ask again, once in 5 s at most.
+**Fix.** A topic that has to wait for its turn has its relay attach at once, and stay attached until that turn comes (`Relay.expectFetch`). So the relay knows of a cut as soon as its node does, and answers the fetch at once.
 
-**Test.** `ReaderStoriesTest#aReaderHearsOfAllTopicsBeyondACutWithinFiveSeconds` failed before. The tester's story on real nodes now passes.
-In `#aCutThatBeginsDuringASlowReplayIsToldForAllTopicsWithinTenSeconds`, 16 of 52 topics were told before the second part, and now all are.
+**Test.** `ReaderStoriesTest#aReaderHearsOfAllTopicsBeyondACutWithinFiveSeconds` failed before the first fix, with which the tester's story on real nodes passed too. That story was not run again.
+`#aCutThatBeginsDuringASlowReplayIsToldForAllTopicsWithinFiveSeconds` was expected to fail until the second. `#theRelaysOfTopicsInLineRetireOnceTheReaderHasLeftThem` shows that no relay stays behind.
 
 **What failed on the way.** To tell the readers as soon as the owner is found to be beyond the cut changed nothing. The search for such a name does not end until the heal.
+The first fix only asked for each topic's head. Those relays retired during a slow replay, and a cut that began then was told after about 9 s.
 
-**Cost.** One more request for each topic that has to wait, and its node is attached to it for about 2 s. Healthy topics can still wait 4.5 s for their turn.
-
-**What is left.** If the cut begins during a slow replay, the topics in line are told about 9 s after the reader's next fetch, and not within 5 s. None of them has been told that it is live.
-`ReaderStoriesTest#andWithinFive` is expected to fail. The cure would be to keep a relay attached for each topic in line, and let it tell the reader. That was not built.
+**Cost.** A reader's node is attached to each topic in line, and so is sent its messages, for as long as it waits and up to 4 s more. Healthy topics can still wait 4.5 s for their turn.

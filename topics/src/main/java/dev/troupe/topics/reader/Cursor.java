@@ -54,7 +54,7 @@ public final class Cursor {
   private boolean caughtUp;
   private boolean needsFetch;
   private boolean fetching;
-  private boolean isInLine;
+  private volatile boolean isInLine;
   private boolean delayed;
   private boolean isPagePutBack;
   private boolean toldLive;
@@ -300,10 +300,18 @@ public final class Cursor {
   /** The reader has no place for another fetch. Returns whether one has only now begun to wait. */
   public boolean getInLine() {
     boolean isNew = needsFetch && !fetching && !isInLine;
-    isInLine |= isNew;
+    if (isNew) {
+      isInLine = true;
+    }
     return isNew;
   }
 
+  /** The reader has removed this cursor. */
+  public void leaveLine() {
+    isInLine = false;
+  }
+
+  /** Any thread may ask. */
   public boolean isInLine() {
     return isInLine;
   }

@@ -38,9 +38,6 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   /** A slow client's socket takes less than this at once. */
   private static final int PROVES_QUICK_BYTES = 1 << 20;
 
-  /** By then a new relay has attached, or has called its owner out of reach. */
-  private static final long BETWEEN_WAKINGS = Duration.ofSeconds(5).toNanos();
-
   private static final long BETWEEN_LOOKS_FOR_ROOM = Duration.ofMillis(10).toNanos();
 
   private static final AtomicIntegerFieldUpdater<ProcessReader> WAITING_PAGES =
@@ -72,9 +69,6 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   /** Since when live topics have been waiting for their turn to fetch, if any are. */
   private @Nullable Long crowdedSince;
 
-  /** When it last had a relay begin to attach for a topic in line, if it has. */
-  private @Nullable Long wokeRelayAt;
-
   ProcessReader(RelayKind kind, AnyPid<Object> process, Function<Update<Object>, ?> toMessage) {
     this.kind = kind;
     this.process = process;
@@ -98,8 +92,9 @@ final class ProcessReader extends Cursors implements Reader<Object> {
   @Override
   public Optional<Position> remove(String topic) {
     Optional<Position> reached = Optional.ofNullable(cursorOf(topic)).flatMap(Cursor::reached);
-    if (cursorOf(topic) instanceof Cursor cursor && cursor.hasOpenFetch()) {
-      generation++;
+    if (cursorOf(topic) instanceof Cursor cursor) {
+      generation += cursor.hasOpenFetch() ? 1 : 0;
+      cursor.leaveLine();
     }
     removeCursor(topic);
     fetchForAll();
@@ -225,10 +220,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         deliverIfNext(cursor, update, then);
       }
       case Update.Head<Object> head -> cursor.onHead(head.position(), head.succession());
-      case Update.Delayed<Object> _ -> {
-        cursor.onDelayed();
-        wakeRelaysAfterACut();
-      }
+      case Update.Delayed<Object> _ -> cursor.onDelayed();
       case Event.Suspended<Object> suspended -> {
         if (cursor.onSuspended()) {
           then.accept(suspended);
@@ -338,23 +330,8 @@ final class ProcessReader extends Cursors implements Reader<Object> {
         crowdedSince = kind.engine.nanoTime();
       }
     } else if (cursor.getInLine()) {
-      wakeRelayOf(cursor);
-    }
-  }
-
-  /** A relay takes seconds to call its owner out of reach, so those in line all begin at once. */
-  private void wakeRelayOf(Cursor cursor) {
-    wokeRelayAt = kind.engine.nanoTime();
-    var _ = kind.head(cursor.topic());
-  }
-
-  /** The relays of topics that have long been in line have retired. */
-  private void wakeRelaysAfterACut() {
-    if (wokeRelayAt instanceof Long last
-        && kind.engine.nanoTime() - last >= BETWEEN_WAKINGS
-        && !kind.links.reachAllMembers()) {
-      wokeRelayAt = null;
-      cursors().stream().filter(Cursor::isInLine).forEach(this::wakeRelayOf);
+      // A new relay takes seconds to call its owner out of reach, so all in line attach at once.
+      kind.expectFetch(cursor.topic(), () -> cursor.isInLine() && kind.engine.isAlive(process));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.troupe.topics.wire.Question;
 import dev.troupe.topics.wire.TopicMessage;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,9 @@ final class Relay extends Upstream {
   /** The subscribers that get nothing until their mailboxes have room. Null if there are none. */
   private @Nullable Queue<Subscriber> laggards;
 
+  /** For each reader whose fetch waits for its turn, whether it still does. Null if none does. */
+  private @Nullable List<BooleanSupplier> comingFetches;
+
   Relay(RelayKind kind, String id, int slot) {
     super(kind, id, slot);
   }
@@ -129,6 +134,15 @@ final class Relay extends Upstream {
       waiter.onDelayed(new Update.Delayed<>(id), new Delivery(kind.engine));
     }
     sendFetch();
+  }
+
+  /** Stays attached until then, so that it can tell that fetch of a cut without a new search. */
+  void expectFetch(BooleanSupplier isStillComing) {
+    if (comingFetches == null) {
+      comingFetches = new ArrayList<>(1);
+      after(LINGER, this::lookAtComingFetches);
+    }
+    comingFetches.add(isStillComing);
   }
 
   void onLagging(Subscriber subscriber) {
@@ -355,6 +369,16 @@ final class Relay extends Upstream {
     inSlices(List.copyOf(earlier), Subscriber::lookForRoom);
   }
 
+  private void lookAtComingFetches() {
+    Objects.requireNonNull(comingFetches).removeIf(isStillComing -> !isStillComing.getAsBoolean());
+    if (comingFetches.isEmpty()) {
+      comingFetches = null;
+      retireIfUnused();
+    } else {
+      after(LINGER, this::lookAtComingFetches);
+    }
+  }
+
   private void expireAbsentees() {
     if (Objects.requireNonNull(absentees).expire(kind.engine.nanoTime())) {
       after(Absentees.REMEMBERED_FOR, this::expireAbsentees);
@@ -370,7 +394,7 @@ final class Relay extends Upstream {
   }
 
   private boolean isUnused() {
-    return size == 0 && fetches == null && absentees == null;
+    return size == 0 && fetches == null && absentees == null && comingFetches == null;
   }
 
   private void retireIfUnused() {

@@ -22,6 +22,7 @@ import dev.troupe.topics.wire.TopicName;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -89,6 +90,11 @@ public final class RelayKind {
   /** See {@link Fetches#add}. */
   void fetch(String id, Position after, PageWaiter waiter, boolean needsNews) {
     withRelay(id, relay -> relay.fetch(after, waiter, needsNews));
+  }
+
+  /** See {@link Relay#expectFetch}. */
+  void expectFetch(String id, BooleanSupplier isStillComing) {
+    withRelay(id, relay -> relay.expectFetch(isStillComing));
   }
 
   Update<Object> open(String id, Entry entry) {
