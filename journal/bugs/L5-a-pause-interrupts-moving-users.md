@@ -24,3 +24,9 @@ Under load a silence has been told after 3.2 s and more, so a longer grace there
 
 **At full size.** **Partly fixed.** At `b6d330cc`, with 4 cores a node, the workload passed once and failed once, with 3 signals of `MOVED` that no event explains. Before, it failed three times of three, with 28, 82 and 18. We did not trace the three.
 See [the runs](../../docs/performance.md).
+
+**Cures that are left.** Three were built and run, and all are in the code: the longer grace, its limit to 5 s after a loss, and its limit to silences. Two more were only thought through.
+- A session could ask all its rooms for their heads when the grace ends, and wait on if all answer in the epochs that it knows. That adds requests to a recovery and time to P2's worst case, and does not help if the stalled node owns one of those rooms.
+- The grace could be short only if it begins within 2 s after a silence is noticed, or just before. That would halve the time in which this can happen, and would not pass the test.
+
+Neither helps a move that itself takes over 0.45 s. No grace can cover a move of any length, since the session must tell within 5 s. The signal is true when it comes, and nothing is lost.
