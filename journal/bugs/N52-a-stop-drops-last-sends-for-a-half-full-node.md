@@ -18,7 +18,9 @@ So what the urgent fetch leaves now goes to a third node (`Relay`).
 - All nodes first keep their place, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), so the producer's successor stays behind them. A watcher gets `NO_CONNECTION` as before, and they follow.
 - A node that still ends with last sends logs an error. It had said nothing.
 
-`#norAreTheyLost`, the four other stories of `CourierTest`, and `LastSendsOfAClosingNodeTest` on three real nodes in one JVM failed without it.
+`#norAreTheyLost`, the stories of `CourierTest`, and `LastSendsOfAClosingNodeTest` on three real nodes in one JVM failed without it.
+
+**What failed on the way.** If the successor was moved in its turn, its own sends behind that place were taken for unreachable, and dropped after 7 s. They now count as waiting for a slow receiver (`#theSuccessorsOwnRowsAreNotDroppedIfItIsMovedAndWanted`), so that move waits for the rows.
 
 **What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
 - No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.

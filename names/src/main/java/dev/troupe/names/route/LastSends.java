@@ -165,9 +165,17 @@ final class LastSends {
 
   private Set<Pid<?>> slowHolders() {
     return order.names().stream()
-        .map(name -> order.routeOf(name).slowHolder())
+        .map(this::slowHolderOf)
         .filter(Objects::nonNull)
         .collect(Collectors.toSet());
+  }
+
+  /** If the holder is known, a place that is kept for another node's sends waits for it too. */
+  private @Nullable AnyPid<?> slowHolderOf(String name) {
+    Route<?> route = order.routeOf(name);
+    return order.firstFor(name).isPlace() && route.binding() instanceof Binding cached
+        ? cached.holder
+        : route.slowHolder();
   }
 
   /** Once the wait is over, those that it was still for have been given up. */

@@ -47,6 +47,11 @@ final class SendByName implements Send, Parcel {
     newestMonitor = route.routes.monitors.newest();
   }
 
+  /** Whether it only stands for the sends of an earlier run. */
+  boolean isPlace() {
+    return message instanceof Place;
+  }
+
   @Override
   public long number() {
     return number;

@@ -149,7 +149,12 @@ final class SendOrder {
 
   /** The route of a name for which sends are waiting. */
   Route<?> routeOf(String name) {
-    return ((SendByName) Objects.requireNonNull(queuesLike(name).get(name)).first()).route;
+    return firstFor(name).route;
+  }
+
+  /** The oldest of those sends. */
+  SendByName firstFor(String name) {
+    return (SendByName) Objects.requireNonNull(queuesLike(name).get(name)).first();
   }
 
   boolean isOvertaken(Send send, Pid<?> receiver) {

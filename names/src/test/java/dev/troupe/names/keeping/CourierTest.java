@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N52. The node n1 of a kept producer is stopped while more of its rows wait for a slow consumer on
@@ -42,6 +44,22 @@ class CourierTest {
     producer(cluster).send(new SendRows(5, 0));
 
     assertThatAllAreHandled(cluster, 115);
+  }
+
+  /** They wait for a slow receiver too, although by way of another node's lobby. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void theSuccessorsOwnRowsAreNotDroppedIfItIsMovedAndWanted(int wantedFrom) {
+    SimulatedCluster cluster = sendRows(5, 110);
+    stop(cluster, 1);
+    producer(cluster).send(new SendRows(5, 0));
+    cluster.simulation().runFor(ofSeconds(10));
+    Pid<SendRows> successor = cluster.await(producer(cluster).whereIs()).orElseThrow();
+    var _ = producer(cluster).moveTo(successor.node().name().equals("n3") ? "n4" : "n3");
+    cluster.simulation().runFor(ofMillis(500));
+    cluster.node(wantedFrom).kept("producer", "main").send(new SendRows(5, 0));
+
+    assertThatAllAreHandled(cluster, 120);
   }
 
   @Test
