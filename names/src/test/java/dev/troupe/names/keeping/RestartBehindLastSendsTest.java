@@ -126,6 +126,43 @@ class RestartBehindLastSendsTest {
     assertThat(answer).isCompletedWithValue(true);
   }
 
+  /** The cut changes: the heir loses the old node, and reaches the room before that does. */
+  @Test
+  void aMovedSuccessorDoesNotOvertakeTheGoodbye() {
+    String id = idWithFarSeats("room", far -> far == 3);
+    cluster.await(cluster.node(6).kept("room", id).start(Placement.on("n6")));
+    Kept<Ping> user = startInAPartition(id);
+    var _ = user.moveTo("n2");
+    cluster.simulation().runUntil(ofSeconds(10), () -> stopping);
+    greets = true;
+    cluster.simulation().runFor(ofMillis(3_000));
+    Network network = cluster.simulation().network();
+    var _ = network.cut(List.of(List.of(cluster.machine(1)), List.of(cluster.machine(2))));
+    Network.Damage rest =
+        network.cut(
+            List.of(
+                List.of(cluster.machine(1)),
+                List.of(cluster.machine(6), cluster.machine(7), cluster.machine(8))));
+    Objects.requireNonNull(cut).heal();
+    cluster.simulation().runFor(ofMillis(5_000));
+    rest.heal();
+    cluster.simulation().runFor(ofSeconds(15));
+
+    assertThat(heard).startsWith("goodbye 1", "hello 2");
+  }
+
+  @Test
+  void aDrainEndsAlthoughTheUserIsCalledAllTheTime() {
+    Kept<Ping> user = startInAPartition(idWithFarSeats("room", far -> far == 3));
+    CompletableFuture<?> drain = cluster.node(1).drain();
+    for (int call = 0; call < 120; call++) {
+      var _ = user.ask(Ping::new, ofSeconds(30));
+      cluster.simulation().runFor(ofMillis(500));
+    }
+
+    assertThat(drain).isCompleted();
+  }
+
   @Test
   void whichIsSoIfTheRoomIsInReach() {
     assertACallDuringTheStopIsAnswered(idWithFarSeats("room", far -> far < 2), ofSeconds(4));
