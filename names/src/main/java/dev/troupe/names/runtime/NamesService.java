@@ -52,8 +52,10 @@ import org.slf4j.LoggerFactory;
 
 /** One node's names and kept processes. Thread-safe. */
 public final class NamesService implements Names, Resources, AutoCloseable {
+  /** The id of the one process of a singleton's kind. */
+  public static final String SINGLETON_ID = "singleton";
+
   private static final Logger LOG = LoggerFactory.getLogger(NamesService.class);
-  private static final String SINGLETON_ID = "singleton";
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
   /** So long a drain also waits for messages that were sent after its last process had left. */

@@ -1,6 +1,7 @@
 package dev.troupe.node.inspect;
 
 import dev.troupe.names.Named;
+import dev.troupe.names.runtime.NamesService;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ public record Whereabouts(String name, @Nullable String holder, List<String> rep
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   /**
-   * Starts no process. A text that begins with neither a kind nor a slash is a registered name too.
+   * Starts no process. A text that begins with neither a kind nor a slash is a registered name too,
+   * if somebody holds that. Otherwise it may be a singleton's, or of a kind that is unknown here.
    */
   public static Whereabouts of(Subject subject, String text) {
     for (var kind : subject.names().kinds()) {
@@ -24,8 +26,19 @@ public record Whereabouts(String name, @Nullable String holder, List<String> rep
         return find(text, kind.get(text.substring(kind.kind().length() + 1)));
       }
     }
-    String registered = text.startsWith("/") ? text.substring(1) : text;
-    return find("/" + registered, subject.names().name(registered, Object.class));
+    boolean isMarked = text.startsWith("/");
+    String name = isMarked ? text.substring(1) : text;
+    Whereabouts registered = find("/" + name, subject.names().name(name, Object.class));
+    if (isMarked || registered.holder() != null) {
+      return registered;
+    }
+    if (text.contains("/")) {
+      throw Refusal.unknown(
+          "Node %s has not declared the kind '%s', so ask one that has. Nobody has registered '%s'"
+              .formatted(subject.name(), text.substring(0, text.indexOf('/')), text));
+    }
+    boolean isKind = subject.names().kinds().stream().anyMatch(kind -> kind.kind().equals(text));
+    return isKind ? of(subject, text + "/" + NamesService.SINGLETON_ID) : registered;
   }
 
   private static Whereabouts find(String name, Named<?> named) {

@@ -95,6 +95,16 @@ class EndpointTest {
     assertThat(send("GET", "ready", "").statusCode()).isEqualTo(200);
   }
 
+  /** N61. */
+  @Test
+  void whereisFindsASingletonAndSaysNothingOfAnUnknownKind() throws Exception {
+    var pid = node.singleton("admin", () -> (_, _) -> {}).start().join();
+
+    assertThat(send("GET", "api/whereis?name=admin", ADMIN).body()).contains(pid.toString());
+    assertThat(send("GET", "api/whereis?name=room/1", ADMIN).statusCode()).isEqualTo(404);
+    assertThat(send("GET", "api/whereis?name=/room/1", ADMIN).statusCode()).isEqualTo(200);
+  }
+
   /** A slot of the process table that is used a million times a second gets there in minutes. */
   @Test
   void aPidMayHaveNineteenDigits() throws Exception {
