@@ -117,7 +117,8 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
    * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
    * would stay, or if it cannot vouch for its disk after a crash or damage while other nodes are
    * away. Like the other orders, it also fails if the node stops first. So it does if the node is
-   * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded.
+   * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded. If its
+   * drain fails, it stays a member, but takes no new processes until it is restarted.
    */
   CompletableFuture<Void> leave();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,5 +74,17 @@ class LeavingTooManyTest {
 
     await().atMost(PATIENCE).untilAsserted(() -> assertThat(leave).isCompletedExceptionally());
     assertThat(drains).hasValue(0);
+  }
+
+  @Test
+  @KnownBug("N62")
+  void aNodeWhoseLeaveHasFailedHostsProcessesAgain() {
+    Node node = nodes.get(3);
+    var rooms = node.<String>keepAlive("room", _ -> (_, _) -> {});
+    node.onDrain(() -> CompletableFuture.failedFuture(new IllegalStateException("not now")));
+    CompletableFuture<Void> leave = node.leave();
+    await().atMost(PATIENCE).until(leave::isCompletedExceptionally);
+
+    assertThat(rooms.get("lobby").start()).succeedsWithin(PATIENCE);
   }
 }
