@@ -8,7 +8,7 @@
 
 **Fix.** A publish that has to wait notes its caller's sequencer, and the worker sends it through that (`DeferredSend`). No other way of sending was out of order in the tester's mix of 18.
 
-**Test.** `FirstPublishTest`, in which four cases failed without the fix. The fifth shows that other publishers do not wait.
+**Test.** `FirstPublishTest`, in which four cases failed without the fix. The fifth shows that other publishers do not wait. In the tester's run on real nodes, all 678 tries are now in order.
 
 **What failed on the way.** Nothing.
 
