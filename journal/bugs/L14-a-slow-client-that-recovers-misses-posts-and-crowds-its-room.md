@@ -37,18 +37,20 @@ A third cause showed later. A burst of posts pauses a node's attachment, which l
 **Test.** `SlowClientThatRecoversTest`: `alsoIfTheWayToHerIsCongested` and `herWaitingPostsGetNobodyElsesRefused` were expected to fail, and now pass. Their client now blocks for 1.25 s, where it blocked for a moment. The first pretends the congestion.
 Its other cases have the order and the bound of the posts that wait, and `CongestedForwardingTest#ofACrowdOfSlowSessionsOnlyAFewAreSentWhatWasHeldBack` has the crowd.
 
-The workload and its audit are as they were. Here all four nodes shared seven cores of a busy machine, with counters added. No run was above capacity in calm, and every run is listed.
+The workload and its audit are as they were. Here all four nodes shared seven cores of a busy machine, mostly with counters added. No run was above capacity in calm, and every run is listed.
 
 | | verdict | missed | failed posts | recovery from the death, s |
 | --- | --- | --- | --- | --- |
-| before the fix | **fails**, **fails**: 149 and 172 retried posts | 45,516; 117,236 | 4,001; 3,275 | 7.4; 8.1 |
+| before the fix | **all four fail**: 149, 172, 906 and 307 retried posts | 45,516; 117,236; 153,748; 57,356 | 4,001; 3,275; 2,649; 4,750 | 7.4; 8.1; 10.4; 8.6 |
 | a bound on a node's open posts only | **fails**: 11 | 122,649 | 2,180 | |
 | a window until they are read, and the exemptions | passes | 44,580 | 4,227 | |
 | and the rounds of 20 ms | passes twice | 164; 45 | 5,098; 6,764 | 6.0; 8.4 |
 | and a window that doubles each second | passes three times | 9,261; 0; 2,302 | 2,931; 6,152; 5,874 | 8.6; 8.3; 7.9 |
 | the fix | **fails**, passes | 0; 3,045 | 6,543; 3,640 | 11.0; 8.8 |
+| the fix, without counters | passes, passes, **fails** | 12; 0; 47 | 5,999; 7,049; 5,001 | 8.2; 8.9; 9.5 |
 
-That one failure is of another kind: the recovery from the death took over 10 s on saturated cores, and 320 posts were retried. The example was `UNAVAILABLE` at 14.0 s. We count it under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md), but no run before the fix showed it.
+With the fix, no post of a client that was not slow was refused as `OVERLOADED` when the slowness ended. Its two failures, of 320 and 12 retried posts, are of another kind: their examples were `UNAVAILABLE` at 14.0 and 13.0 s, at the end of a recovery on saturated cores.
+We count that under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). The third run before the fix had such posts too. The workload has not been run on 16 quiet cores since.
 
 **What failed on the way.** To leave out no post while some are held back was not enough by itself, and would have let a crowd end a stream. Nor was a bound on open posts: a room on the same node answers so fast that the burst was nearly as large.
 
