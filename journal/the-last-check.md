@@ -80,3 +80,5 @@ Testers read the tests that were changed after that, and judged each as strict.
 - With no fault, on cores over 90% busy, two runs had 15 and 16 writes refused. There was no control.
 - Two leads about `status` were followed later, and both were true. It counted too few shards as lagging ([D48](bugs/D48-status-misses-a-backlog-in-many-shards.md), fixed). And it warns that writes may be lost if all pulse files are unreadable after a crash, [as it must](bugs/D47-an-unreadable-pulse-passes-for-the-first-lineage.md).
 - By reading: a subscription that races the release of an unused topic may get a needless `Gap` ([T39](bugs/T39-a-subscription-races-the-release-of-an-unused-topic.md), since fixed); a user with 1,000 long room names may be closed as `too_slow` at its sign-in; a join may end a crashed user's rest early.
+  The chat's two have since been followed. A client with 1,000 of the longest names, which reads nothing for 2 s, is not closed, also if each room has a gap (`LongNamesTest`).
+  A join can end a rest only if the user is given up between the two questions of `Chat.keepUser`, since the first fails during a rest. That was only read, and left: it costs one more round of restarts.
