@@ -39,6 +39,9 @@ final class Audience {
 
   private static final int CHARACTERS_OF_A_SHORT_STEP = 32 << 10;
 
+  /** A list of rooms has a unit for so many. With the longest names they weigh as much. */
+  private static final int ROOMS_OF_A_UNIT = 8;
+
   /** So many steps stay below the high mark of a session's mailbox. */
   private static final int MOST_MARKS = 6;
 
@@ -47,7 +50,7 @@ final class Audience {
 
   private static final long BETWEEN_INQUIRIES = Duration.ofSeconds(1).toNanos();
 
-  /** As many as the user's own mailbox takes. */
+  /** As many as the user's own mailbox takes. A list of rooms counts by its units. */
   private static final int MOST_HELD = 100_000;
 
   private record Held(FromUser message, long since) {}
@@ -57,6 +60,18 @@ final class Audience {
     int marks;
     @Nullable Long inquiredAt;
     final Queue<Held> held = new ArrayDeque<>(0);
+    int count;
+
+    void hold(Held next) {
+      held.add(next);
+      count += countOf(next.message());
+    }
+
+    FromUser release() {
+      FromUser oldest = held.remove().message();
+      count -= countOf(oldest);
+      return oldest;
+    }
   }
 
   private final Blockages blockages;
@@ -151,9 +166,9 @@ final class Audience {
 
   private void send(Context<UserMessage> self, Pid<SessionMessage> session, Held next) {
     if (lines.get(session) instanceof Line line && line.marks >= MOST_MARKS) {
-      line.held.add(next);
-      if (line.held.size() > MOST_HELD) {
-        deliver(self, session, line.held.remove().message());
+      line.hold(next);
+      while (line.count > MOST_HELD) {
+        deliver(self, session, line.release());
       }
     } else {
       deliver(self, session, next.message());
@@ -234,7 +249,8 @@ final class Audience {
     int sent = 0;
     int characters = 0;
     boolean isFull = false;
-    while (!isFull && line.held.poll() instanceof Held(var message, long _)) {
+    while (!isFull && !line.held.isEmpty()) {
+      FromUser message = line.release();
       if (isExempt) {
         deliverWhole(session, message);
         characters += characters(message);
@@ -269,6 +285,12 @@ final class Audience {
   private static int units(FromUser message) {
     return message instanceof Forwarded(Event.Published<Post> post)
         ? units(post.message().text())
+        : countOf(message);
+  }
+
+  private static int countOf(FromUser message) {
+    return message instanceof FromUser.Rooms list
+        ? 1 + list.joinedAt().size() / ROOMS_OF_A_UNIT
         : 1;
   }
 

@@ -55,7 +55,9 @@ class LongNamesTest {
       await().during(Duration.ofSeconds(2)).until(() -> server.gateway().clientCount() == 1);
       ada.readOn();
 
-      await().atMost(PATIENCE).until(() -> !ada.isOpen() || ada.heard("live").size() == ROOMS.size());
+      await()
+          .atMost(PATIENCE)
+          .until(() -> !ada.isOpen() || ada.heard("live").size() == ROOMS.size());
       assertThat(ada.isOpen()).isTrue();
     }
   }
