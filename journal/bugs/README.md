@@ -296,3 +296,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [O3](O3-a-slow-machine-takes-minutes-to-catch-up.md). On a slow machine, a node that restarts or joins takes minutes to catch up
 - [O4](O4-deadlines-are-missed-on-saturated-cores.md). On saturated cores, streams end with no fault, and deadlines are missed (*open*)
 - [O5](O5-a-relay-chases-a-topic-that-keeps-moving.md). A relay chases a topic that keeps moving
+- [O6](O6-retried-orders-crowd-out-questions.md). Orders that are retried crowd out `status` and `/metrics`

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -49,7 +48,7 @@ public final class Commands implements AutoCloseable {
   private final IntFunction<CompletableFuture<Void>> founding;
   private final Census census;
   private final Relay relay;
-  private final ExecutorService threads = Threads.upTo(MOST_AT_ONCE, "troupe-admin-relay");
+  private final Threads threads = new Threads(MOST_AT_ONCE, "troupe-admin-relay");
 
   /**
    * Installs the protocol.
@@ -71,7 +70,7 @@ public final class Commands implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdownNow();
+    threads.close();
   }
 
   /** Blocks. A request is for the node of its {@code pid} or its {@code node}, or else for this. */
@@ -96,7 +95,9 @@ public final class Commands implements AutoCloseable {
 
   private void serve(Request request, Consumer<Reply> then) {
     try {
-      threads.execute(() -> then.accept(Reply.attempt(() -> Reply.json(answer(request)))));
+      threads
+          .of(request.command())
+          .execute(() -> then.accept(Reply.attempt(() -> Reply.json(answer(request)))));
     } catch (RejectedExecutionException _) {
       then.accept(Reply.error(503, subject.name() + " is busy with other requests. Try again"));
     }

@@ -20,7 +20,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ final class Routes implements AutoCloseable {
   private final Commands commands;
   private final Token token;
   private final Token metricsToken;
-  private final ExecutorService threads = Threads.upTo(MOST_AT_ONCE, "troupe-admin");
+  private final Threads threads = new Threads(MOST_AT_ONCE, "troupe-admin");
   private final Map<String, Reply> files = new HashMap<>();
   private CompletableFuture<?> liveTask = completedFuture(true);
   private CompletableFuture<Reply> liveReply = new CompletableFuture<>();
@@ -70,7 +69,7 @@ final class Routes implements AutoCloseable {
       require(isOperator(authorization));
       String command = path.substring(API.length());
       require(method, Commands.ORDERS.contains(command) ? "POST" : "GET");
-      return onAThread(() -> commands.run(new Request(command, arguments(uri))));
+      return onAThread(command, () -> commands.run(new Request(command, arguments(uri))));
     }
     require(method, "GET");
     return switch (path) {
@@ -78,7 +77,7 @@ final class Routes implements AutoCloseable {
       case "/ready" -> completedFuture(ready());
       case "/metrics" -> {
         require(isOperator(authorization) || metricsToken.isShownIn(authorization));
-        yield onAThread(() -> prometheus().scrape());
+        yield onAThread("metrics", () -> prometheus().scrape());
       }
       case "/" -> file("index.html", "text/html");
       case "/page.css" -> file("page.css", "text/css");
@@ -87,9 +86,9 @@ final class Routes implements AutoCloseable {
     };
   }
 
-  private CompletableFuture<Reply> onAThread(Supplier<Reply> work) {
+  private CompletableFuture<Reply> onAThread(String command, Supplier<Reply> work) {
     try {
-      return CompletableFuture.supplyAsync(work, threads).exceptionally(Reply::of);
+      return CompletableFuture.supplyAsync(work, threads.of(command)).exceptionally(Reply::of);
     } catch (RejectedExecutionException _) {
       throw Refusal.unavailable(MOST_AT_ONCE + " requests are running already. Try again later");
     }
@@ -97,7 +96,7 @@ final class Routes implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    threads.shutdownNow();
+    threads.close();
     if (prometheus != null) {
       prometheus.close();
     }
