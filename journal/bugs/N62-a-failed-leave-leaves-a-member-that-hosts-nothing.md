@@ -1,13 +1,19 @@
 # N62. After a leave has failed, the node stays a member but hosts nothing
 
-**Found by** a tester of the operator's tools, on real nodes. It is open.
+**Found by** a tester of the operator's tools, on real nodes.
 
 **How it showed.** `bin/troupe drain` failed, since the only other host of a kind was down. The node kept its seats, but `status` went on saying that it was leaving, `/ready` was 503, and it took no kept process.
 When that other host died again, its processes ran nowhere. Nothing was lost. A restart of the node ends it, and so does another drain.
 
-**Cause.** A leave begins with a drain. If that fails the leave is called off, but a drain cannot be taken back (`Departure`).
+**Cause.** A leave begins with a drain. If that fails the leave is called off, but the drain was not taken back (`Departure`).
 
-**Fix.** None was built. The application's `onDrain` tasks have run by then, such as Tidewire's, which sends its clients away, and there is no call by which to undo them. So the node cannot truly say that it is ready again.
-It could take kept processes again all the same. That is untried: the drain of its topics would have to be taken back too, and processes would move back to a node that its operator wants to remove.
+**Fix.** The failed leave takes back its own drain (`NamesService.callOffDrain`). The node hosts again once the view no longer has it as leaving, and tells the other nodes, so that topics wait for its subscribers again if it is lost.
+Drains are counted, so one that was ordered by itself, by SIGTERM or by another leave stands.
 
-**Test.** `LeavingTooManyTest#aNodeWhoseLeaveHasFailedHostsProcessesAgain` is expected to fail.
+Nothing can undo the application's `onDrain` tasks, such as Tidewire's, which sends its clients away. So a node that has any hosts kept processes again, but `/ready` and `status` go on showing it as drained until it is restarted, which is true of its application. A node that has none is ready again.
+
+**Test.** `LeavingTooManyTest#aNodeWhoseLeaveHasFailedHostsProcessesAgain`, which failed without the fix, and `#aLeaveThatHasFailedCanBeOrderedAgain`. `ListingTest` has two cases for the topics.
+
+**What failed on the way.** Nothing.
+
+**Cost.** `Draining` and `DrainHeard` carry a flag, within version 5 of the wire. New processes may start on a node that its operator still wants to remove; the next drain moves them.

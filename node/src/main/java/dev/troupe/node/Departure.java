@@ -8,11 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The ways in which a node prepares to go. None can be taken back. */
+/** The ways in which a node prepares to go. Only a leave that fails is taken back. */
 final class Departure {
   /** As long as a supervisor gives its children by default. */
   private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
@@ -40,7 +41,9 @@ final class Departure {
   private final Executor workers;
   private final Lifetime lifetime;
   private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
-  private volatile boolean begun;
+
+  /** Those that have not been taken back. */
+  private final AtomicInteger drains = new AtomicInteger();
 
   /** {@code doubtCounts} says whether this node cannot vouch for its disk while others are away. */
   Departure(
@@ -57,7 +60,7 @@ final class Departure {
   }
 
   boolean hasBegun() {
-    return begun;
+    return drains.get() > 0;
   }
 
   void onDrain(Supplier<? extends CompletableFuture<?>> task) {
@@ -65,7 +68,7 @@ final class Departure {
   }
 
   CompletableFuture<Void> drain() {
-    begun = true;
+    drains.incrementAndGet();
     return CompletableFuture.allOf(
         Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
             .toArray(CompletableFuture<?>[]::new));
@@ -107,9 +110,18 @@ final class Departure {
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                membership.stay();
+                stay();
               }
             });
+  }
+
+  /** Nothing undoes the application's tasks, so a node that has run any is not ready again. */
+  private void stay() {
+    membership.stay();
+    names.callOffDrain();
+    if (tasks.isEmpty()) {
+      drains.decrementAndGet();
+    }
   }
 
   /**

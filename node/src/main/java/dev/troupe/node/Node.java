@@ -118,7 +118,8 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
    * would stay, or if it cannot vouch for its disk after a crash or damage while other nodes are
    * away. Like the other orders, it also fails if the node stops first. So it does if the node is
    * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded. If its
-   * drain fails, it stays a member, but takes no new processes until it is restarted.
+   * drain fails, it stays a member, and takes kept processes again. The tasks of {@link #onDrain}
+   * are not undone, so if it has any, {@code /ready} says no until it is restarted.
    */
   CompletableFuture<Void> leave();
 

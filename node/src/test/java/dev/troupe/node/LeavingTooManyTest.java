@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,8 +75,8 @@ class LeavingTooManyTest {
     assertThat(drains).hasValue(0);
   }
 
+  /** N62. */
   @Test
-  @KnownBug("N62")
   void aNodeWhoseLeaveHasFailedHostsProcessesAgain() {
     Node node = nodes.get(3);
     var rooms = node.<String>keepAlive("room", _ -> (_, _) -> {});
@@ -86,5 +85,20 @@ class LeavingTooManyTest {
     await().atMost(PATIENCE).until(leave::isCompletedExceptionally);
 
     assertThat(rooms.get("lobby").start()).succeedsWithin(PATIENCE);
+  }
+
+  /** N62. */
+  @Test
+  void aLeaveThatHasFailedCanBeOrderedAgain() {
+    Node node = nodes.get(3);
+    var tries = new AtomicInteger();
+    node.onDrain(
+        () ->
+            tries.getAndIncrement() == 0
+                ? CompletableFuture.failedFuture(new IllegalStateException("not now"))
+                : CompletableFuture.completedFuture(null));
+    assertThat(node.leave()).failsWithin(PATIENCE);
+
+    assertThat(node.leave()).succeedsWithin(PATIENCE);
   }
 }

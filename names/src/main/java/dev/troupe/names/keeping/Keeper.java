@@ -61,6 +61,7 @@ public final class Keeper {
   private long nextOffer;
   private boolean draining;
   private boolean closing;
+  private boolean isLeaving;
 
   /** Whether it drains only because the view has it as leaving, which can be taken back. */
   private boolean drainsForTheView;
@@ -110,6 +111,12 @@ public final class Keeper {
   public void drain(Consumer<Optional<String>> then) {
     stopHosting();
     mover.drain(then);
+  }
+
+  /** Takes back the drains, which must all have ended. It hosts again unless it is to leave. */
+  public void callOffDrain() {
+    drainsForTheView = true;
+    followTheView();
   }
 
   /**
@@ -216,7 +223,11 @@ public final class Keeper {
   public void onView(View view) {
     calm.onView(view);
     mover.onView(view);
-    boolean isLeaving = view.leaving().contains(site.self().name());
+    isLeaving = view.leaving().contains(site.self().name());
+    followTheView();
+  }
+
+  private void followTheView() {
     if (isLeaving && !draining) {
       drain(_ -> {});
       drainsForTheView = true;

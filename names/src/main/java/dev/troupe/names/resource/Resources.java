@@ -6,6 +6,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.NodeId;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,6 @@ public interface Resources {
   /** Runs a brief task, on any thread, whenever {@link #isReviving} may have turned true. */
   void onReviving(Runnable task);
 
-  /** Runs a brief task, on any thread, when this node begins to drain. */
-  void onDrain(Runnable task);
+  /** Runs a brief task, on any thread, when a drain begins (true) or is called off (false). */
+  void onDrain(Consumer<Boolean> task);
 }

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,7 +80,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    */
   public record GivenUp(String kind, int count, String example, String reason) {}
 
-  private final CompletableFuture<Boolean> drainHasBegun = new CompletableFuture<>();
+  private final List<Consumer<Boolean>> drainListeners = new CopyOnWriteArrayList<>();
+
+  /** The drains that have not been called off. Guarded by this. */
+  private int drains;
+
   private final Desk desk;
   private final Finder finder;
   private final Router router;
@@ -276,11 +281,26 @@ public final class NamesService implements Names, Resources, AutoCloseable {
    * gone, but for those that no other node will host, and the messages that waited for a holder
    * then have left. It fails if some stay because their hosts are out of reach.
    */
-  public CompletableFuture<Boolean> drain() {
-    drainHasBegun.complete(true);
+  public synchronized CompletableFuture<Boolean> drain() {
+    if (drains++ == 0) {
+      drainListeners.forEach(listener -> listener.accept(true));
+    }
     return desk.request(
         request ->
             protocol.keeper.drain(problem -> afterWaitingSends(() -> end(request, problem))));
+  }
+
+  /** Takes back one drain that has ended. With the last, the node hosts again unless it closes. */
+  public synchronized void callOffDrain() {
+    if (--drains == 0) {
+      drainListeners.forEach(listener -> listener.accept(false));
+      desk.post(
+          () -> {
+            if (!desk.isClosing()) {
+              protocol.keeper.callOffDrain();
+            }
+          });
+    }
   }
 
   /** The node's other processes run on, and may always have some message waiting. */
@@ -303,8 +323,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
   }
 
   @Override
-  public void onDrain(Runnable task) {
-    var _ = drainHasBegun.thenRun(task);
+  public void onDrain(Consumer<Boolean> task) {
+    drainListeners.add(task);
   }
 
   /** Figures for metrics. */

@@ -68,9 +68,10 @@ public final class Links {
           if (lost.remove(link.node().name())) {
             recoversAt = engine.nanoTime() + Link.TO_RECOVER;
           }
+          drained.remove(link.node().name(), link.node()); // It says so again if it still drains.
           byNode.put(link.node(), link);
           if (drainingSince != null) {
-            engine.execute(() -> link.send(new TopicMessage.Draining()));
+            engine.execute(() -> tellOfDrain(link));
           }
           searches.onOpened(link);
           time.onOpened(link);
@@ -116,13 +117,15 @@ public final class Links {
         || view.get().filter(it -> !it.members().containsKey(node.name())).isPresent();
   }
 
-  /** Tells all nodes, now or once they are in reach, that this one has begun to drain. */
-  public void announceDrain() {
-    drainingSince = engine.nanoTime();
-    nodes().stream()
-        .map(this::to)
-        .filter(Objects::nonNull)
-        .forEach(link -> link.send(new TopicMessage.Draining()));
+  /** Tells all nodes, now or once they are in reach, whether this one drains. */
+  public void announceDrain(boolean isDraining) {
+    drainingSince = isDraining ? engine.nanoTime() : null;
+    nodes().stream().map(this::to).filter(Objects::nonNull).forEach(this::tellOfDrain);
+  }
+
+  /** One at a time, so that the last word on a link is the latest. */
+  private synchronized void tellOfDrain(Link link) {
+    link.send(new TopicMessage.Draining(drainingSince != null));
   }
 
   /** Whether all nodes in reach have heard of this one's drain, or have had the time to. */

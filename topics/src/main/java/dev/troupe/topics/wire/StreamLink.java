@@ -205,11 +205,11 @@ final class StreamLink implements Link, Receiver {
       case TopicMessage.ToOwner toOwner -> listener.onToOwner(this, toOwner);
       case TopicMessage.Outcome outcome -> listener.onOutcome(outcome);
       case TopicMessage.Copied copied -> listener.onCopied(copied);
-      case TopicMessage.Draining _ -> {
-        peerIsDraining = true;
-        send(new TopicMessage.DrainHeard());
+      case TopicMessage.Draining(boolean isDraining) -> {
+        peerIsDraining = isDraining;
+        send(new TopicMessage.DrainHeard(isDraining));
       }
-      case TopicMessage.DrainHeard _ -> peerHasHeardOfDrain = true;
+      case TopicMessage.DrainHeard(boolean isDraining) -> peerHasHeardOfDrain = isDraining;
       case TopicMessage.Searching(boolean isSearching) -> peerIsSearching = isSearching;
       case TopicMessage.Time(long micros) -> time.onHeard(micros);
       case TopicMessage.Asked(long number, Question question) ->

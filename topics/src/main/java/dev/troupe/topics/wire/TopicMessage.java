@@ -76,11 +76,11 @@ public sealed interface TopicMessage {
   /** A topic's next owner needs nothing more of this epoch. */
   record Copied(TopicName topic, long epoch) implements TopicMessage {}
 
-  /** The sender has begun to drain. See {@link Link#isGivenUp}. */
-  record Draining() implements TopicMessage {}
+  /** The sender has begun to drain, or has called that off. See {@link Link#isGivenUp}. */
+  record Draining(boolean isDraining) implements TopicMessage {}
 
   /** Answers {@link Draining}. */
-  record DrainHeard() implements TopicMessage {}
+  record DrainHeard(boolean isDraining) implements TopicMessage {}
 
   /** Whether the sender has relays that are not attached. See {@link Searches}. */
   record Searching(boolean isSearching) implements TopicMessage {}

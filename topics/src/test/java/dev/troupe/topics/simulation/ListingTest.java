@@ -66,6 +66,31 @@ class ListingTest {
     assertThat(list()).isEqualTo(new Subscribers(1, List.of(), false));
   }
 
+  /** N62. */
+  @Test
+  void aNodeWhoseDrainWasCalledOffIsWaitedForAgain() {
+    cluster.await(cluster.nodes.node(3).drain());
+    cluster.nodes.node(3).callOffDrain();
+    cluster.simulation().runFor(ofMillis(100));
+
+    cluster.machine(3).crash();
+
+    repeatFor(ofSeconds(10), this::assertNoList);
+  }
+
+  /** N62. */
+  @Test
+  void aDrainStandsWhenAnotherIsCalledOff() {
+    cluster.await(cluster.nodes.node(3).drain());
+    cluster.await(cluster.nodes.node(3).drain());
+    cluster.nodes.node(3).callOffDrain();
+    cluster.simulation().runFor(ofMillis(100));
+
+    cluster.machine(3).crash();
+
+    assertThat(list()).isEqualTo(new Subscribers(1, List.of(), false));
+  }
+
   @Test
   void aDrainIsNotOverBeforeTheOthersHaveHeardOfIt() {
     Network.Damage stall =

@@ -105,6 +105,11 @@ public final class WholeNode {
     return names.drain();
   }
 
+  /** Takes back one drain that has ended, as a leave does that fails. */
+  public void callOffDrain() {
+    names.callOffDrain();
+  }
+
   /** What a node that is closed waits for first, for a second at most. */
   public CompletableFuture<?> whenLastSendsHaveLeft() {
     return names.whenLastSendsHaveLeft();
