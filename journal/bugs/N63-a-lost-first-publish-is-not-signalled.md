@@ -1,0 +1,11 @@
+# N63. The loss of a node's first publish to a group is not signalled
+
+**Found by** a tester of the core, by reading, and then shown on simulated nodes.
+
+**How it showed.** A process published a message that a member's node could not read, and then another. If the first had to wait for the members, the member got the second with no signal before it. Neither a link between the two nor the member's monitor of the publisher fired, while a bystander's monitor of the member did.
+
+**Cause.** A worker sends such a publish, and its frame named no sender, as if a plain thread had sent it.
+
+**Open.** The cure is to name the publisher in that frame. It is not in this version.
+
+**Test.** `LostFirstPublishTest`, in which three cases are expected to fail. The fourth shows that a later publish is signalled.
