@@ -22,3 +22,6 @@ once it is out of reach, 4.5 s from when it last turned them away. Their own 10 
 
 **Cost.** A message that was turned away, and whose own 10 s are over, is dropped with a signal if the successor takes over 4.5 s to start. It had up to 10 s; one that was not turned away is sure of only 3.
 Each lobby that is turned away has one more watch. A backlog that was being paced when its holder moved still gets its 10 s anew, whatever happens next; no run has shown a late call for that.
+
+**What the fix broke.** A tester drained a process whose last message took 6.5 s to decode, and 4 to 8 messages that it had turned away were dropped, with a signal, in four runs of four. Their 4.5 s ran out before the holder's node called the decoding slow, at 5.5 s.
+From 3.5 s that node now asks for one more second at each look, until it knows. `TurnedAwayTest#itOutwaitsALastMessageThatIsSlowToDecode` failed before. If a fault is the cause after all, a message can wait up to 2.5 s longer for its fate.

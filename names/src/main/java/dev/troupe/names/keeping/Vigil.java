@@ -28,6 +28,9 @@ final class Vigil {
   /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
 
+  /** Messages that were turned away expire 4.5 s after the death, before that is known. */
+  private static final int LOOKS_AT_TRANSIT_IN_DOUBT = 7;
+
   private final Ward ward;
   private final Site site;
 
@@ -73,8 +76,10 @@ final class Vigil {
     boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
         waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
-    if ((awaitsRoom || (isSlow && hasTime)) && ward.keeper.directory.holds(ward)) {
-      var reprieve = new Question.Reprieve(ward.name());
+    boolean isEarned = awaitsRoom || (isSlow && hasTime);
+    boolean mayBeEarned = looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT && hasTime;
+    if ((isEarned || mayBeEarned) && ward.keeper.directory.holds(ward)) {
+      var reprieve = new Question.Reprieve(ward.name(), !isEarned);
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
     }
     if (ward.worker() instanceof Worker last && !(ward.phase instanceof Departure)) {

@@ -153,8 +153,8 @@ final class Lobby extends Gated implements Slot {
   }
 
   /** Lets the messages wait a little longer, since a holder is known to be on its way. */
-  synchronized void reprieve() {
-    reprieve.grant(Reprieve.BRIEF);
+  synchronized void reprieve(boolean inDoubt) {
+    reprieve.grant(inDoubt ? Reprieve.IN_DOUBT : Reprieve.BRIEF);
   }
 
   /** The holder for whose room messages have lately waited, if it is still in reach. */
@@ -313,7 +313,7 @@ final class Lobby extends Gated implements Slot {
         binding.leave();
       }
     }
-    reprieve();
+    reprieve(false);
     relieveSenders();
     if (!endsOverdueRecall(binding)) {
       router.after(ration.pause(), () -> flush(ration));

@@ -19,6 +19,9 @@ final class Reprieve {
   /** Long enough for the next reprieve to come, or for a successor to start. */
   static final Duration BRIEF = Duration.ofSeconds(5);
 
+  /** Long enough only for the next reprieve to come. */
+  static final Duration IN_DOUBT = Duration.ofSeconds(1);
+
   /** More than a holder leaves to the senders that it has not turned away, which is 3 s. */
   private static final long FOR_A_SUCCESSOR = Duration.ofMillis(4500).toNanos();
 

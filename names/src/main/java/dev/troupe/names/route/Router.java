@@ -60,9 +60,9 @@ public final class Router {
   }
 
   /** See {@link Lobby#reprieve}. */
-  public void reprieve(String name) {
+  public void reprieve(String name, boolean inDoubt) {
     if (routes(Keys.kind(name)).slot(Keys.id(name)) instanceof Lobby lobby) {
-      lobby.reprieve();
+      lobby.reprieve(inDoubt);
     }
   }
 

@@ -440,8 +440,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     }
 
     @Override
-    public void reprieve(String name) {
-      router.reprieve(name);
+    public void reprieve(String name, boolean inDoubt) {
+      router.reprieve(name, inDoubt);
     }
 
     @Override

@@ -36,8 +36,11 @@ public sealed interface Question {
   /** Stop sending to the holder that you cached, and answer once your last message is out. */
   record Recall(String name) implements Question {}
 
-  /** The process that you are waiting for is slow to end, so let your messages wait on. */
-  record Reprieve(String name) implements Question {}
+  /**
+   * The process that you are waiting for is slow to end, so let your messages wait on. While it is
+   * {@code inDoubt} whether a fault is the cause, they wait only for my next word.
+   */
+  record Reprieve(String name, boolean inDoubt) implements Question {}
 
   /**
    * I am closing. Start a courier for the last sends of that process to that receiver, and answer

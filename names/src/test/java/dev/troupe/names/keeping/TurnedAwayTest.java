@@ -11,9 +11,11 @@ import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
+import dev.troupe.process.runtime.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,13 +24,31 @@ import org.junit.jupiter.api.Test;
  * account turns it away, and so it is given more time.
  */
 class TurnedAwayTest {
+  record Note() {
+    Note {
+      if (Engine.currentProcess() == null) {
+        decoding.run();
+      }
+    }
+  }
+
+  private static Runnable decoding = () -> {};
+
   private final List<Object> handled = new ArrayList<>();
   private final CompletableFuture<Boolean> work = new CompletableFuture<>();
   private final SimulatedCluster cluster =
-      SimulatedCluster.start(1, 5, node -> node.names().keepAlive("account", _ -> new Account()));
+      SimulatedCluster.start(
+          1,
+          5,
+          node -> {
+            node.cluster().register(Note.class);
+            node.names().keepAlive("account", _ -> new Account());
+            node.names().<Note>keepAlive("ledger", _ -> (_, _) -> {});
+          });
   private final Simulation simulation = cluster.simulation();
   private final CompletableFuture<Object> call = new CompletableFuture<>();
   private int starts;
+  private Runnable afterWork = () -> {};
 
   @BeforeEach
   void turnACallAway() {
@@ -47,6 +67,23 @@ class TurnedAwayTest {
     var _ = account(0).moveTo("n1");
     simulation.runFor(ofSeconds(2));
     assertThat(handled).isEmpty();
+  }
+
+  @AfterEach
+  void forgetTheCluster() {
+    decoding = () -> {};
+  }
+
+  @Test
+  void itOutwaitsALastMessageThatIsSlowToDecode() {
+    Kept<Note> ledger = cluster.node(0).kept("ledger", "main");
+    cluster.await(ledger.start(Placement.on("n3")));
+    decoding = () -> cluster.node(3).processes().sleep(ofSeconds(7));
+    afterWork = () -> ledger.send(new Note());
+    work.complete(true);
+    simulation.runFor(ofSeconds(10));
+
+    assertThat(handled).containsExactly("call");
   }
 
   @Test
@@ -107,7 +144,7 @@ class TurnedAwayTest {
     @Override
     public void onMessage(Context<Object> self, Object message) {
       if (message.equals("work")) {
-        self.onComplete(work, _ -> {});
+        self.onComplete(work, _ -> afterWork.run());
       } else {
         handled.add(message);
       }
