@@ -6,6 +6,10 @@
 
 **Cause.** A worker sends such a publish, and its frame named no sender, as if a plain thread had sent it.
 
-**Open.** The cure is to name the publisher in that frame. It is not in this version.
+**Fix.** `DeferredSend` notes the publisher's number, and the frame bears that.
 
-**Test.** `LostFirstPublishTest`, in which three cases are expected to fail. The fourth shows that a later publish is signalled.
+**Test.** `LostFirstPublishTest`, in which three cases failed without the fix. The fourth shows that a later publish is signalled in the same way.
+
+**What failed on the way.** Nothing.
+
+**Cost.** None is known. The wire is unchanged.

@@ -70,10 +70,10 @@ final class Envelope {
     out.clear();
   }
 
-  <M> void sendAll(List<AnyPid<M>> receivers, M message) {
+  <M> void sendAll(List<AnyPid<M>> receivers, long sender, M message) {
     long[] order = byPeer(receivers);
     put(remote(receivers.getFirst()).peer.peers.codec, message);
-    int unaddressed = out.writeVarint(sender()).size();
+    int unaddressed = out.writeVarint(sender).size();
     for (int next = 0; next < receivers.size(); ) {
       Peer peer = remote(receivers.get((int) order[next])).peer;
       Session session = peer.session();

@@ -138,8 +138,8 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
-  public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
-    Envelope.ofThread().sendAll(receivers, message);
+  public void deliverAll(long sender, List<AnyPid<M>> receivers, M message, int bytes) {
+    Envelope.ofThread().sendAll(receivers, sender, message);
   }
 
   @Override

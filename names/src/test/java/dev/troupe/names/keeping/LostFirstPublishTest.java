@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.cluster.remote.RemoteProcesses;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
@@ -36,7 +35,6 @@ class LostFirstPublishTest {
   }
 
   @Test
-  @KnownBug("N63")
   void aLinkFiresAtBothEnds() {
     publisher.run(self -> self.link(member.seenFrom(0)));
     publishANovelty();
@@ -46,7 +44,6 @@ class LostFirstPublishTest {
   }
 
   @Test
-  @KnownBug("N63")
   void theMembersMonitorFires() {
     member.run(self -> self.monitor(publisher.seenFrom(1)));
     publishANovelty();
@@ -55,7 +52,6 @@ class LostFirstPublishTest {
   }
 
   @Test
-  @KnownBug("N63")
   void thePublishersMonitorFiresButNotABystanders() {
     var bystander = new Party(0);
     bystander.run(self -> self.monitor(member.seenFrom(0)));

@@ -157,9 +157,12 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** Tells that node that all sends for these have left or been dropped; with null, for anybody. */
   public void reportLastWords(long sender, @Nullable Addressees done) {}
 
-  /** Delivers to all the remote pids of one fan-out, of which this is the first. */
-  public void deliverAll(List<AnyPid<M>> receivers, M message, int bytes) {
-    receivers.forEach(receiver -> receiver.deliver(message, bytes));
+  /**
+   * Delivers to all the remote pids of one fan-out, of which this is the first. The sender is as
+   * for {@link #deliverFrom}.
+   */
+  public void deliverAll(long sender, List<AnyPid<M>> receivers, M message, int bytes) {
+    receivers.forEach(receiver -> receiver.deliverFrom(sender, message, bytes));
   }
 
   /** Is to {@link #deliverAll} what {@link #pace} is to {@link #deliver}. */

@@ -10,26 +10,28 @@ import org.jspecify.annotations.Nullable;
  * A send that a worker makes later on a caller's behalf, once its receivers are known.
  *
  * <p>Invariant: it overtakes nothing that the caller had sent before. Whatever of that has not left
- * yet is with the caller's {@link Sequencer}, and so this passes through the same one.
+ * yet is with the caller's {@link Sequencer}, and so this passes through the same one. It bears the
+ * caller's number, so that its loss fires the watches between the caller and a receiver.
  */
 public final class DeferredSend {
-  private final Engine engine;
+  private final long sender;
   private final @Nullable Sequencer earlier;
 
-  private DeferredSend(Engine engine, @Nullable Sequencer earlier) {
-    this.engine = engine;
+  private DeferredSend(long sender, @Nullable Sequencer earlier) {
+    this.sender = sender;
     this.earlier = earlier;
   }
 
   /** For the calling process or thread. */
   public static DeferredSend ofCaller(Engine engine) {
-    return new DeferredSend(engine, Turn.ofCaller().sequencer(engine.nobody()));
+    Turn caller = Turn.ofCaller();
+    return new DeferredSend(caller.sender(), caller.sequencer(engine.nobody()));
   }
 
   /** Like {@link Engine#sendAll}. Any thread may call it, also after the caller's end. */
   public <M> void sendAll(List<Pid<M>> receivers, M message) {
     if (earlier == null) {
-      engine.sendAll(receivers, message);
+      Turn.ofCaller().sendAllFrom(sender, receivers, message);
       return;
     }
     int bytes = Messages.weigh(message);
@@ -42,7 +44,7 @@ public final class DeferredSend {
           free.add(receiver);
         }
       }
-      engine.sendAll(free, message);
+      Turn.ofCaller().sendAllFrom(sender, free, message);
     }
   }
 }

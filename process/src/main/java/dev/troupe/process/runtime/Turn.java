@@ -189,8 +189,18 @@ final class Turn {
     }
   }
 
-  @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
+  /** The number of the running process, or 0. */
+  long sender() {
+    return process == null ? 0 : process.number();
+  }
+
   <M> void sendAll(Collection<? extends Pid<? super M>> receivers, M message) {
+    sendAllFrom(sender(), receivers, message);
+  }
+
+  /** If the message is lost on another node, that is signalled to the process of this number. */
+  @SuppressWarnings("unchecked") // Each receiver accepts M or a supertype.
+  <M> void sendAllFrom(long sender, Collection<? extends Pid<? super M>> receivers, M message) {
     int bytes = weigh(message);
     // A copy, so that no application code runs in the middle of the effect.
     Object[] all = receivers.toArray();
@@ -216,7 +226,7 @@ final class Turn {
         remote.removeIf(receiver -> sequencer.takes(receiver, message, bytes, false));
       }
       if (remote != null && !remote.isEmpty()) {
-        remote.getFirst().deliverAll(remote, message, bytes);
+        remote.getFirst().deliverAll(sender, remote, message, bytes);
       }
       deliverLocally(
           sequencer == null ? all : localsNotTaken(sequencer, all, message, bytes), message, bytes);
