@@ -6,6 +6,10 @@
 
 **Cause.** `Kept.MOVED` is an orderly reason, and only a link from another node made such a death a loss.
 
-**Open.** The cure is to count a move as a loss wherever it began. It is not in this version.
+**Fix.** A death through a link with the reason `MOVED` is a loss, wherever the moved process ran. That does not hold for a child that had begun its own orderly stop. Other orderly ends of a local partner, such as a stop or a passivation, still end a transient child for good, as in OTP.
 
-**Test.** `LinkedToAMoverTest`, in which two cases are expected to fail.
+**Test.** `LinkedToAMoverTest`, in which two cases failed without the fix.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A transient child that is meant to end with a kept process on its node is now restarted after a move, as it is after a crash. Make such a child temporary.

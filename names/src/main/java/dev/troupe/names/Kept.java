@@ -2,6 +2,7 @@ package dev.troupe.names;
 
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.runtime.Moves;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -26,7 +27,7 @@ public interface Kept<M> extends Named<M> {
    * Why a process stops when it is handed to another node. It has handled all that was sent to it
    * by name. This says nothing of its own last messages by name, which may still be waiting.
    */
-  Reason MOVED = new Reason.Shutdown("moved");
+  Reason MOVED = Moves.MOVED;
 
   /**
    * Why a process stops when it is to be moved or stopped, but has not finished its work within the

@@ -3,7 +3,6 @@ package dev.troupe.names.keeping;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -34,7 +33,6 @@ class LinkedToAMoverTest {
   }
 
   @Test
-  @KnownBug("N64")
   void andAfterItsMoveFromTheirOwn() {
     supervise(Restart.TRANSIENT, "n0");
     cluster.await(room().moveTo("n2"));
@@ -51,7 +49,6 @@ class LinkedToAMoverTest {
   }
 
   @Test
-  @KnownBug("N64")
   void andShareOneAfterItsMoveFromTheirOwn() {
     supervise(Restart.PERMANENT, "n0");
     cluster.await(room().moveTo("n2"));

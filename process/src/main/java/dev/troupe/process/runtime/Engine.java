@@ -127,7 +127,7 @@ public final class Engine implements Processes, Executor, AutoCloseable {
   }
 
   /**
-   * Whether a process died of a death on another node, through links, or of a call to a node out of
+   * Whether a process died of a move or a death on another node, through links, or of a call out of
    * reach. Of a remote one, whose node's closing counts too, only the pid in its link's exit tells.
    */
   public static boolean isVictimOfAnotherNode(Pid<?> pid) {

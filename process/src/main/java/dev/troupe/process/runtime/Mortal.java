@@ -290,6 +290,7 @@ abstract class Mortal<M> extends Mailbox<M> {
     }
     if (fate == null && !trapping && !stoppingInOrder && reason != Reason.NORMAL) {
       victimOfALink = true;
+      beganElsewhere |= reason.equals(Moves.MOVED);
     }
     if (!trapsOrObeys(reason, beganElsewhere)) {
       return null;

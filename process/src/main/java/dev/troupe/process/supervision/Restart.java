@@ -13,8 +13,8 @@ public enum Restart implements Predicate<Reason> {
 
   /**
    * Those that are not {@linkplain Reason#isOrderly orderly}, and those that came through a link
-   * from another node, or with the closing of the child's own node. That node's {@code SHUTDOWN}
-   * does not mean that this child's work is done.
+   * from another node or from a process that was moved, or with the closing of the child's own
+   * node. Such a shutdown does not mean that this child's work is done.
    */
   TRANSIENT,
 
