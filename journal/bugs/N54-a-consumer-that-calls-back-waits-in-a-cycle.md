@@ -17,12 +17,17 @@ The tests of N41 and N51 that demand that a caller waits after a passivation now
 
 **The second fix.** The cycle had remained after a move, a stop or an end by the process's own wish, and if a send by pid was queued behind the rows. In all these the process now runs again on the same node (`Comeback`).
 - One that has ended or was stopped does so as soon as a sender confirms that it is still waiting, since that use would start it anyway. The stop counts as done.
-- A move is put off until the rows have left, if they are still there after 2 s and their receiver may be the one that waits: a sender on its node is waiting, or none has left for 10 s. A drain then tries again.
+- A move is put off until the rows have left, if they are still there after 2 s and their receiver may be the one that waits: a sender on its node is waiting, or none has left for 10 s. A drain then tries again, and puts it off no more.
 - Under the same condition, a send by pid to that receiver is no obstacle. The place of its name holds back the successor's sends to its pid too.
 
 To pass the places on to the heir, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), would let a cut between the two nodes reorder the rows. On the same node no fault can.
-In `SlowConsumerTest`, `#andOneThatIsMoved`, `#andOneWhoseNodeIsDrainedOnceTheRowsHaveLeft`, `#andOneThatIsStopped`, `#alsoByWayOfAProcessOnAThirdNode`, `#alsoIfASendByPidIsQueuedBehindTheRows` and `#andIfTheMoveWaitsForTheRowsOfAnEarlierRun` failed without it. `#andOneThatHasEndedByItsOwnWish` did not, since its kind has an idle timeout. It has not been run on real nodes.
+In `SlowConsumerTest`, `#andOneThatIsMoved`, `#andOneWhoseNodeIsDrainedOnceTheRowsHaveLeft`, `#andOneThatIsStopped`, `#alsoByWayOfAProcessOnAThirdNode`, `#alsoIfASendByPidIsQueuedBehindTheRows` and `#andIfTheMoveWaitsForTheRowsOfAnEarlierRun` failed without it. `#andOneThatHasEndedByItsOwnWish` did not, since its kind has an idle timeout.
+
+**What failed on the way.** At first a drain put a move off at each try. A waiting sender need not be a cycle: a consumer that only *sent* a request for each row had every new run fill the backlog again.
+On three real nodes that drain had not ended after 100 s, in two runs of two. Before the second fix it took 23 s. `#aDrainEndsAlthoughTheConsumerAsksForMoreAllTheTime` failed without the bound.
+
+**What is left.** If the new run leaves such rows again, and their consumer does call back, the drain's second try meets the cycle. `#andAlsoCallsBack` is expected to fail. The holder's node cannot tell a waiting call from a waiting send.
 
 **Cost.** If such a successor ends while its predecessor's rows still wait, a consumer that watches it gets `NO_CONNECTION`, as one that watches the predecessor does ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). That is by reading.
-A move that is put off costs one more run with its hooks, after watchers have heard `Kept.MOVED`. A `moveTo` then fails unless the rows leave within its 10 s, and the process stays.
+A move that is put off can make a drain take twice as long. It costs one more run with its hooks, after watchers have heard `Kept.MOVED`. A `moveTo` then fails unless the rows leave within its 10 s, and the process stays.
 A call back waits up to 2 s for a process that is being moved, and 10 s if it comes by way of another node, so one with a shorter timeout can still fail. Nothing starts on a node that is closing, so there a call back waits until the rows are gone ([N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md)).

@@ -130,7 +130,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N51](N51-a-slow-receiver-costs-a-producer-its-own-mail.md). A kept process whose last sends wait for a slow receiver loses its own mail
 - [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md). A stop drops last sends that wait for a half-full node (*open*)
 - [N53](N53-a-leave-beside-a-stop-keeps-a-process-down.md). A leave beside a stop keeps an unused process down for over 5 s
-- [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md). A consumer that calls back a passivated producer waits in a cycle
+- [N54](N54-a-consumer-that-calls-back-waits-in-a-cycle.md). A consumer that calls back a passivated producer waits in a cycle (*open*)
 - [N55](N55-given-up-last-sends-are-reported-as-sent.md). A watcher gets the true reason although its messages were given up
 - [N56](N56-a-loss-just-after-a-revival-keeps-processes-down.md). Kept processes whose node dies just after the ledger revived them stay down for 70 s
 - [N57](N57-a-call-that-was-turned-away-fails-late.md). A call by name that a leaving holder turned away waits for over 15 s

@@ -85,7 +85,9 @@ final class Departure implements Phase {
 
   /** Whether the process may run here again instead. See {@link Comeback}. */
   boolean mayGiveWay(boolean mayBeCycle) {
-    return heir != null ? mayBeCycle : ending == Ending.STOP || ending == Ending.RETIREMENT;
+    return heir != null
+        ? mayBeCycle && keeper.mover.mayPutOff(ward.name())
+        : ending == Ending.STOP || ending == Ending.RETIREMENT;
   }
 
   /** A move has then failed. A stop is done, and the use that follows it needs the same starts. */
@@ -94,6 +96,7 @@ final class Departure implements Phase {
     shutdown.cancel();
     if (heir != null) {
       keeper.predecessors.putOffMoves(ward.name());
+      keeper.mover.onPutOff(ward.name());
     }
     then.accept(ending == Ending.STOP);
   }

@@ -55,7 +55,7 @@ public final class Keeper {
   final Market market;
   final Backlog restarts;
   final Backlog givingUp;
-  private final Mover mover;
+  final Mover mover;
   private final Map<String, Kind> kinds = new LinkedHashMap<>();
   private List<Load> offered = List.of();
   private long nextOffer;

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -54,6 +55,7 @@ class SlowConsumerTest {
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private Duration perRow = ofMillis(200);
   private boolean callsBack;
+  private boolean asksForMore;
   private String callee = "producer";
   private int sent;
   private int accepted;
@@ -149,6 +151,33 @@ class SlowConsumerTest {
     assertThatCallingBackLosesNoRow(ofMillis(500), () -> drain.add(cluster.node(1).drain()));
 
     assertThat(drain.getFirst()).isCompleted();
+  }
+
+  /** N54. Each new run fills the backlog again, so its move cannot be put off every time. */
+  @Test
+  void aDrainEndsAlthoughTheConsumerAsksForMoreAllTheTime() {
+    assertThatADrainEndsAndNoRowIsLost();
+  }
+
+  @Test
+  @KnownBug("N54")
+  void andAlsoCallsBack() {
+    callsBack = true;
+    assertThatADrainEndsAndNoRowIsLost();
+  }
+
+  private void assertThatADrainEndsAndNoRowIsLost() {
+    asksForMore = true;
+    start("n1");
+    producer().send(new SendRows(100, 1_000_000));
+    cluster.simulation().runFor(ofMillis(500));
+    CompletableFuture<?> drain = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(60));
+    assertThat(drain).isCompleted();
+    asksForMore = false;
+    cluster.simulation().runFor(ofSeconds(60));
+
+    assertThat(handled).isEqualTo(numbersBelow(sent));
   }
 
   @Test
@@ -339,6 +368,9 @@ class SlowConsumerTest {
                 (self, row) -> {
                   self.processes().sleep(perRow);
                   handled.add(row.number());
+                  if (asksForMore) {
+                    node.kept("producer", "main").send(new SendRows(1, 1_000_000));
+                  }
                   if (callsBack && row.number() >= 8) {
                     node.<Object>kept(callee, "main").<Boolean>call(Ping::new, ofSeconds(60));
                   }
