@@ -21,6 +21,7 @@ So what the urgent fetch leaves now goes to a third node (`Relay`).
 `#norAreTheyLost`, the stories of `CourierTest`, and `LastSendsOfAClosingNodeTest` on three real nodes in one JVM failed without it.
 
 **What failed on the way.** If the successor was moved in its turn, its own sends behind that place were taken for unreachable, and dropped after 7 s. They now count as waiting for a slow receiver (`#theSuccessorsOwnRowsAreNotDroppedIfItIsMovedAndWanted`), so that move waits for the rows.
+If the consumer was moved instead, those sends had to look for it again with a deadline that was past, and were dropped, as on three real nodes. They now get 3 s from the end of the place (`#norIfTheConsumerIsMoved`, which failed without that).
 
 **What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
 - No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.

@@ -23,8 +23,8 @@ final class SendByName implements Send, Parcel {
   private final Object message;
   private final int bytes;
   private final long lateAt;
-  private final long deadline;
   private final long newestMonitor;
+  private long deadline;
 
   SendByName(
       Sender sender,
@@ -50,6 +50,11 @@ final class SendByName implements Send, Parcel {
   /** Whether it only stands for the sends of an earlier run. */
   boolean isPlace() {
     return message instanceof Place;
+  }
+
+  /** Call this only while it is in no lobby. */
+  void waitAtLeastUntil(long time) {
+    deadline = Math.max(deadline, time);
   }
 
   @Override

@@ -72,6 +72,9 @@ final class SendOrder {
     AtomicLong cohort = Objects.requireNonNull(waiting.remove(send));
     queue.remove(send, due::add);
     router.discharge(send, cohort);
+    if (send instanceof SendByName marker && marker.isPlace()) {
+      queue.onPlaceGone(router.engine.nanoTime());
+    }
     if (!awaited.isEmpty() && awaited.remove(send) instanceof CompletableFuture<?> gone) {
       router.engine.execute(() -> gone.complete(null));
     }

@@ -17,6 +17,9 @@ final class SendQueue {
   /** An overdraft that is not used lapses after 5 s, of which the messages may need most. */
   private static final long TO_USE_AN_OVERDRAFT = Duration.ofSeconds(1).toNanos();
 
+  /** Enough to find a holder that is running, and so little that a fate still comes in 15 s. */
+  private static final long AFTER_A_PLACE = Duration.ofSeconds(3).toNanos();
+
   private final SequencedSet<Send> sends = new LinkedHashSet<>(2);
 
   /** The queues whose first send waits for an older one here, by the number of that first send. */
@@ -75,6 +78,18 @@ final class SendQueue {
     overdrawnUpTo = next.getLast().number();
     overdrawn = receiver;
     overdrawnAt = now;
+  }
+
+  /** The sends behind it may have outwaited their deadlines, and their holder may have moved. */
+  void onPlaceGone(long now) {
+    if (!sends.isEmpty() && first() instanceof SendByName next && next.isPlace()) {
+      return;
+    }
+    for (Send each : sends) {
+      if (each instanceof SendByName send && !send.inLobby) {
+        send.waitAtLeastUntil(now + AFTER_A_PLACE);
+      }
+    }
   }
 
   void add(Send send) {

@@ -62,6 +62,19 @@ class CourierTest {
     assertThatAllAreHandled(cluster, 120);
   }
 
+  /** They have waited behind the place for longer than a message waits for its holder. */
+  @ParameterizedTest
+  @ValueSource(strings = {"n2", "n3", "n4"})
+  void norIfTheConsumerIsMoved(String to) {
+    SimulatedCluster cluster = sendRows(5, 110);
+    stop(cluster, 1);
+    producer(cluster).send(new SendRows(5, 0));
+    cluster.simulation().runFor(ofSeconds(5));
+    var _ = cluster.node(0).kept("consumer", "main").moveTo(to);
+
+    assertThatAllAreHandled(cluster, 115, Kept.MOVED);
+  }
+
   @Test
   void itPacesThemAlthoughItHasCachedTheConsumer() {
     SimulatedCluster cluster = sendRows(3, 110);
