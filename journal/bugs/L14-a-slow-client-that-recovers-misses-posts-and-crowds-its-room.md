@@ -31,7 +31,7 @@ If the way to the session's node is then congested, the fix of [W17](W17-forward
 A third cause showed later. A burst of posts pauses a node's attachment, which leaves a hole in what its users forward. A slow session meets that hole only when it catches up, and must then fetch it, just when the others' waiting posts push it out of the room.
 
 **Fix.** A session times the calls of its client (`WatchedClient`). One that has held it up for 0.1 s, and for over a quarter of the time, counts as slow for up to 5 s more.
-- Its posts are then paced (`Submitter`): eight short ones may be on their way until the session has read them in their rooms, and eight go in 20 ms at most. That widens in the last two seconds. The rest wait in order, for a second at most. A leave or a close sends them first.
+- Its posts are then paced (`Submitter`): eight short ones may be on their way until the session has read them in their rooms, and eight go in 20 ms at most. That widens in the last two seconds. The rest wait in order, and are refused after a second. If a replay has held up the session meanwhile, they go on instead, 256 at a time. A leave or a close sends them first.
 - The session says so in its answers to marks. Its user then sends what it has held back in steps of 32 KB, and leaves none of it out. A node does that for 32 sessions at a time (`Exemptions`), so a crowd is abridged as before.
 
 **Test.** `SlowClientThatRecoversTest`: `alsoIfTheWayToHerIsCongested` and `herWaitingPostsGetNobodyElsesRefused` were expected to fail, and now pass. Their client now blocks for 1.25 s, where it blocked for a moment. The first pretends the congestion.
@@ -53,8 +53,9 @@ With the fix, no post of a client that was not slow was refused as `OVERLOADED` 
 We count that under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). The third run before the fix had such posts too. The workload has not been run on 16 quiet cores since.
 
 **What failed on the way.** To leave out no post while some are held back was not enough by itself, and would have let a crowd end a stream. Nor was a bound on open posts: a room on the same node answers so fast that the burst was nearly as large.
+At first, posts that a replay had held up kept the window of eight. On real sockets, a client that read 40 KB a second and made ten posts a second then had them wait for 20 s and rising, where they had waited 2.3 s before the fix (`#herPostsKeepUpWhileSheReadsAReplaySlowly`).
 
 **Cost.** Two readings of the clock for each call of a client; speed was not measured. A client that was slow can post 400 short posts a second for about 3 s, and while it stays behind, as few as eight in 3 s. More of those clients' posts failed in the runs above.
 A session's waiting posts, up to 4,096 short ones or 8 million characters, do not count towards the node's budget for mailboxes.
 
-**What it does not do.** A slow client that has to fetch still gets a gap if it is further behind than its room retains, which here is about 10 s. The bound is for each session, so several hundred busy posters that recover in one room together can still overload it. Real sockets were not tried.
+**What it does not do.** A slow client that has to fetch still gets a gap if it is further behind than its room retains, which here is about 10 s. The bound is for each session, so several hundred busy posters that recover in one room together can still overload it. On real sockets, only single slow clients were tried.

@@ -34,6 +34,12 @@ final class Submitter {
    */
   private static final int WINDOW = 8;
 
+  /**
+   * For posts that have waited long since a replay held up the session. It runs only for a moment
+   * between two such waits, and must then pass on all that a connection can send during one.
+   */
+  private static final int WINDOW_OF_THE_OVERDUE = 256;
+
   /** In units too. It is as much as the mailbox takes of short posts. */
   private static final int MOST_WAITING = 4096;
 
@@ -137,8 +143,8 @@ final class Submitter {
       roundBegan = now;
       unitsInRound = 0;
     }
-    int window = window(now);
     while (waiting.peek() instanceof Paced(var say, long since)) {
+      int window = now - since >= LONGEST_WAIT ? WINDOW_OF_THE_OVERDUE : window(now);
       if (!reader.isLive(say.room())) {
         client.onNotice(new Refused(takeNext().tag(), Refusal.UNAVAILABLE));
       } else if (now - client.notHeldUpSince(since) >= LONGEST_WAIT) {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A client that keeps its positions, and all that it is told. */
@@ -29,6 +30,7 @@ final class Person implements Client {
   final CompletableFuture<Reason> failure = new CompletableFuture<>();
   final CompletableFuture<Long> dismissedAt = new CompletableFuture<>();
   volatile CompletableFuture<?> reading = CompletableFuture.completedFuture(true);
+  volatile Duration forEachReplayedPost = Duration.ZERO;
 
   private final String name;
   private volatile @Nullable Pid<SessionMessage> session;
@@ -82,6 +84,11 @@ final class Person implements Client {
       positions.remove(room);
     }
     notices.add(notice);
+  }
+
+  @Override
+  public void awaitCapacity() {
+    LockSupport.parkNanos(forEachReplayedPost.toNanos());
   }
 
   @Override

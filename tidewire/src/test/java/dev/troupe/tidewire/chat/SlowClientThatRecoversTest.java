@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.troupe.cluster.Cluster;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
+import dev.troupe.topics.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,7 @@ class SlowClientThatRecoversTest {
   void stop() {
     roomMayGoOn.complete(true);
     ada.reading.complete(null);
+    ada.forEachReplayedPost = Duration.ZERO;
     node.close();
   }
 
@@ -109,6 +111,29 @@ class SlowClientThatRecoversTest {
     assertThat(ada.next(Notice.Answer.class))
         .isInstanceOfSatisfying(
             Notice.Refused.class, it -> assertThat(it.why()).isEqualTo(Notice.Refusal.OVERLOADED));
+  }
+
+  /** At eight for each post of the replay, they would take over a minute. */
+  @Test
+  void herPostsKeepUpWhileSheReadsAReplaySlowly() {
+    var busy = new Person(chat, "busy", "archive");
+    ada.send(new Request.Join(0, "archive"));
+    ada.next(Notice.Done.class);
+    ada.send(new Request.Close());
+    node.whenDown(ada.session()).join();
+    IntStream.range(0, 100).forEach(_ -> busy.say("archive", "missed"));
+    ada.events.clear();
+    ada.forEachReplayedPost = BLOCKED_FOR;
+    ada.signIn(chat);
+    await()
+        .atMost(PATIENCE)
+        .until(() -> ada.events.stream().anyMatch(Event.Live.class::isInstance));
+    ada.hearUpTo("missed");
+
+    List<String> texts = sayNumbers(500);
+
+    await().atMost(PATIENCE).until(() -> host.events.size() >= texts.size());
+    assertThat(host.hearUpTo(texts.getLast())).isEqualTo(texts);
   }
 
   private void postAfterABlock(int posts, List<Request> then) {
