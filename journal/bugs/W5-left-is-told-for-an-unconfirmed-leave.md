@@ -35,5 +35,8 @@ That failed on a node that had not seen them away, and withheld rooms needlessly
 
 `UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` was expected to fail, and now passes. `LoneHomeTest` has a story for each rule, and all three failed before.
 
+At first the leave of a room that its session withheld was `done` in that state, while the user stayed in the room: the session only looked whether it read that room. On seven real nodes with two killed, that hit all 9 of 60 users who had both as homes.
+Now a leave also waits until the room is no longer withheld (`Change.hasLeft`). `LoneHomeTest#aLeaveOfAWithheldRoomIsNotDoneWhileTheUserStaysInIt` failed before.
+
 The price is paid among six nodes or more, while two of a user's homes are out of its reach and not removed. Its leaves are then `unconfirmed`, and take effect when a second home is back. So does a removal by the service.
 A room that it has joined on another device is withheld, and if that outlasts the retention its posts are lost, with a gap. One of the two is unavoidable: a lone home cannot show whether the other two have taken a leave, unless every leave waits for all three.

@@ -93,6 +93,20 @@ class LoneHomeTest {
     other.hear("once");
   }
 
+  @Test
+  void aLeaveOfAWithheldRoomIsNotDoneWhileTheUserStaysInIt() throws InterruptedException {
+    cutTwoHomesOffFrom(0, 1, 2, 3);
+    Thread.sleep(Duration.ofMillis(5200)); // They have long been away.
+    Talker phone = servers.resume(1, user, Map.of());
+    assertThat(phone.first("signed_in").path("rooms").toString()).doesNotContain(room);
+
+    assertThat(type(phone.ask("leave", room))).isEqualTo("unconfirmed");
+
+    servers.heal();
+    ada.first("left");
+    phone.first("left");
+  }
+
   private void cutTwoHomesOffFrom(Integer... others) {
     servers.stall(PATIENCE, List.of(4, 5), List.of(others));
     await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 3);
