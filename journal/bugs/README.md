@@ -138,7 +138,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N59](N59-a-first-publish-overtakes-a-send-by-name.md). A node's first publish to a group overtakes an earlier message by name
 - [N60](N60-a-stop-overtakes-its-callers-message.md). A stop overtakes its caller's earlier message, which then starts the process again
 - [N61](N61-whereis-says-nobody-for-a-running-process.md). `bin/troupe whereis` says that nobody holds the name of a running kept process
-- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing
+- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing (*open*)
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

@@ -4,7 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
+import dev.troupe.node.admin.Endpoint;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,5 +109,26 @@ class LeavingTooManyTest {
     assertThat(node.leave()).failsWithin(PATIENCE);
 
     assertThat(node.leave()).succeedsWithin(PATIENCE);
+  }
+
+  /** Only the last wait may time out: a failure before it is an ordinary one. */
+  @Test
+  @KnownBug(value = "N62", failsWith = ConditionTimeoutException.class)
+  void aNodeWithDrainTasksIsReadyAgainAfterItsLeaveHasFailed()
+      throws IOException, InterruptedException {
+    Node node = nodes.get(3);
+    node.onDrain(() -> CompletableFuture.failedFuture(new IllegalStateException("not now")));
+    URI url = URI.create(Files.readString(folder.resolve("n3/d/" + Endpoint.URL_FILE)).strip());
+    var ready = HttpRequest.newBuilder(url.resolve("ready")).timeout(PATIENCE).build();
+    try (var http = HttpClient.newHttpClient()) {
+      assertThat(http.send(ready, BodyHandlers.ofString()).body()).isEqualTo("up\n");
+
+      assertThat(node.leave()).failsWithin(PATIENCE);
+
+      await()
+          .atMost(Duration.ofSeconds(10))
+          .untilAsserted(
+              () -> assertThat(http.send(ready, BodyHandlers.ofString()).body()).isEqualTo("up\n"));
+    }
   }
 }
