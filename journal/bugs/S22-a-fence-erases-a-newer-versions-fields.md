@@ -22,6 +22,7 @@ An earlier run's `clear` leaves no row to spare. It needs a home and three disks
 **Still open.** The late row's unknown parts are lost where no later row has a place for them:
 
 - Another writer's `set` has inherited nothing: it replaced several values at once, or is of a third version, or four more entities have set the register since.
+- Writers that set it strictly in turn can replace several values too. A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. A tester lost the field in 2 of 281 keys on real nodes, and `HeirsTest.theNewestOwnerOutlastsAReplicaThatLags` shows this way to it, as a known bug.
 - The late row lies under another spelling of the key than the later one ([S43](S43-a-value-under-a-second-key-is-hidden.md)).
 - The later run has dropped or replaced the part that holds them, or they are a second element or key that it reads as equal to another. Without the cut its `set` would have been refused.
 - By the code, they are constants of an enum that lies in an `Object` field or in no record, which no lineage lists.
@@ -36,7 +37,7 @@ No cure was built for what is listed here. One is left that would do for all of 
 `fieldsThatOnlyStandInsHaveAreKeptToo` used to ask for the earlier run's `mode` as well, although the last run had written that field. It now asks for one value, with the last run's count and mode and all four unknown fields.
 `WanderingEntityTest` moves an entity at random between two versions and across changing cuts. It passed 1,200 seeds, and keeps 33.
 `SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12.
-`anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal.
+`anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal. So it is weaker on availability than it was: it no longer asks that this `set` succeed in the cut.
 
 **What failed on the way.** A fence that only spared the row left two values, and the next `set` was refused. Subscribers at first saw two as well, since their copy of a row had no stamp.
 In 12 of 300 seeds of `WanderingEntityTest` an emptied field came back, since a row without unknown parts was never spared.
@@ -46,5 +47,7 @@ Copying the fields into a new row at the homes was not built: that row would out
 
 **Cost.** Availability: a kept process that has started or moved on a side without the key's homes cannot `set` such a register until the heal, upgrade or not. It could not read it either.
 If the register holds a field that it does not know, even one that was removed for good, it cannot either while a home and two more nodes are away. After the loss of a zone that lasts until the home is replaced, a minute by default. `overwrite` is not refused.
+Nodes that `status` lists as not handed over count as away until `down` is given them, since they may hold the `clear`. So with two of them listed, each step of a rolling restart refuses such `set`s.
+A tester saw that with one running version, 100 kept processes and a field that was removed for good: 43 were refused for a minute after the loss of a zone, and 23 when one more node was later stopped cleanly. Before the refusal none was.
 A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.

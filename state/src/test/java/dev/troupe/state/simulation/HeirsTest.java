@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -88,6 +90,10 @@ class HeirsTest {
       return stateOf(machine).register(key, (machine % 2 == 0 ? NEW : OLD).type("Profile"));
     }
 
+    long homesAmong(List<Machine> side, String key) {
+      return side.stream().filter(it -> stateOf(0).homes(key).contains(it.name())).count();
+    }
+
     Runnable cut(List<Machine> side) {
       Runnable heal = world.network().isolate(side.toArray(Machine[]::new))::heal;
       world.runFor(Duration.ofSeconds(5));
@@ -140,6 +146,45 @@ class HeirsTest {
     cluster.set("", 5, key, "last", "");
     assertThat(cluster.await(cluster.register(0, key).readAgreed()).value())
         .containsOnly(owned("last", owner));
+  }
+
+  /** A node misses two sets. The second erases the first one's trace, so its old row seems live. */
+  @Test
+  @KnownBug("S22")
+  void theNewestOwnerOutlastsAReplicaThatLags() {
+    var cluster = new Cluster(new Simulation(0));
+    cluster.start(MACHINES);
+    var random = new Random(0);
+    List<Machine> side = IntStream.of(0, 2, 4).mapToObj(cluster.world::machine).toList();
+    List<String> keys =
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> "profile/" + number)
+            .filter(it -> cluster.homesAmong(side, it) % 3 != 0)
+            .limit(6)
+            .toList();
+    List<Machine> writing = List.of(cluster.world.machine(3));
+    List<Machine> lagging = List.of(cluster.world.machine(6));
+    Runnable heal = cluster.cut(side);
+    for (String key : keys) {
+      cluster.set("ada", 0, key, "second", "alice");
+      cluster.set("ada", 3, key, "third", "");
+      cluster.world.runFor(Duration.ofSeconds(1));
+      var lag = cluster.world.network().cutOneWay(writing, lagging);
+      cluster.set(WRITERS.get(1 + random.nextInt(3)), 3, key, "fourth", "");
+      cluster.set(WRITERS.get(1 + random.nextInt(3)), 3, key, "fifth", "");
+      cluster.set(WRITERS.get(1 + random.nextInt(3)), 5, key, "last", "");
+      lag.heal();
+      cluster.world.runFor(Duration.ofSeconds(2));
+    }
+
+    heal.run();
+    cluster.world.runFor(Duration.ofSeconds(5));
+
+    for (String key : keys) {
+      assertThat(cluster.await(cluster.register(0, key).readAgreed()).value())
+          .as(key)
+          .containsOnly(owned("last", "alice"));
+    }
   }
 
   /** S44 must not come back. And the last write is concurrent with some, but replaced by none. */
