@@ -16,13 +16,14 @@ The fence spares an earlier run's row that is newer in the unknown parts, be it 
 - If the unknown parts come from two writers and differ, the register has a value with each.
 
 Another writer's `set` may replace the later row before the late one arrives. So while a node is away or has just come back, a `set` that replaces one such row of its own version inherits its lineage (`Legacy`), and takes in the late row in its place. So do the `set`s after that.
+A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. So a `set` that replaces several rows inherits the legacies that all of them have left. Before that a tester lost the field in 2 of 281 keys on real nodes, with writers that set it strictly in turn.
 
 An earlier run's `clear` leaves no row to spare. It needs a home and three disks, though. So a run's first `set` that would carry unknown parts is refused while one of the key's homes and three nodes in all are out of reach.
 
 **Still open.** The late row's unknown parts are lost where no later row has a place for them:
 
-- Another writer's `set` has inherited nothing: it replaced several values at once, or is of a third version, or four more entities have set the register since.
-- Writers that set it strictly in turn can replace several values too. A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. A tester lost the field in 2 of 281 keys on real nodes, and `HeirsTest.theNewestOwnerOutlastsAReplicaThatLags` shows this way to it, as a known bug.
+- Another writer's `set` has inherited nothing: it also replaced a value that has not left that legacy, or is of a third version, or four more entities have set the register since.
+- By the code, that value need not be concurrent: a node that lags may still show one from before the later run's `set`.
 - The late row lies under another spelling of the key than the later one ([S43](S43-a-value-under-a-second-key-is-hidden.md)).
 - The later run has dropped or replaced the part that holds them, or they are a second element or key that it reads as equal to another. Without the cut its `set` would have been refused.
 - By the code, they are constants of an enum that lies in an `Object` field or in no record, which no lineage lists.
@@ -36,7 +37,7 @@ No cure was built for what is listed here. One is left that would do for all of 
 **Test.** `UpgradedEntitiesTest` and `SparedValuesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the refusal. `fieldsThatOnlyStandInsHaveAreKeptToo` and five of the first nine tests of `SparedValuesTest` were seen to fail without the lineage; the other four show what must not be spared.
 `fieldsThatOnlyStandInsHaveAreKeptToo` used to ask for the earlier run's `mode` as well, although the last run had written that field. It now asks for one value, with the last run's count and mode and all four unknown fields.
 `WanderingEntityTest` moves an entity at random between two versions and across changing cuts. It passed 1,200 seeds, and keeps 33.
-`SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12.
+`SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12. Its `theNewestOwnerOutlastsAReplicaThatLags` was seen to fail while only a single replaced row left legacies.
 `anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal. So it is weaker on availability than it was: it no longer asks that this `set` succeed in the cut.
 
 **What failed on the way.** A fence that only spared the row left two values, and the next `set` was refused. Subscribers at first saw two as well, since their copy of a row had no stamp.

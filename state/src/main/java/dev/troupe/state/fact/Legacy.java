@@ -22,7 +22,7 @@ public record Legacy(long entity, long token, Origin origin, boolean carries) {
   /** Beyond so many entities that have set a register in turn, the earliest are forgotten. */
   private static final int MOST = 4;
 
-  /** What a row of {@code heir} inherits, whose version knows so much, if it replaces only that. */
+  /** What a row of {@code heir} inherits, whose version knows so much, from that one row. */
   public static List<Legacy> of(Row replaced, long heir, Vocabulary known) {
     if (!(Stamp.lineageOf(replaced) instanceof Lineage its) || !its.known().agreesWith(known)) {
       return List.of();

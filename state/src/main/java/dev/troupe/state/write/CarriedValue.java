@@ -64,16 +64,16 @@ record CarriedValue(Bytes value, List<Row> replaced) {
   }
 
   /**
-   * The row with the legacies of the one that it replaces, if that has left any. A writer that is
-   * no entity then stands in the stamp itself.
+   * The row with the legacies that all those which it replaces have left, if any. A replica that
+   * lags may show an ancestor beside the live row. An heir that is no entity stands in the stamp
+   * itself.
    */
   Row inheriting(Mutation.Replace replace, Row row, @Nullable Lineage lineage) {
-    List<Row> rows = replaced.stream().distinct().toList();
-    Codec codec = replace.codec();
-    if (codec == null
-        || rows.size() != 1
-        || !rows.getFirst().isStamped()
-        || !Omissions.leafOf(rows.getFirst().place()).equals(Omissions.leafOf(row.place()))) {
+    Bytes leaf = Omissions.leafOf(row.place());
+    if (replace.codec() == null
+        || replaced.isEmpty()
+        || replaced.stream()
+            .anyMatch(it -> !it.isStamped() || !Omissions.leafOf(it.place()).equals(leaf))) {
       return row;
     }
     Stamp by = row.isStamped() ? Stamp.of(row) : new Stamp(row.writer(), Legacy.NO_TOKEN);
@@ -81,7 +81,8 @@ record CarriedValue(Bytes value, List<Row> replaced) {
     if (own == null) {
       return row;
     }
-    List<Legacy> legacies = Legacy.of(rows.getFirst(), by.entity(), own.known());
+    var legacies = new ArrayList<>(Legacy.of(replaced.getFirst(), by.entity(), own.known()));
+    replaced.forEach(each -> legacies.retainAll(Legacy.of(each, by.entity(), own.known())));
     return legacies.isEmpty() ? row : row.stamped(by, own.inheriting(legacies));
   }
 

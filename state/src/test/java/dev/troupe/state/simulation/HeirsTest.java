@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -150,7 +149,6 @@ class HeirsTest {
 
   /** A node misses two sets. The second erases the first one's trace, so its old row seems live. */
   @Test
-  @KnownBug("S22")
   void theNewestOwnerOutlastsAReplicaThatLags() {
     var cluster = new Cluster(new Simulation(0));
     cluster.start(MACHINES);
