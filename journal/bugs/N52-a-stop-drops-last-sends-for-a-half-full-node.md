@@ -13,7 +13,7 @@ With the consumer's node empty it ended after 1.2 s, and all were handled. Befor
 It replaces a test in `ManySlowConsumersTest` that did not show this bug: its consumers had no room for 30 s, got all their rows [at once](../../docs/names.md#sending), and died of `MAILBOX_OVERFLOW` before the stop began.
 
 **The second fix.** Last sends that did not fit below the brim, or weighed more than a mailbox may be overdrawn by, were still dropped. Their node must end, and to force them on the receiver's node would end its processes ([N47](N47-fetches-together-pass-the-nodes-budget.md)).
-So what the urgent fetch leaves now goes to a third node (`Relay`).
+So what is left when the close has waited its 42 s now goes to a third node (`Relay`).
 - That node hosts both kinds, and starts a `Courier`, which sends them by name and ends. They are then its last sends: they wait in a lobby for the receiver's room, a drain waits for them, and a stop passes them on again.
 - All nodes first keep their place, as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md), so the producer's successor stays behind them. A watcher gets `NO_CONNECTION` as before, and they follow.
 - A node that still ends with last sends logs an error. It had said nothing.
@@ -22,6 +22,9 @@ So what the urgent fetch leaves now goes to a third node (`Relay`).
 
 **What failed on the way.** If the successor was moved in its turn, its own sends behind that place were taken for unreachable, and dropped after 7 s. They now count as waiting for a slow receiver (`#theSuccessorsOwnRowsAreNotDroppedIfItIsMovedAndWanted`), so that move waits for the rows.
 If the consumer was moved instead, those sends had to look for it again with a deadline that was past, and were dropped, as on three real nodes. They now get 3 s from the end of the place (`#norIfTheConsumerIsMoved`, which failed without that).
+At first they went to the third node as soon as the close began. With slow TLS that burst ended the stream in one run of two, and a tester got 53 of 63 rows, although the closing node could have stayed and delivered them at the receiver's pace.
+Now it first does all its waiting, as before this fix, so only what it would drop goes that way. `#noneGoesThereWhileTheClosingNodeCanStillWait` failed without that. On three real nodes with slow TLS, 63 of 63 then arrived, and 90 of 90 where some were left for the third node, in one run each.
+They go sooner only if the receiver has had no room for 25 s, since after 30 s they would be forced on it. Without that exception the consumer of `LastSendsOfAClosingNodeTest` died of `MAILBOX_OVERFLOW`.
 
 **What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
 - No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.
@@ -30,5 +33,5 @@ If the consumer was moved instead, those sends had to look for it again with a d
 - Some are calls or tracked sends, whose outcome is on the closing node.
 
 **Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also go in one burst, and in one run with slow TLS that ended the stream, so that 258 of 300 arrived.
-The way by a third node is such a burst too, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
+The way by a third node is such a burst too. It is not paced, makes a stop up to 6 s longer, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
 The names have one more question on the wire.

@@ -134,7 +134,7 @@ final class Assembly {
     lifetime.own(() -> stopProtocols(hosts), () -> ThreadHosts.STOP_TIME);
     lifetime.own(removal, removal::patience);
     lifetime.own(engine);
-    lifetime.own(departure::awaitLastSends);
+    lifetime.own(departure::finishLastSends, () -> Departure.FINAL_PATIENCE);
     roots = new Roots(engine, lifetime);
     lifetime.own(roots, roots::patience);
     lifetime.own(departure::stopKeptProcesses, () -> Departure.PATIENCE);

@@ -26,6 +26,12 @@ final class Departure {
 
   private static final Duration TO_STOP_ALL = Duration.ofSeconds(40);
 
+  /** This allows for finding a third node, and for the 4 s that a stream lets messages wait. */
+  private static final Duration TO_RELAY = Duration.ofSeconds(6);
+
+  /** The longest that {@link #finishLastSends} waits. */
+  static final Duration FINAL_PATIENCE = FOR_LAST_SENDS.plus(TO_RELAY);
+
   /** The longest that {@link #stopKeptProcesses} waits. */
   static final Duration PATIENCE = FOR_LAST_SENDS.plus(FOR_LAST_STARTS).plus(TO_STOP_ALL);
 
@@ -44,6 +50,8 @@ final class Departure {
 
   /** Those that have not been taken back. */
   private final AtomicInteger drains = new AtomicInteger();
+
+  private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
   /** {@code doubtCounts} says whether this node cannot vouch for its disk while others are away. */
   Departure(
@@ -136,12 +144,24 @@ final class Departure {
     }
     names.beginClosing();
     if (lifetime.wasAskedToStop()) {
-      Lifetime.await(names.stopKept(TO_FINISH_WORK), TO_STOP_ALL, "Stopping the kept processes");
+      keptAreStopped = names.stopKept(TO_FINISH_WORK);
+      Lifetime.await(keptAreStopped, TO_STOP_ALL, "Stopping the kept processes");
     }
   }
 
-  /** Stop hooks send too, so this is done again once the supervised processes have ended. */
-  void awaitLastSends() {
+  /**
+   * Stop hooks send too, so this waits again once the supervised processes have ended. Only what is
+   * left after all these waits goes to a third node, in a burst that a slow stream may not survive.
+   */
+  void finishLastSends() {
+    awaitLastSends();
+    if (!keptAreStopped.isDone()) {
+      names.relayLastSends();
+      Lifetime.await(keptAreStopped, TO_RELAY, "Giving last messages to other nodes");
+    }
+  }
+
+  private void awaitLastSends() {
     if (lifetime.wasAskedToStop()) {
       Lifetime.await(
           names.whenLastSendsHaveLeft(), FOR_LAST_SENDS, "Sending the last messages of processes");

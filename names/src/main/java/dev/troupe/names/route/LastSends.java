@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * as that holder is behind. So after a second they are {@linkplain Fetching fetched} on its behalf,
  * if its node has room for them. And a successor on this node may then start before they are over,
  * and keep their places in the order of its own sends: the holder may be waiting for its answer. A
- * closing node {@linkplain Relay relays} those that even an urgent fetch has left.
+ * closing node {@linkplain Relay relays} those that are left when it can wait no longer.
  */
 final class LastSends {
   private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
@@ -66,8 +66,6 @@ final class LastSends {
 
   /** The names for which a courier is being looked for. */
   private final Set<String> relaying = ConcurrentHashMap.newKeySet(0);
-
-  private volatile boolean hasFetchedUrgently;
 
   LastSends(
       Router router,
@@ -211,12 +209,15 @@ final class LastSends {
       if (route.slowHolder() instanceof AnyPid<?> holder) {
         var fetch = new LastWords.Fetch(holder, List.of(route.name()), false);
         route.onFetch(fetch, router.lastSendsUrgency(), _ -> {});
-        if (hasFetchedUrgently) {
+        if (router.isRelaying() || (router.isClosing() && isNearlyOverdue(route))) {
           relay(route, holder);
         }
       }
     }
-    hasFetchedUrgently = router.isClosing();
+  }
+
+  private static boolean isNearlyOverdue(Route<?> route) {
+    return route.routes.slot(route.id()) instanceof Lobby lobby && lobby.isNearlyOverdue();
   }
 
   private void relay(Route<?> route, AnyPid<?> holder) {

@@ -162,6 +162,11 @@ final class Lobby extends Gated implements Slot {
     return pacing instanceof Ration last && last.hasLatelyRefused() ? last.binding.holder : null;
   }
 
+  /** See {@link Ration#isNearlyOverdue}. */
+  boolean isNearlyOverdue() {
+    return pacing instanceof Ration last && last.isNearlyOverdue();
+  }
+
   /** No search or alarm will end any more, so all that waits fails now. */
   void onNodeClosed() {
     List<Parcel> failed;

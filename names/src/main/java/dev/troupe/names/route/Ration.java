@@ -28,6 +28,9 @@ final class Ration {
   /** As long as a process may take to finish its work. */
   private static final long LONGEST_STALL = Duration.ofSeconds(30).toNanos();
 
+  /** This leaves a closing node the time to find a {@link Courier}. */
+  private static final long NEARLY_LONGEST_STALL = Duration.ofSeconds(25).toNanos();
+
   final Binding binding;
 
   private final Router router;
@@ -39,7 +42,7 @@ final class Ration {
   private boolean hasRefused;
   private boolean isLifted;
   private boolean waitsForNode;
-  private long admittedAt;
+  private volatile long admittedAt;
   private volatile long refusedAt;
 
   Ration(Routes routes, String id, Binding binding) {
@@ -104,6 +107,11 @@ final class Ration {
   /** From any thread. Whether it has lately made messages wait, for a holder that is in reach. */
   boolean hasLatelyRefused() {
     return router.engine.nanoTime() - refusedAt < LATELY && binding.holder.isReachable();
+  }
+
+  /** From any thread. Whether all that waits will soon be forced on the holder, or dropped. */
+  boolean isNearlyOverdue() {
+    return stalledFor() > NEARLY_LONGEST_STALL;
   }
 
   /** A message has been refused. Returns how long to wait before asking again. */

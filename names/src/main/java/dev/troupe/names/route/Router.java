@@ -35,6 +35,7 @@ public final class Router {
   private final AtomicLong undelivered = new AtomicLong();
   private volatile long lastWarning;
   private volatile Urgency lastSendsUrgency = Urgency.CAN_WAIT;
+  private volatile boolean relaying;
 
   /**
    * The sends that are still waiting, counted by the span between two marks in which they began.
@@ -69,6 +70,11 @@ public final class Router {
   /** This node is closing, so {@link LastSends} can wait for room no longer. */
   public void hurryLastSends() {
     lastSendsUrgency = Urgency.SIGNAL_WAITS;
+  }
+
+  /** This node is about to end, so {@link LastSends} go to a third one. */
+  public void relayLastSends() {
+    relaying = true;
   }
 
   /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
@@ -166,6 +172,10 @@ public final class Router {
 
   boolean isClosing() {
     return lastSendsUrgency == Urgency.SIGNAL_WAITS;
+  }
+
+  boolean isRelaying() {
+    return relaying;
   }
 
   Urgency lastSendsUrgency() {

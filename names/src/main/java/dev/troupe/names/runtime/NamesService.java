@@ -377,6 +377,14 @@ public final class NamesService implements Names, Resources, AutoCloseable {
         });
   }
 
+  /**
+   * Gives third nodes the last sends that still wait for a slow receiver. They can be lost on that
+   * way, so call this only when they would be dropped otherwise.
+   */
+  public void relayLastSends() {
+    router.relayLastSends();
+  }
+
   /** Fails the requests that are still open, and all that waits for a holder. */
   @Override
   public void close() {

@@ -46,6 +46,23 @@ class CourierTest {
     assertThatAllAreHandled(cluster, 115);
   }
 
+  /** The way by a third node can lose them, as it does here, so it is the last resort. */
+  @Test
+  void noneGoesThereWhileTheClosingNodeCanStillWait() {
+    SimulatedCluster cluster = sendRows(3, 90);
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(1));
+    var _ = cluster.node(1).whenLastSendsHaveLeft();
+    cluster.simulation().runFor(ofSeconds(1));
+    var stopped = cluster.node(1).stopKeptProcesses();
+    cluster.simulation().runFor(ofSeconds(2));
+    cluster.machine(2).crash();
+    cluster.simulation().runFor(ofSeconds(38));
+
+    assertThat(stopped).isDone();
+    assertThatAllAreHandled(cluster, 90);
+  }
+
   /** They wait for a slow receiver too, although by way of another node's lobby. */
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
@@ -134,6 +151,7 @@ class CourierTest {
     var _ = cluster.node(node).drain();
     cluster.simulation().runFor(ofSeconds(1));
     var _ = cluster.node(node).whenLastSendsHaveLeft();
+    cluster.node(node).relayLastSends();
     cluster.simulation().runFor(ofSeconds(1));
     cluster.machine(node).crash();
   }

@@ -52,7 +52,10 @@ class StopBesideAFullNodeTest {
     assertThat(handled).isEqualTo(ROWS);
   }
 
-  /** A node that is told to stop drains for a minute at most, and gives last sends a second. */
+  /**
+   * A node that is told to stop drains for a minute at most, and gives last sends a second each
+   * way.
+   */
   private void stopTheProducersNode(int megabytesUsed) {
     for (int used = 0; used < megabytesUsed; used += 10) {
       Pid<Bytes> busy =
@@ -71,6 +74,8 @@ class StopBesideAFullNodeTest {
     var _ = cluster.node(1).drain();
     cluster.simulation().runFor(ofSeconds(60));
     var _ = cluster.node(1).whenLastSendsHaveLeft();
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.node(1).relayLastSends();
     cluster.simulation().runFor(ofSeconds(1));
     cluster.machine(1).crash();
     cluster.simulation().runFor(ofSeconds(120));

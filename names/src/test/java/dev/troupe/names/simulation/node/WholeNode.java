@@ -115,6 +115,10 @@ public final class WholeNode {
     return names.whenLastSendsHaveLeft();
   }
 
+  public void relayLastSends() {
+    names.relayLastSends();
+  }
+
   /** What it waits for too, before it stops anything. */
   public CompletableFuture<?> whenStartsAreWritten() {
     return names.whenStartsAreWritten();
