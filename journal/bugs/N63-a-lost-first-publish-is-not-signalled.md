@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** None is known. The wire is unchanged.
+**Cost.** Like any message, a first publish that takes over 2 s to decode is now dropped, with a signal, if the news of its publisher's death waits behind it. A tester saw that on real nodes. The wire is unchanged.

@@ -13,3 +13,4 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A transient child that is meant to end with a kept process on its node is now restarted after a move, as it is after a crash. Make such a child temporary.
+A child that links to the saved pid again dies of `NO_PROCESS` until a limit is reached, and a tester saw that end its supervisor. So it already was if the kept process ran on another node. Such a child should use `reach()`.
