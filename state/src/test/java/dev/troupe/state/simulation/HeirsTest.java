@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -183,6 +184,63 @@ class HeirsTest {
           .as(key)
           .containsOnly(owned("last", "alice"));
     }
+  }
+
+  @Test
+  @KnownBug("S48")
+  void anOwnerThatAClearHasSeenStaysAway() {
+    assertThat(afterAClearAndASet(false)).containsOnly(owned("last", ""));
+  }
+
+  @Test
+  @KnownBug("S22")
+  void aSetAfterAClearInheritsNothing() {
+    assertThat(afterAClearAndASet(true)).containsOnly(owned("last", ""));
+  }
+
+  /**
+   * Old machines set, clear and set some registers in a cut, with a short or a long pause.
+   *
+   * @param isLate whether an entity writes the owner beyond the cut, instead of before it
+   * @return the values of them all after the heal
+   */
+  private static List<Object> afterAClearAndASet(boolean isLate) {
+    var cluster = new Cluster(new Simulation(0));
+    cluster.start(MACHINES);
+    var random = new Random(0);
+    List<Machine> side = IntStream.of(0, 2, 4).mapToObj(cluster.world::machine).toList();
+    List<String> keys =
+        IntStream.range(0, 1_000)
+            .mapToObj(number -> "profile/" + number)
+            .filter(it -> cluster.homesAmong(side, it) % 3 != 0)
+            .limit(24)
+            .toList();
+    if (!isLate) {
+      keys.forEach(key -> cluster.set("", 0, key, "first", "bob"));
+    }
+    cluster.world.runFor(Duration.ofSeconds(2));
+    Runnable heal = cluster.cut(side);
+    for (String key : keys) {
+      int[] old = random.ints(3, 0, 3).map(number -> 2 * number + 1).toArray();
+      if (isLate) {
+        cluster.set("ada", 0, key, "first", "bob");
+      }
+      var outcomes = new ArrayList<WriteOutcome>();
+      outcomes.add(cluster.set(isLate ? "ada" : "", old[0], key, "second", ""));
+      cluster.world.runFor(Duration.ofMillis(300));
+      cluster.author = null;
+      outcomes.add(cluster.outcome(cluster.register(old[1], key).clear()));
+      cluster.world.runFor(Duration.ofMillis(random.nextBoolean() ? 10 : 3_000));
+      outcomes.add(cluster.set("", old[2], key, "last", ""));
+      if (!outcomes.stream().allMatch(WriteOutcome.Acknowledged.class::isInstance)) {
+        throw new IllegalStateException(key + ": " + outcomes);
+      }
+    }
+    heal.run();
+    cluster.world.runFor(Duration.ofSeconds(5));
+    return keys.stream()
+        .flatMap(key -> cluster.await(cluster.register(0, key).readAgreed()).value().stream())
+        .toList();
   }
 
   /** S44 must not come back. And the last write is concurrent with some, but replaced by none. */
