@@ -1,5 +1,6 @@
 package dev.troupe.cluster.simulation.membership;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import dev.troupe.cluster.membership.Membership;
@@ -9,6 +10,7 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.knownbugs.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -20,12 +22,34 @@ class RivalFoundingsTest {
   void twoFoundersWhoseProposalsCrossedDoNotWaitForEachOther() throws IOException {
     var simulation = new Simulation(1);
     var scenario = new MembershipScenario(simulation);
+    startWithCrossedProposals(simulation, scenario);
+
+    simulation.runUntilPasses(ofSeconds(15), scenario::checkProgress);
+  }
+
+  /** With some seeds, each founder calls for a restart before it hears the other's call. */
+  @Test
+  @KnownBug("C13")
+  void restartsThatCrossAsWellDoNotBindTheNodesToTwoClusters() throws IOException {
+    for (int seed = 1; seed <= 40; seed++) {
+      var simulation = new Simulation(seed);
+      var scenario = new MembershipScenario(simulation);
+      startWithCrossedProposals(simulation, scenario);
+
+      var slowness = simulation.network().delay(simulation.machine(0), ofMillis(300));
+      simulation.runFor(ofSeconds(15));
+      slowness.heal();
+
+      simulation.runUntilPasses(ofSeconds(60), scenario::checkProgress);
+    }
+  }
+
+  private static void startWithCrossedProposals(Simulation simulation, Scenario scenario)
+      throws IOException {
     simulation.start(scenario, 3);
     simulation.machine(0).node().disk().write(FILE, proposalOf(1));
     simulation.machine(1).node().disk().write(FILE, proposalOf(0));
     simulation.machine(2).node().disk().write(FILE, proposalOf(0));
-
-    simulation.runUntilPasses(ofSeconds(15), scenario::checkProgress);
   }
 
   /** The first view, as it reaches the disks when that machine founds a cluster of three. */
