@@ -12,11 +12,11 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** W5 then remained for a node that was itself cut off while the two homes were away.
+**Cost.** What is left of W5 includes a node that was itself cut off while the two homes were away.
 
 **A cut that reaches one link later.** A tester of that fix cut the last link 3 s after the others, and 4 of 30 phones were left out as before. The node has then seen just what it sees in a true story of W5.
 So a session that withholds a room now asks its user to read the homes, at first after half a second and in the end every 10 s (`WithheldTest`). If all three answer, and agree with the user, the room is taken up (`FromUser.Vouched`).
 `WithheldRoomTest#andIfThatLinkFailedSecondsAfterTheOthers` failed before. It costs two more kinds of message, and those reads for as long as a room is withheld. At two a second, 354 such sessions tripled the CPU of an idle cluster. The slower pace was not measured.
 
-**If the user cannot reach the third home either,** the room was still withheld until that home was back. Now `left` is told only once two homes have the leave, so any two are trusted, and `Losses.mayBothLag` is gone.
-`WithheldRoomTest#alsoIfHerUserRunsOnThePhonesNode` was expected to fail, and now passes. One home that is away withholds nothing any more. [W5](W5-left-is-told-for-an-unconfirmed-leave.md) says what two cost.
+**What is left.** If the user cannot reach the third home either, as when it runs on the same node or that home is dead, the room is withheld until that home is back or removed. Posts that outlast the retention are lost, with a gap.
+`WithheldRoomTest#alsoIfHerUserRunsOnThePhonesNode` is expected to fail. To trust the two homes would bring W5 back, which gives posts twice without a word. To ask the third home by way of another node would cure it if only a link is down. That was not built.

@@ -27,16 +27,11 @@ If only one of a user's homes is in reach, it has been away, and another was los
 In that state a room that the user has joined on another device is withheld too, until the heal or the repair. The client is told that it is out of reach ([W19](W19-a-pause-hides-rooms.md)). A client that brings no positions at all is given the room from now, and so gets no post twice.
 A node that has just started cannot know who has been away, so it does not trust a lone home that it has not seen together with the others for 8 s (`LossesTest`).
 
-**Two homes that return.** Among six nodes or more, a leave could be on one home and two stand-ins, and a new cut could part those from the other two homes. For a while a node distrusted two homes that it had seen away together.
-That failed on a node that had not seen them away, and withheld rooms needlessly on others ([W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md)). It was replaced by majorities that intersect, which rest on no node's memory:
-- A leave is believed only once two homes show it (`Chat.twoHomesLack`). Until then the user stays in the room, and after 5 s it admits sessions again.
-- A later run of the user, which starts without that room, does not take a session back that still reads it. The client is closed with 1013, keeps its position, and is told `left` once all homes agree.
-- A room that a client has no position in is withheld while its user reaches fewer than two homes (`Chat.lacksHomes`).
+**Two homes that return.** At first two homes were always trusted, since after a pause of its own a node takes every home for one that has been away ([W19](W19-a-pause-hides-rooms.md)). Now a node remembers how long each absence lasted.
+Among six nodes or more it distrusts two homes too, if both were away at once for 2 s or more while it had the third in reach ([W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md)), and the third was lost less than 8 s after that.
+`UnconfirmedLeaveTest#noPostComesTwiceIfTwoSuchHomesReturn` was expected to fail, and now passes. The price is that such a node withholds those rooms for as long as the third home is away, also for the user, and not removed. If that outlasts the retention, posts are lost, with a gap.
 
-`UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` was expected to fail, and now passes. `LoneHomeTest` has a story for each rule, and all three failed before.
-
-At first the leave of a room that its session withheld was `done` in that state, while the user stayed in the room: the session only looked whether it read that room. On seven real nodes with two killed, that hit all 9 of 60 users who had both as homes.
-Now a leave also waits until the room is no longer withheld (`Change.hasLeft`). `LoneHomeTest#aLeaveOfAWithheldRoomIsNotDoneWhileTheUserStaysInIt` failed before.
-
-The price is paid among six nodes or more, while two of a user's homes are out of its reach and not removed. Its leaves are then `unconfirmed`, and take effect when a second home is back. So does a removal by the service.
-A room that it has joined on another device is withheld, and if that outlasts the retention its posts are lost, with a gap. One of the two is unavoidable: a lone home cannot show whether the other two have taken a leave, unless every leave waits for all three.
+**What is left.** The session's node must have seen the two homes away. It has not if they were cut off only from the nodes that took the leave, or if it was paused, cut off from the third home too, or not yet running.
+`UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` has the first story, and is expected to fail.
+To such a node, the story is the same as the death of the third home and two other nodes. So it would have to withhold new rooms whenever one home is away.
+The other cure is to tell `left` only once two homes have the leave. Then nobody could be told it while two of its homes are dead. Neither was built.

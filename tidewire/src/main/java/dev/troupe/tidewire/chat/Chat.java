@@ -29,13 +29,10 @@ import dev.troupe.topics.Numbering;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscribers;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
 /**
@@ -71,8 +68,6 @@ public final class Chat {
   private static final Duration TO_ENROLL = Duration.ofMinutes(1);
   private static final Duration PASSIVATE_ROOMS_AFTER = Duration.ofMinutes(15);
   private static final int MAX_SESSIONS = 5_000_000;
-  private static final int THREE_ARE_MOST_OF = 5;
-  private static final int MAJORITY_OF_HOMES = 2;
   private static final String ROOM = "room";
   private static final String USER = "user";
   private static final String ROOMS_OF = "rooms/";
@@ -211,62 +206,22 @@ public final class Chat {
    * Whether a leave that has been acknowledged holds wherever the user may run next. In a large
    * cluster its three disks may all be on the smaller side of a cut that nobody has noticed yet, so
    * there each home must show it. One that has long been away is spared, since the user still has
-   * its name. Two are not: see {@link #twoHomesLack}.
+   * its name.
    */
   CompletableFuture<Boolean> outlastsACut(String user, String leftRoom) {
-    if (!isLarge()) {
-      return CompletableFuture.completedFuture(true);
+    var holds = CompletableFuture.completedFuture(true);
+    if (nodes() <= Losses.THREE_ARE_MOST_OF) {
+      return holds;
     }
-    List<String> homes =
-        state().homes(ROOMS_OF + user).stream().filter(home -> !losses.isLongAway(home)).toList();
-    var holds = CompletableFuture.completedFuture(homes.size() >= MAJORITY_OF_HOMES);
-    for (String home : homes) {
-      holds =
-          holds.thenCombine(
-              roomsOf(state().replica(home), user).at(leftRoom).read(),
-              (soFar, joins) -> soFar && joins.isEmpty());
+    for (String home : state().homes(ROOMS_OF + user)) {
+      if (!losses.isLongAway(home)) {
+        holds =
+            holds.thenCombine(
+                roomsOf(state().replica(home), user).at(leftRoom).read(),
+                (soFar, joins) -> soFar && joins.isEmpty());
+      }
     }
     return holds;
-  }
-
-  /**
-   * Whether two of the user's homes show none of these rooms. In a large cluster a client is told
-   * that it has left only then, and is given a room that it has no position in only while its user
-   * {@linkplain #lacksHomes reaches two}. So one of those knows of the leave. It never fails.
-   */
-  CompletableFuture<Boolean> twoHomesLack(String user, Set<String> leftRooms) {
-    var result = new CompletableFuture<Boolean>();
-    var lacking = new AtomicInteger();
-    var reads = new ArrayList<CompletableFuture<Void>>();
-    for (String home : state().homes(ROOMS_OF + user)) {
-      reads.add(
-          roomsOf(state().replica(home), user)
-              .read()
-              .thenAccept(
-                  shown -> {
-                    if (Collections.disjoint(shown.keySet(), leftRooms)
-                        && lacking.incrementAndGet() == MAJORITY_OF_HOMES) {
-                      result.complete(true);
-                    }
-                  }));
-    }
-    var _ =
-        CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> result.complete(false));
-    return result;
-  }
-
-  /** Whether the cluster is large, and this node reaches fewer than two of the user's homes. */
-  boolean lacksHomes(String user) {
-    return isLarge()
-        && !reachesAllNodes()
-        && state().homes(ROOMS_OF + user).stream().filter(losses::reaches).count()
-            < MAJORITY_OF_HOMES;
-  }
-
-  /** Whether all three disks of a write can be on the smaller side of a cut. */
-  boolean isLarge() {
-    return nodes() > THREE_ARE_MOST_OF;
   }
 
   /** Whether the homes in reach may all have missed a leave of which clients were told. */

@@ -57,7 +57,7 @@ public interface Client {
   default void onDismissed() {}
 
   /**
-   * The session has not signed in, or not again, and is unlikely to: it is cut off or far behind.
+   * The session has not signed in, and is unlikely to on this node, which is cut off or far behind.
    * The client should close, and sign in on another. If it stays, the session goes on trying.
    */
   default void onStranded() {}

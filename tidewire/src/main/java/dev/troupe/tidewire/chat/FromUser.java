@@ -11,17 +11,8 @@ sealed interface FromUser extends SessionMessage {
   /**
    * All the user's rooms, each with its position when the user joined. It comes before any update
    * of a room that is new in it.
-   *
-   * @param mayLackALeave whether the user {@linkplain Chat#lacksHomes reaches too few homes}
    */
-  record Rooms(Map<String, Position> joinedAt, boolean mayLackALeave) implements FromUser {
-    Rooms(Map<String, Position> joinedAt) {
-      this(joinedAt, false);
-    }
-  }
-
-  /** The user lacks a room that the session reads, but cannot vouch for the leave. Open again. */
-  record NotAdmitted() implements FromUser {}
+  record Rooms(Map<String, Position> joinedAt) implements FromUser {}
 
   /** The same list, which all the user's homes have just confirmed. */
   record Vouched(Map<String, Position> joinedAt) implements FromUser {}

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Memberships {
   private static final Duration BEFORE_ASKING_AGAIN = Duration.ofMillis(100);
-  private static final Duration WHILE_HOMES_ARE_AWAY = Duration.ofSeconds(1);
 
   /**
    * A leave that some home may lack is believed only after this time. By then a user that is cut
@@ -54,9 +53,6 @@ final class Memberships {
 
     /** A read may lack any join that had not ended when the read began. */
     boolean mayLackAJoin;
-
-    /** It is a leave that too few homes have. That may last, so it keeps no session waiting. */
-    boolean awaitsHomes;
   }
 
   /**
@@ -115,9 +111,7 @@ final class Memberships {
   }
 
   boolean isInDoubt() {
-    return joinedDuringRead != null
-        || doubts.entrySet().stream()
-            .anyMatch(doubt -> !doubt.getValue().awaitsHomes && differs(doubt.getKey()));
+    return joinedDuringRead != null || doubts.keySet().stream().anyMatch(this::differs);
   }
 
   /** The replica may lack changes, so it is compared with the homes. */
@@ -164,7 +158,7 @@ final class Memberships {
     }
   }
 
-  /** {@code then} runs whenever the read has ended a doubt, or found that it may last. */
+  /** {@code then} runs whenever the read has ended a doubt. */
   void confirm(Context<UserMessage> self, Confirm confirm, Runnable then) {
     if (confirm.room() instanceof String room) {
       confirmRoom(self, room, then);
@@ -318,7 +312,6 @@ final class Memberships {
       }
     }
     doubt.since = self.processes().nanoTime();
-    doubt.awaitsHomes = false;
   }
 
   private void confirmRoom(Context<UserMessage> self, String room, Runnable then) {
@@ -331,40 +324,15 @@ final class Memberships {
     self.onComplete(
         joins.at(room).readAgreed(),
         agreed -> {
-          if (!settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
-            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
-          } else if (agreed.value().isEmpty() && !agreed.byAllHomes() && chat.isLarge()) {
-            confirmLeave(self, room, agreed, then);
+          if (settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
+            doubts.remove(room);
+            believe(room);
+            then.run();
           } else {
-            settle(room, then);
+            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
           }
         },
         _ -> self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room)));
-  }
-
-  /** See {@link Chat#twoHomesLack}. Until they do, the user stays in the room. */
-  private void confirmLeave(
-      Context<UserMessage> self, String room, Agreed<Set<Position>> agreed, Runnable then) {
-    Doubt doubt = Objects.requireNonNull(doubts.get(room));
-    self.onComplete(
-        chat.twoHomesLack(user, Set.of(room)),
-        lack -> {
-          if (!settles(agreed, heard().get(room), doubt, self.processes().nanoTime())) {
-            self.sendAfter(BEFORE_ASKING_AGAIN, new Confirm(room));
-          } else if (lack) {
-            settle(room, then);
-          } else {
-            doubt.awaitsHomes = true;
-            self.sendAfter(WHILE_HOMES_ARE_AWAY, new Confirm(room));
-            then.run();
-          }
-        });
-  }
-
-  private void settle(String room, Runnable then) {
-    doubts.remove(room);
-    believe(room);
-    then.run();
   }
 
   /**

@@ -122,11 +122,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Submitter.Look _ -> submitter(self).look();
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
       case FromUser.Rooms _ when user == null -> {}
-      case FromUser.Rooms rooms -> take(self, rooms.joinedAt().keySet(), credible(self, rooms));
-      case FromUser.NotAdmitted _ -> {
-        client.onStranded(); // A new session lets it keep its position in that room.
-        withhold(self);
-      }
+      case FromUser.Rooms(var joinedAt) -> take(self, joinedAt.keySet(), credible(self, joinedAt));
       case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
       case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
@@ -285,9 +281,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
    * A room that the client has no position in may be one that it was told it had left, and all its
    * posts would come again. So it is not taken on the word of homes that may have missed that.
    */
-  private Map<String, Position> credible(Context<SessionMessage> self, FromUser.Rooms told) {
-    Map<String, Position> joinedAt = told.joinedAt();
-    if (!isWithholding && !told.mayLackALeave() && !chat.mayLackALeave(client.user())) {
+  private Map<String, Position> credible(
+      Context<SessionMessage> self, Map<String, Position> joinedAt) {
+    if (!isWithholding && !chat.mayLackALeave(client.user())) {
       return joinedAt;
     }
     Optional<Map<String, Position>> brought = client.positions();
@@ -302,22 +298,16 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
             rooms.remove(room);
           }
         });
-    if (rooms.size() < joinedAt.size()) {
-      withhold(self);
+    if (!isWithholding && rooms.size() < joinedAt.size()) {
+      isWithholding = true;
+      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
     }
     return rooms;
   }
 
-  private void withhold(Context<SessionMessage> self) {
-    if (!isWithholding) {
-      isWithholding = true;
-      self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
-    }
-  }
-
   /** The user compares its rooms with the homes before it answers. */
   private void lookAtHomes(Context<SessionMessage> self) {
-    isWithholding = chat.mayLackALeave(client.user()) || chat.lacksHomes(client.user());
+    isWithholding = chat.mayLackALeave(client.user());
     if (isWithholding) {
       self.sendAfter(BETWEEN_LOOKS_AT_HOMES, new Local.LookAtHomes());
       if (user != null && withheld.isTimeToAsk()) {
@@ -350,11 +340,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     stage = Stage.SIGNED_IN;
     failuresToFindUser = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
-    if (isWithholding || withheld != Withheld.NONE) {
-      withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
-    }
     for (Change change : List.copyOf(changes.values())) {
       change.review();
+    }
+    if (isWithholding || withheld != Withheld.NONE) {
+      withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
     }
   }
 
@@ -422,8 +412,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     } else if (chat.shedder().isShedding(self.processes().nanoTime())) {
       refuse(tag, Refusal.OVERLOADED);
     } else if (admits(tag, room)) {
-      var change =
-          new Change(self, tag, room, reader, this::isWithheld, it -> onChanged(self, room, it));
+      var change = new Change(self, tag, room, reader, answer -> onChanged(self, room, answer));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onUser(user);
@@ -433,10 +422,6 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change.leave();
       }
     }
-  }
-
-  private boolean isWithheld(String room) {
-    return withheld.contains(room);
   }
 
   private void onChanged(Context<SessionMessage> self, String room, Answer answer)

@@ -16,7 +16,6 @@ import dev.troupe.topics.Feeds;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Subscription;
 import dev.troupe.topics.Update;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -43,7 +42,6 @@ final class User implements Behavior<UserMessage> {
   }
 
   private final Chat chat;
-  private final String name;
   private final Memberships memberships;
   private final Feeds<Post, UserMessage> feeds;
   private final Proposals proposals;
@@ -54,7 +52,6 @@ final class User implements Behavior<UserMessage> {
 
   User(Chat chat, String name) {
     this.chat = chat;
-    this.name = name;
     memberships = new Memberships(chat, name);
     sessions = new Audience(chat.blockages(), chat.congestion(), chat.exemptions());
     proposals = new Proposals(sessions);
@@ -75,7 +72,7 @@ final class User implements Behavior<UserMessage> {
       case Open _, Propose _, Save _, Confirm _ when !memberships.hasHeard() -> self.postpone();
       case Open open -> open(self, open);
       case Local.Admit _ when memberships.isInDoubt() -> self.postpone();
-      case Local.Admit(var open) -> consider(self, open);
+      case Local.Admit(var open) -> admit(self, open);
       case UserMessage.Vouch(var session) ->
           memberships.ifAllHomesAgree(self, () -> vouch(self, session));
       case Propose proposal -> proposals.consider(self, proposal);
@@ -108,31 +105,6 @@ final class User implements Behavior<UserMessage> {
     self.continueWith(new Local.Admit(open));
   }
 
-  /** A session that returns tells {@code left} for each room that is gone, so that must hold. */
-  private void consider(Context<UserMessage> self, Open open) {
-    Pid<SessionMessage> session = open.session();
-    Set<String> expected = open.expected();
-    if (!open.returns()
-        || expected == null
-        || feeds.limits().keySet().containsAll(expected)
-        || sessions.all().contains(session)
-        || !chat.isLarge()) {
-      admit(self, open);
-      return;
-    }
-    var left = new HashSet<>(expected);
-    left.removeAll(feeds.limits().keySet());
-    self.onComplete(
-        chat.twoHomesLack(name, left),
-        lack -> {
-          if (lack) {
-            self.continueWith(new Local.Admit(new Open(session, null, true)));
-          } else {
-            session.send(new FromUser.NotAdmitted());
-          }
-        });
-  }
-
   private void admit(Context<UserMessage> self, Open open) {
     Pid<SessionMessage> session = open.session();
     if (sessions.add(session)) {
@@ -141,7 +113,7 @@ final class User implements Behavior<UserMessage> {
         proposals.onReturned(session);
       }
     }
-    sessions.send(self, session, new Rooms(feeds.limits(), chat.lacksHomes(name)));
+    sessions.send(self, session, new Rooms(feeds.limits()));
     feeds.repeatHeads();
   }
 
@@ -185,7 +157,7 @@ final class User implements Behavior<UserMessage> {
     Map<String, Position> rooms = memberships.believed();
     if (!rooms.equals(feeds.limits())) {
       feeds.follow(self.pid(), rooms);
-      sessions.sendAll(self, new Rooms(rooms, chat.lacksHomes(name)));
+      sessions.sendAll(self, new Rooms(rooms));
     }
     if (expectation != null && memberships.hasBeliefs()) {
       expectation.cancel();

@@ -18,10 +18,6 @@ final class Withheld {
     this.told = told;
   }
 
-  boolean contains(String room) {
-    return told.contains(room);
-  }
-
   /** Counts a look at the homes. One may be dead for long, so the user is asked ever less often. */
   boolean isTimeToAsk() {
     if (told.isEmpty()) {
