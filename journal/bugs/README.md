@@ -35,7 +35,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [C10](C10-many-senders-overflow-a-healthy-stream.md). Many processes that each send once overflow a healthy stream
 - [C11](C11-a-crowd-blocks-the-networks-thread.md). A crowd that offers or links to a process on another node blocks the network's thread
 - [C12](C12-confirm-clears-a-start-that-has-not-handed-over.md). After `confirm` of a replacement from a snapshot, an agreed read lacks an acknowledged write and says `byAllHomes`
-- [C13](C13-crossed-foundings-bind-nodes-to-two-clusters.md). After crossed foundings, a first start binds the nodes to two clusters, and none gets ready (*open*)
+- [C13](C13-crossed-foundings-bind-nodes-to-two-clusters.md). After crossed foundings, a first start binds the nodes to two clusters, and none gets ready
 
 **Shared state**
 - [S1](S1-a-blocked-stage-stops-the-handover.md). A removed node never hands over if the application blocks in a stage of a future

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class EpochCall {
   private static final long REMIND_AFTER = Duration.ofMillis(700).toNanos();
   private static final long WAIT_FOR_BYSTANDERS = Duration.ofSeconds(2).toNanos();
-  private static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
+  static final long TIMEOUT = Duration.ofSeconds(6).toNanos();
 
   private final Host<?> host;
   private final Peers peers;

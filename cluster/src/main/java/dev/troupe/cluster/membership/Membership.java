@@ -124,7 +124,7 @@ public final class Membership implements Protocol<MembershipMessage> {
     gossip = new Gossip(host, peers, agreements, heartbeats, this::report);
     Steward steward = new Steward(self, heartbeats, settings.repairAfter());
     voting = new Voting(host, peers, agreements, heartbeats, gossip, steward);
-    witness = new Witness(self, peers, agreements, voting);
+    witness = new Witness(host, peers, agreements, voting);
     convener =
         new Convener(
             host, settings, platform.clock(), peers, agreements, heartbeats, gossip, declarations);

@@ -5,6 +5,7 @@ import dev.troupe.cluster.membership.MembershipMessage.Convene;
 import dev.troupe.cluster.membership.MembershipMessage.Found;
 import dev.troupe.cluster.membership.MembershipMessage.Promised;
 import dev.troupe.cluster.membership.MembershipMessage.Propose;
+import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +17,19 @@ import org.jspecify.annotations.Nullable;
  * proposal goes to this very start of the node.
  */
 final class Witness {
-  private record Promise(NodeId convener, long call, long base) {}
+  private record Promise(NodeId convener, long call, long base, long cluster, long madeAt) {}
 
   private record Reply(NodeId to, MembershipMessage message, Agreement once) {}
 
-  private final NodeId self;
+  private final Host<?> host;
   private final Peers peers;
   private final Agreements agreements;
   private final Voting voting;
   private @Nullable Promise promise;
   private @Nullable Reply owed;
 
-  Witness(NodeId self, Peers peers, Agreements agreements, Voting voting) {
-    this.self = self;
+  Witness(Host<?> host, Peers peers, Agreements agreements, Voting voting) {
+    this.host = host;
     this.peers = peers;
     this.agreements = agreements;
     this.voting = voting;
@@ -43,10 +44,13 @@ final class Witness {
       return;
     }
     Agreement base = convene.base().applyTo(Agreement.NONE);
+    if (isOutranked(base)) {
+      return;
+    }
     voting.quitThrough(base.number());
     agreements.learn(base);
-    promise = new Promise(from, convene.call(), base.number());
-    if (base.keepers().contains(self.name())) {
+    promise = new Promise(from, convene.call(), base.number(), base.cluster(), host.nanoTime());
+    if (base.keepers().contains(host.self().name())) {
       replyOnceSaved(from, new Promised(convene.call(), evidence));
     } else {
       peers.send(from, new Promised(convene.call(), evidence));
@@ -73,6 +77,18 @@ final class Witness {
       }
       owed = null;
     }
+  }
+
+  /**
+   * Whether a call on a rival founding goes first. If both calls got all their promises, each
+   * proposal could bind some of the nodes to its cluster. The higher id wins while its call can
+   * last, so that a convener that has gone holds up nobody.
+   */
+  private boolean isOutranked(Agreement base) {
+    return promise != null
+        && promise.base() == base.number()
+        && promise.cluster() > base.cluster()
+        && host.nanoTime() - promise.madeAt() <= EpochCall.TIMEOUT;
   }
 
   private void replyOnceSaved(NodeId to, MembershipMessage message) {

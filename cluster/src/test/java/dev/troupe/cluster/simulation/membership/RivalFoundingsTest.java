@@ -10,7 +10,6 @@ import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Scenario;
 import dev.troupe.cluster.simulation.SimulatedNode;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,6 @@ class RivalFoundingsTest {
 
   /** With some seeds, each founder calls for a restart before it hears the other's call. */
   @Test
-  @KnownBug("C13")
   void restartsThatCrossAsWellDoNotBindTheNodesToTwoClusters() throws IOException {
     for (int seed = 1; seed <= 40; seed++) {
       var simulation = new Simulation(seed);
