@@ -1,5 +1,7 @@
 # The last check
 
+[A fourth group of testers](the-fourth-testers.md) has since followed, with more fixes and runs.
+
 A third group of testers took the core, the chat and the operator's tools at `823ce348`, by [the same rules](trying-to-break-the-system.md). Meanwhile [the last group's leads](trying-to-break-it-again.md#leads-that-nobody-has-followed) were followed.
 Someone who had not written it then attacked each fix on real nodes, except that T37 and W35 were only read, D41 changed only the guide, and R17 came too late. Each bug has [a page](bugs/README.md).
 

@@ -50,7 +50,8 @@ The workload and its audit are as they were. Here all four nodes shared seven co
 | the fix, without counters | passes, passes, **fails** | 12; 0; 47 | 5,999; 7,049; 5,001 | 8.2; 8.9; 9.5 |
 
 With the fix, no post of a client that was not slow was refused as `OVERLOADED` when the slowness ended. Its two failures, of 320 and 12 retried posts, are of another kind: their examples were `UNAVAILABLE` at 14.0 and 13.0 s, at the end of a recovery on saturated cores.
-We count that under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). The third run before the fix had such posts too. The workload has not been run on 16 quiet cores since.
+We count that under [L3](L3-a-recovery-takes-longer-than-ten-seconds.md). The third run before the fix had such posts too.
+On 16 quiet cores, in turn, `584bc4bc` then failed three runs of three, and `c6885ed3` passed three of three. They missed 96,802, 5,770 and 75 deliveries against 175, 0 and 55, and failed 1,712 to 4,154 posts against 3,228 to 4,336.
 
 **What failed on the way.** To leave out no post while some are held back was not enough by itself, and would have let a crowd end a stream. Nor was a bound on open posts: a room on the same node answers so fast that the burst was nearly as large.
 At first, posts that a replay had held up kept the window of eight. On real sockets, a client that read 40 KB a second and made ten posts a second then had them wait for 20 s and rising, where they had waited 2.3 s before the fix (`#herPostsKeepUpWhileSheReadsAReplaySlowly`).

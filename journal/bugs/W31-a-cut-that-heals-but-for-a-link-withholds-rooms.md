@@ -20,3 +20,5 @@ So a session that withholds a room now asks its user to read the homes, at first
 
 **What is left.** If the user cannot reach the third home either, as when it runs on the same node or that home is dead, the room is withheld until that home is back or removed. Posts that outlast the retention are lost, with a gap.
 `WithheldRoomTest#alsoIfHerUserRunsOnThePhonesNode` is expected to fail. To trust the two homes would bring W5 back, which gives posts twice without a word. To ask the third home by way of another node would cure it if only a link is down. That was not built.
+
+A cure that trusted any two homes was built and undone: see [W5](W5-left-is-told-for-an-unconfirmed-leave.md).
