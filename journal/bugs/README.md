@@ -82,7 +82,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S45](S45-a-revoked-constant-comes-back.md). A new enum constant that an earlier run has taken out comes back
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
-- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen (*open*)
+- [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

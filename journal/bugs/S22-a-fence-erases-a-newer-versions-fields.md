@@ -17,6 +17,7 @@ The fence spares an earlier run's row that is newer in the unknown parts, be it 
 
 Another writer's `set` may replace the later row before the late one arrives. So while a node is away or has just come back, a `set` that replaces one such row of its own version inherits its lineage (`Legacy`), and takes in the late row in its place. So do the `set`s after that.
 A node that has missed two `set`s still shows the row before them, and the trace of its removal is gone by then. So a `set` that replaces several rows inherits the legacies that all of them have left. Before that a tester lost the field in 2 of 281 keys on real nodes, with writers that set it strictly in turn.
+A `set` inherits nothing from a row that a node which it asks has removed ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)).
 
 An earlier run's `clear` leaves no row to spare. It needs a home and three disks, though. So a run's first `set` that would carry unknown parts is refused while one of the key's homes and three nodes in all are out of reach.
 
@@ -32,10 +33,7 @@ By the code, fields that an earlier run has cleared still come back if the cut h
 If another writer clears the register and the later run then sets it afresh, the late row's unknown parts join that value. The lineage caused this case: that `set` cannot tell a cleared register from one whose only value is beyond the cut.
 `SparedValuesTest.anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` shows that, as a known bug. The `clear` had not seen the late row, so the result is that of the order `clear`, late `set`, later `set`.
 
-They also come back if a writer clears the register after the later run's `set`, and another `set` follows in the cut: that inherits the legacies of a cleared row which a lagging node still shows ([S48](S48-a-cleared-field-comes-back-in-a-cut.md)). A tester saw that in 119 of 201 keys on real nodes, and in 81 of 197 while only a single replaced row left legacies.
-To inherit nothing when traces name every row was built. It left 8 of 123 keys instead of 71 of 129 with 0.3 s between `clear` and `set`, but 33 of 74 with 6 s. `HeirsTest.aSetAfterAClearInheritsNothing` shows the case, as a known bug.
-
-No cure was built for the rest of what is listed here. One is left that would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not.
+No cure was built for what is listed here. One is left that would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not.
 
 **Test.** `UpgradedEntitiesTest` and `SparedValuesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the refusal. `fieldsThatOnlyStandInsHaveAreKeptToo` and five of the first nine tests of `SparedValuesTest` were seen to fail without the lineage; the other four show what must not be spared.
 `fieldsThatOnlyStandInsHaveAreKeptToo` used to ask for the earlier run's `mode` as well, although the last run had written that field. It now asks for one value, with the last run's count and mode and all four unknown fields.

@@ -87,7 +87,7 @@ public record Answer(
             (endsFirst ? slice : other.slice).next(),
             (learnsType ? other.slice : slice).otherType()),
         withTraces(other.traces),
-        removed.length() > 0 ? removed : other.removed,
+        removedByEither(other),
         isDeclined() ? other.unseen : unseenByBoth(other),
         coverage.and(other.coverage));
   }
@@ -102,6 +102,15 @@ public record Answer(
     return traces.equals(more)
         ? traces
         : Stream.concat(traces.stream(), more.stream()).distinct().toList();
+  }
+
+  private Bytes removedByEither(Answer other) {
+    if (removed.length() == 0 || other.removed.length() == 0) {
+      return removed.length() > 0 ? removed : other.removed;
+    }
+    Dots either = Dots.decode(removed);
+    either.addAll(Dots.decode(other.removed));
+    return either.encode();
   }
 
   private Bytes unseenByBoth(Answer other) {

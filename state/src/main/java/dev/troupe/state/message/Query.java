@@ -55,6 +55,11 @@ public record Query(
     return 1 + (limit - 1) / ROWS_PER_WEIGHT * 4;
   }
 
+  /** The same question with another probe. */
+  public Query withProbe(Bytes newProbe) {
+    return new Query(id, key, scope, from, limit, purpose, newProbe, expected);
+  }
+
   /** The same question under another number. */
   public Query withId(long newId) {
     return new Query(newId, key, scope, from, limit, purpose, probe, expected);

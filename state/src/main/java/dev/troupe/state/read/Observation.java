@@ -3,6 +3,7 @@ package dev.troupe.state.read;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Holders;
@@ -11,7 +12,8 @@ import dev.troupe.state.peer.Peers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that a write replaces, by joining what several nodes have.
@@ -26,14 +28,22 @@ final class Observation extends Fetch {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final Holders holders;
+  private final Dots disputed;
+  private @Nullable Dots onEveryHome;
   private Answer joined;
   private int homesCaughtUp;
   private boolean wasAnyBusy;
   private List<Member> askedMembers = List.of();
   private List<NodeId> askedHolders = List.of();
 
-  Observation(Peers peers, Holders holders, Query query, Consumer<Answer> done, long now) {
-    super(peers, query, done, now);
+  /**
+   * @param done if the write carries parts of the values over, it also gets the dots of the rows
+   *     that one node shows and a home does not
+   */
+  Observation(Peers peers, Holders holders, Query query, BiConsumer<Answer, Dots> done, long now) {
+    var disputed = new Dots();
+    super(peers, query, answer -> done.accept(answer, disputed), now);
+    this.disputed = disputed;
     this.holders = holders;
     joined = Answer.declined(query.id());
   }
@@ -44,6 +54,19 @@ final class Observation extends Fetch {
     if (!answer.isDeclined()) {
       homesCaughtUp += answer.caughtUp() ? 1 : 0;
       joined = joined.join(answer);
+      if (query.purpose() == Query.Purpose.REPLACE) {
+        compare(answer);
+      }
+    }
+  }
+
+  private void compare(Answer answer) {
+    if (answer.caughtUp()) {
+      Dots shown = Dots.of(answer.slice().rows());
+      onEveryHome = onEveryHome == null ? shown : onEveryHome.intersection(shown);
+    }
+    if (onEveryHome != null) {
+      disputed.addAll(Dots.of(joined.slice().rows()).without(onEveryHome));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.troupe.state.read;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.protocol.Lane;
 import dev.troupe.process.NodeId;
+import dev.troupe.state.fact.Dots;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.message.StateMessage;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,11 +70,28 @@ public final class Reader {
     Query numbered = query.withId(++lastId);
     if (query.observing()) {
       // The writes in flight have a window of their own, and must not wait behind reads.
-      start(new Observation(peers, holders, numbered, done, host.nanoTime()));
+      BiConsumer<Answer, Dots> then = (seen, disputed) -> settle(query, seen, disputed, done);
+      start(new Observation(peers, holders, numbered, then, host.nanoTime()));
     } else {
       enqueue(new Lookup(peers, numbered, replica, done, host.nanoTime()));
       startWaiting();
     }
+    check.set(running.size());
+  }
+
+  /**
+   * A row that a home lacks is either new or removed, and the trace of a removal is soon gone. So
+   * this observes once more, and asks which of those rows are removed.
+   */
+  private void settle(Query query, Answer seen, Dots disputed, Consumer<Answer> done) {
+    if (disputed.isEmpty()) {
+      done.accept(seen);
+      return;
+    }
+    disputed.addAll(Dots.decode(query.probe()));
+    Query again = query.withId(++lastId).withProbe(disputed.encode());
+    BiConsumer<Answer, Dots> then = (later, _) -> done.accept(later.caughtUp() ? later : seen);
+    start(new Observation(peers, holders, again, then, host.nanoTime()));
     check.set(running.size());
   }
 

@@ -61,7 +61,7 @@ public record Scan(String key, Bytes scope, Bytes from, int limit, long maxBytes
   /**
    * Finds the dots that the homes and this node have there, each perhaps several times.
    *
-   * @param probe at most one encoded dot, to learn whether any of them knows it to be removed
+   * @param probe encoded dots, to learn which are known to be removed. The answer may name more
    * @param expected encoded dots that must not be overlooked; see {@link Answer#hasSeenAll}
    */
   public void observe(

@@ -36,13 +36,16 @@ record CarriedValue(Bytes value, List<Row> replaced) {
     if (codec == null) {
       return new CarriedValue(replace.value(), List.of());
     }
-    // A replica that lags may still show a row that a later write has replaced.
-    var removed = new Dots();
-    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
     var rows = new ArrayList<>(seen.slice().rows());
-    if (own != null && seen.removed().length() == 0) {
+    if (own != null) {
       rows.add(own);
     }
+    // A replica that lags may still show a row that a later write has replaced or cleared.
+    Dots gone = Dots.decode(seen.removed());
+    rows.removeIf(row -> gone.contains(row.writer(), row.counter()));
+    // A trace may travel ahead of the row that replaces these, so they count if no other does.
+    var removed = new Dots();
+    seen.traces().forEach(trace -> removed.addAll(Trace.dots(trace)));
     List<Row> live =
         rows.stream().filter(row -> !removed.contains(row.writer(), row.counter())).toList();
     List<Row> replaced = Row.latest(live.isEmpty() ? rows : live);

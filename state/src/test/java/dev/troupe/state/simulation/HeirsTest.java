@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.cluster.codec.Codec;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Simulation;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedRegister;
 import dev.troupe.state.State;
 import dev.troupe.state.Write;
@@ -187,13 +186,11 @@ class HeirsTest {
   }
 
   @Test
-  @KnownBug("S48")
   void anOwnerThatAClearHasSeenStaysAway() {
     assertThat(afterAClearAndASet(false)).containsOnly(owned("last", ""));
   }
 
   @Test
-  @KnownBug("S22")
   void aSetAfterAClearInheritsNothing() {
     assertThat(afterAClearAndASet(true)).containsOnly(owned("last", ""));
   }
