@@ -4,15 +4,13 @@
 
 **How it showed.** A user was in 1,000 rooms. While its phone read missed posts at 40 or 100 KB a second, its laptop left 130 or 190 rooms. The phone was closed with 1011. No post was lost.
 
-**Cause.** Each change sends each session the whole list of rooms, which weighed 150 KB. The user paces its sessions, but counted a list as one short message.
+**Cause.** Each change sent each session the whole list of rooms, which weighed 150 KB. The user paces its sessions, but counted a list as one short message.
 
-**Fix.** A list counts by its size, in the pace and in the bound on what the user holds back (`Audience`).
+**Fix.** A session is sent the whole list only when it asks, and after that only what has changed (`RoomList`). A change has a digest of the list that results. A session that gets another result, as after a list from an earlier run of its user, asks for the whole list again.
+Lists and changes count by their size, in the pace and in the bound on what the user holds back (`Audience`).
 
-**Test.** The first story of `BurstOfLeavesTest`, which failed without the fix. The tester's runs were not repeated.
+**Test.** Both stories of `BurstOfLeavesTest`, which failed without the fix, and `RoomListTest`. The tester's runs were not repeated.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The first fix only counted a list by its size. A session that its client held up for over 10 s was sent all that was held, and overflowed as before.
 
-**Cost.** A user may hold back up to 800 lists of 1,000 rooms for a session. Not measured.
-
-**What is left.** A session that its client holds up for over 10 s is sent all that was held, and overflows as before. The tester's run at 40 KB a second is probably such a case. `BurstOfLeavesTest#norIfItWaitsForOverTenSeconds` is expected to fail.
-To send only what has changed in a list would cure it. That is untried.
+**Cost.** One more kind of message between a user and its sessions. Each session keeps its last list, which is the user's own only on the same node and until the first change. Not measured.

@@ -289,9 +289,14 @@ final class Audience {
   }
 
   private static int countOf(FromUser message) {
-    return message instanceof FromUser.Rooms list
-        ? 1 + list.joinedAt().size() / ROOMS_OF_A_UNIT
-        : 1;
+    int rooms =
+        switch (message) {
+          case FromUser.Rooms(var joinedAt) -> joinedAt.size();
+          case FromUser.Vouched(var joinedAt) -> joinedAt.size();
+          case FromUser.Changed change -> change.joinedAt().size() + change.left().size();
+          default -> 0;
+        };
+    return 1 + rooms / ROOMS_OF_A_UNIT;
   }
 
   private static int characters(FromUser message) {

@@ -4,6 +4,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.topics.Position;
 import dev.troupe.topics.Update;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a user sends to its sessions. */
@@ -14,7 +15,11 @@ sealed interface FromUser extends SessionMessage {
    */
   record Rooms(Map<String, Position> joinedAt) implements FromUser {}
 
-  /** The same list, which all the user's homes have just confirmed. */
+  /** It stands for the next list, whose digest it has; see {@link RoomList}. */
+  record Changed(Map<String, Position> joinedAt, Set<String> left, long digest)
+      implements FromUser {}
+
+  /** The whole list, which all the user's homes have just confirmed. */
   record Vouched(Map<String, Position> joinedAt) implements FromUser {}
 
   /** An update of a room, which the user passes on as it is. */

@@ -92,6 +92,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
 
   private Withheld withheld = Withheld.NONE;
 
+  /** The user's last list. Null while the session waits for a whole one that it has asked for. */
+  private @Nullable Map<String, Position> listed;
+
   /** By room. It is nearly always empty, and then takes no memory. */
   private Map<String, Change> changes = Map.of();
 
@@ -121,8 +124,9 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
       case Local.Receipted mail -> submitter(self).onReceipt(mail);
       case Submitter.Look _ -> submitter(self).look();
       // From a user that was cut off. Without a monitor, its next loss would go unnoticed.
-      case FromUser.Rooms _ when user == null -> {}
-      case FromUser.Rooms(var joinedAt) -> take(self, joinedAt.keySet(), credible(self, joinedAt));
+      case FromUser.Rooms _, FromUser.Changed _ when user == null -> {}
+      case FromUser.Rooms(var joinedAt) -> onRooms(self, joinedAt);
+      case FromUser.Changed change -> onRoomsChanged(self, change);
       case FromUser.Vouched _ when stage != Stage.SIGNED_IN -> {}
       case FromUser.Vouched(var joinedAt) -> take(self, joinedAt.keySet(), joinedAt);
       case Local.LookAtHomes _ -> lookAtHomes(self);
@@ -275,6 +279,23 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private void setUser(@Nullable Pid<UserMessage> present) {
     user = present;
     changes.values().forEach(change -> change.onUser(present));
+  }
+
+  private void onRooms(Context<SessionMessage> self, Map<String, Position> all) throws Exception {
+    listed = all;
+    take(self, all.keySet(), credible(self, all));
+  }
+
+  private void onRoomsChanged(Context<SessionMessage> self, FromUser.Changed change)
+      throws Exception {
+    if (listed != null) {
+      listed = RoomList.apply(listed, change).orElse(null);
+      if (listed != null) {
+        onRooms(self, listed);
+      } else {
+        open(self, Objects.requireNonNull(user));
+      }
+    }
   }
 
   /**

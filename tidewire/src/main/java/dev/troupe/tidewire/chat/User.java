@@ -156,8 +156,11 @@ final class User implements Behavior<UserMessage> {
   private void follow(Context<UserMessage> self) {
     Map<String, Position> rooms = memberships.believed();
     if (!rooms.equals(feeds.limits())) {
+      Map<String, Position> before = feeds.limits();
       feeds.follow(self.pid(), rooms);
-      sessions.sendAll(self, new Rooms(rooms));
+      if (!sessions.all().isEmpty()) {
+        sessions.sendAll(self, RoomList.difference(before, rooms));
+      }
     }
     if (expectation != null && memberships.hasBeliefs()) {
       expectation.cancel();

@@ -20,7 +20,7 @@ sealed interface UserMessage
         UserMessage.Vouch,
         User.Local {
   /**
-   * Asks for {@link FromUser.Rooms} now and at every change, and for all updates.
+   * Asks for {@link FromUser.Rooms} now, and for all its changes and all updates.
    *
    * @param expected the rooms that the session or its client last knew of; null if it is new
    * @param returns whether the session has been signed in before

@@ -4,7 +4,6 @@ import static dev.troupe.tidewire.chat.Person.PATIENCE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.Node;
 import dev.troupe.process.supervision.RestartLimit;
 import dev.troupe.state.Write;
@@ -15,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** W43. Each leave sends each of a user's sessions the whole list of its rooms. */
+/** W43. Each leave is told to each of a user's sessions, and a whole list of rooms is heavy. */
 class BurstOfLeavesTest {
   private static final int LEAVES = 120;
   private static final List<String> ROOMS =
@@ -27,7 +26,6 @@ class BurstOfLeavesTest {
   }
 
   @Test
-  @KnownBug("W43")
   void norIfItWaitsForOverTenSeconds() {
     leaveWhileThePhoneWaits(Duration.ofSeconds(25));
   }
