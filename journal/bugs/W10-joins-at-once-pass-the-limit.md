@@ -8,7 +8,11 @@
 
 **Fix.** Joins that are under way, or acknowledged and not yet shown, count too (`Memberships.isFullWithout`). So do those that ended `unconfirmed`, until a later join or leave of that room is acknowledged (`UnconfirmedJoins`). Imports go through the user, and so respect the limit too.
 
-**Test.** `MembershipRulesTest#joinsThatDoNotWaitForEachOtherStopAtTheLimitToo`. In `LateJoinTest` an unconfirmed join takes effect after the next, which failed before.
+From 500 rooms on, a join first stores its room under `joining/USER`, where a later run of the user reads it (`Reservations`). A join that only an earlier run's reservations keep out is `unavailable`.
+They count until all nodes are in reach and the homes agree, for 5 s at least and five minutes at most. No membership is ever removed for this.
+
+**Test.** `MembershipRulesTest#joinsThatDoNotWaitForEachOtherStopAtTheLimitToo`. In `LateJoinTest` an unconfirmed join takes effect after the next, which failed before, and so do one and 101 of an earlier run.
+Among five nodes in one JVM, the node of a user in 970 rooms was cut off during 30 joins, and its successor was asked for 30 more. Without reservations one of four tries ended in 1,027 rooms. With them all four ended in 1,000, and no place stayed blocked.
 
 **What failed on the way.** The first fix did not count unconfirmed joins.
 
@@ -19,8 +23,13 @@ A [second try](../../experiments/reserved-joins) was built and run on one node. 
 From 900 rooms on, the bug stayed: a user in 899 rooms whose 101 joins were unconfirmed passed the limit after a restart. With every join reserved, that story passed as well, but each join takes two more writes and an agreed read: 20 ms in place of 3.4, on shared cores.
 In both forms `LateJoinTest#leavingThatRoomFreesItsPlace` failed, since a leave did not end a reservation. That could be mended. It was not kept: it removes memberships on the strength of a read, and among six nodes or more it would still not be whole.
 
-**Cost.** An unconfirmed join that never takes effect holds a place until the client leaves that room, or the user restarts. Speed was not measured.
+**Cost.** An unconfirmed join that never takes effect holds a place until the client leaves that room, or the user restarts. From 500 rooms on a join takes two more writes, and waits for one. Each run's first also waits for an agreed read.
+While a node is away, a user may be refused as many places as its earlier run had joins open or just made, for up to five minutes. Speed was not measured.
 
-**What is left.** A user that has been restarted or moved does not know of its predecessor's unconfirmed joins. `LateJoinTest#norDoesOneThatAnEarlierRunOfTheUserHasMade` shows that, and is expected to fail.
-Among six nodes or more, even a reservation's three disks can all be beyond a cut. A successor then reads the same whether or not joins wait there, so it would have to refuse all joins while a home is away.
-One cure is left untried: to put every reservation on two homes before its join, and to refuse all joins of a user that reaches fewer. It would slow every join to keep a user from a few rooms too many, which loses nothing.
+**What is left.** A later run still misses a join in three cases.
+- It was made below 500 rooms, and takes effect only once the user has filled all other places. `LateJoinTest#norDoesOneThatItHasMadeWhileItHadFewRooms` shows that, and is expected to fail.
+  With `Reservations.FROM` at 0 it passes. But then every user's join takes three writes, and a run's first needs a home in reach, while the other two cases stay.
+- It comes from a node that has been removed meanwhile, or was away for over five minutes. Only a removal of the membership could stop that, or a refusal without end.
+- All three disks of its reservation are out of reach. A successor reads the same whether or not joins wait there, so it would have to refuse all joins during such a cut. To put each reservation on two homes comes to the same, and was not built.
+
+The last two are known by reasoning only. The user is then in a few rooms too many, and loses nothing.

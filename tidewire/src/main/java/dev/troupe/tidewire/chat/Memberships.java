@@ -80,6 +80,9 @@ final class Memberships {
   private final List<Pruning> prunings = new ArrayList<>();
   private final UnconfirmedJoins unconfirmed = new UnconfirmedJoins();
 
+  /** Null unless the user has joined a room while it had many. */
+  private @Nullable Reservations reservations;
+
   /** Each has one {@link Confirm} or read under way, which alone removes it. */
   private final Map<String, Doubt> doubts = HashMap.newHashMap(0);
 
@@ -180,8 +183,7 @@ final class Memberships {
       self.sendAfter(BEFORE_ASKING_AGAIN, new UserMessage.Propose(save));
       return;
     }
-    if (head != null && !isMember && isFullWithout(room)) {
-      save.reply().send(new Refused(save.tag(), Refusal.TOO_MANY_ROOMS));
+    if (head != null && !isMember && !findsAPlace(self, save)) {
       return;
     }
     expected.remove(room); // What the replica shows next may be a write that this cancels.
@@ -280,9 +282,32 @@ final class Memberships {
     }
   }
 
+  /** If not, the join has been refused, or will be proposed again. */
+  private boolean findsAPlace(Context<UserMessage> self, Save join) {
+    int taken = placesBeside(join.room(), Set.of());
+    if (taken >= Chat.MAX_ROOMS_OF_USER) {
+      join.reply().send(new Refused(join.tag(), Refusal.TOO_MANY_ROOMS));
+      return false;
+    }
+    if (taken < Reservations.FROM) {
+      return true;
+    }
+    reservations = reservations == null ? new Reservations(chat, user) : reservations;
+    if (placesBeside(join.room(), reservations.inherited()) >= Chat.MAX_ROOMS_OF_USER) {
+      join.reply().send(new Refused(join.tag(), Refusal.UNAVAILABLE)); // Those end by themselves.
+      return false;
+    }
+    return reservations.admits(self, join);
+  }
+
+  void reviewReservations(Context<UserMessage> self) {
+    Objects.requireNonNull(reservations).review(self, unconfirmed.rooms(), () -> heard().keySet());
+  }
+
   /** The joins that the replica has yet to show count too, also those that it may never show. */
-  private boolean isFullWithout(String room) {
+  private int placesBeside(String room, Set<String> reserved) {
     var coming = new HashSet<>(unconfirmed.rooms());
+    coming.addAll(reserved);
     expected.forEach(
         (other, isJoin) -> {
           if (isJoin) {
@@ -290,7 +315,7 @@ final class Memberships {
           }
         });
     coming.removeIf(other -> other.equals(room) || heard().containsKey(other));
-    return heard().size() + coming.size() >= Chat.MAX_ROOMS_OF_USER;
+    return heard().size() + coming.size();
   }
 
   private Set<String> roomsBeingJoined() {

@@ -34,7 +34,8 @@ final class User implements Behavior<UserMessage> {
   static final Function<Update<Post>, Forwarded> FORWARD = Forwarded::new;
 
   /** Messages that never leave the node. */
-  sealed interface Local extends UserMessage permits Local.Admit, Local.TellHeads, Confirm {
+  sealed interface Local extends UserMessage
+      permits Local.Admit, Local.TellHeads, Confirm, Reservations.Review {
     record Admit(Open open) implements Local {}
 
     /** See {@link Abridgement}. */
@@ -79,6 +80,7 @@ final class User implements Behavior<UserMessage> {
       case Save save -> memberships.save(self, save, answer -> onSaved(self, save, answer));
       case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
       case Local.TellHeads _ -> sessions.tellHeads();
+      case Reservations.Review _ -> memberships.reviewReservations(self);
       case Stored news -> onStored(self, news);
       case Confirm confirm -> memberships.confirm(self, confirm, () -> follow(self));
       case UserMessage.Follows(var room, var reply) -> tellWhetherItFollows(self, room, reply);

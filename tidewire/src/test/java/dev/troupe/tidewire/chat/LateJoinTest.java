@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,6 @@ class LateJoinTest {
   }
 
   @Test
-  @KnownBug("W10")
   void norDoesOneThatAnEarlierRunOfTheUserHasMade() {
     Chat chat = delayingTheFirstJoin();
     Person ada = withHerLastJoinUnconfirmed(chat);
@@ -59,6 +59,53 @@ class LateJoinTest {
     restartHerUser(chat);
 
     assertThatAnotherJoinDoesNotPassTheLimit(ada);
+  }
+
+  @Test
+  void norDoManyThatItHasMadeFarFromTheLimit() {
+    var late = new ConcurrentLinkedQueue<Detour.RealCall>();
+    var outcome = CompletableFuture.completedFuture(UNKNOWN);
+    Chat chat =
+        changingJoins(
+            "add",
+            real -> late.size() < 101 && late.add(real) ? new StagedWrite(outcome) : real.call());
+    fill(Chat.MAX_ROOMS_OF_USER - 101);
+    var ada = new Person(chat, "ada");
+    IntStream.range(0, 101).forEach(room -> ask(ada, new Request.Join(1, "late " + room)));
+    restartHerUser(chat);
+
+    ask(ada, new Request.Join(2, "cellar"));
+    late.forEach(real -> ((Write) real.call()).join());
+
+    assertThat(rooms.readAgreed().join().value().size())
+        .isLessThanOrEqualTo(Chat.MAX_ROOMS_OF_USER);
+  }
+
+  @Test
+  @KnownBug("W10")
+  void norDoesOneThatItHasMadeWhileItHadFewRooms() {
+    Chat chat = delayingTheFirstJoin();
+    var ada = new Person(chat, "ada");
+    ask(ada, new Request.Join(1, "attic"));
+    restartHerUser(chat);
+    fillAllPlacesButOne();
+
+    await().atMost(PATIENCE).until(() -> ada.positions.size() == Chat.MAX_ROOMS_OF_USER - 1);
+    assertThatAnotherJoinDoesNotPassTheLimit(ada);
+  }
+
+  @Test
+  void thePlaceOfAnEarlierRunsJoinThatIsLostComesFreeByItselfAndNothingIsLeftBehind() {
+    Chat chat = delayingTheFirstJoin();
+    Person ada = withHerLastJoinUnconfirmed(chat);
+    restartHerUser(chat);
+
+    var join = new Request.Join(2, "cellar");
+    assertThat(ask(ada, join)).isEqualTo(new Notice.Refused(2, Notice.Refusal.UNAVAILABLE));
+    await().atMost(PATIENCE).until(() -> ask(ada, join) instanceof Notice.Done);
+
+    SharedSet<String> reserved = node.state().set("joining/ada", String.class);
+    await().atMost(PATIENCE).until(() -> reserved.read().join().isEmpty());
   }
 
   @Test
@@ -170,7 +217,11 @@ class LateJoinTest {
   }
 
   private void fillAllPlacesButOne() {
-    IntStream.range(1, Chat.MAX_ROOMS_OF_USER)
+    fill(Chat.MAX_ROOMS_OF_USER - 1);
+  }
+
+  private void fill(int places) {
+    IntStream.rangeClosed(1, places)
         .mapToObj(room -> rooms.at("room " + room).add(Joins.LONG_AGO).retrying(PATIENCE))
         .toList()
         .forEach(Write::join);
