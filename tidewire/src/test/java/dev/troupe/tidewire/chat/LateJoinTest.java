@@ -97,8 +97,10 @@ class LateJoinTest {
   @Test
   void thePlaceOfAnEarlierRunsJoinThatIsLostComesFreeByItselfAndNothingIsLeftBehind() {
     Chat chat = delayingTheFirstJoin();
-    Person ada = withHerLastJoinUnconfirmed(chat);
+    withHerLastJoinUnconfirmed(chat);
     restartHerUser(chat);
+    // The old session might ask the dead run first, and then could only answer "unconfirmed".
+    var ada = new Person(chat, "ada");
 
     var join = new Request.Join(2, "cellar");
     assertThat(ask(ada, join)).isEqualTo(new Notice.Refused(2, Notice.Refusal.UNAVAILABLE));
