@@ -276,6 +276,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W41](W41-a-slow-reader-loses-the-code-for-a-bad-frame.md). A slow reader loses the code of a close for a broken frame or a flood
 - [W42](W42-a-repeated-join-prunes-itself.md). A repeated join prunes what it has stored, and an earlier leave then undoes it
 - [W43](W43-lists-of-rooms-overflow-a-session.md). Leaves on one device overflow the session of another that reads slowly (*open*)
+- [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md). The leave of a withheld room is `done` while the user is still in it
 - [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
 
 **Under the benchmark's load**

@@ -340,11 +340,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     stage = Stage.SIGNED_IN;
     failuresToFindUser = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
-    for (Change change : List.copyOf(changes.values())) {
-      change.review();
-    }
     if (isWithholding || withheld != Withheld.NONE) {
       withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
+    }
+    for (Change change : List.copyOf(changes.values())) {
+      change.review();
     }
   }
 
@@ -412,7 +412,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     } else if (chat.shedder().isShedding(self.processes().nanoTime())) {
       refuse(tag, Refusal.OVERLOADED);
     } else if (admits(tag, room)) {
-      var change = new Change(self, tag, room, reader, answer -> onChanged(self, room, answer));
+      var change =
+          new Change(self, tag, room, reader, this::isWithheld, it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onUser(user);
@@ -422,6 +423,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change.leave();
       }
     }
+  }
+
+  private boolean isWithheld(String room) {
+    return withheld.contains(room);
   }
 
   private void onChanged(Context<SessionMessage> self, String room, Answer answer)

@@ -18,6 +18,10 @@ final class Withheld {
     this.told = told;
   }
 
+  boolean contains(String room) {
+    return told.contains(room);
+  }
+
   /** Counts a look at the homes. One may be dead for long, so the user is asked ever less often. */
   boolean isTimeToAsk() {
     if (told.isEmpty()) {
