@@ -18,7 +18,10 @@
 So a session that withholds a room now asks its user to read the homes, at first after half a second and in the end every 10 s (`WithheldTest`). If all three answer, and agree with the user, the room is taken up (`FromUser.Vouched`).
 `WithheldRoomTest#andIfThatLinkFailedSecondsAfterTheOthers` failed before. It costs two more kinds of message, and those reads for as long as a room is withheld. At two a second, 354 such sessions tripled the CPU of an idle cluster. The slower pace was not measured.
 
-**What is left.** If the user cannot reach the third home either, as when it runs on the same node or that home is dead, the room is withheld until that home is back or removed. Posts that outlast the retention are lost, with a gap.
+**A client that keeps what it has read.** Rooms were withheld because any of them might be one that the client had left. A client that brings `left` at its sign-in says which those are, so its other rooms are never withheld ([W5](W5-left-is-told-for-an-unconfirmed-leave.md)).
+`WithheldRoomTest#aPhoneThatKeepsItsLeftRoomsGetsThemEvenThen` has the story that follows, with such a client.
+
+**What is left.** This concerns a client that brings no `left`, or a room that it has left and whose new join begins before what it had read, as an import does. If the user cannot reach the third home either, as when it runs on the same node or that home is dead, the room is withheld until that home is back or removed. Posts that outlast the retention are lost, with a gap.
 `WithheldRoomTest#alsoIfHerUserRunsOnThePhonesNode` is expected to fail. To trust the two homes would bring W5 back, which gives posts twice without a word. To ask the third home by way of another node would cure it if only a link is down. That was not built.
 
-A cure that trusted any two homes was built and undone: see [W5](W5-left-is-told-for-an-unconfirmed-leave.md).
+A cure that trusted any two homes was built and undone. The page of [W5](W5-left-is-told-for-an-unconfirmed-leave.md) tells of that, and shows why a client that brings no `left` cannot be spared both bugs.

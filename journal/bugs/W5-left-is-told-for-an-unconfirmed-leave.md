@@ -31,15 +31,32 @@ A node that has just started cannot know who has been away, so it does not trust
 Among six nodes or more it distrusts two homes too, if both were away at once for 2 s or more while it had the third in reach ([W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md)), and the third was lost less than 8 s after that.
 `UnconfirmedLeaveTest#noPostComesTwiceIfTwoSuchHomesReturn` was expected to fail, and now passes. The price is that such a node withholds those rooms for as long as the third home is away, also for the user, and not removed. If that outlasts the retention, posts are lost, with a gap.
 
-**What is left.** The session's node must have seen the two homes away. It has not if they were cut off only from the nodes that took the leave, or if it was paused, cut off from the third home too, or not yet running.
-`UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` has the first story, and is expected to fail.
+**A node that has not seen them away.** The session's node must have seen the two homes away. It has not if they were cut off only from the nodes that took the leave, or if it was paused, cut off from the third home too, or not yet running.
+`UnconfirmedLeaveTest#norOnANodeThatHasNotSeenThemAway` has the first story.
 To such a node, the story is the same as the death of the third home and two other nodes. So it would have to withhold new rooms whenever one home is away.
 The other cure is to tell `left` only once two homes have the leave. Then nobody could be told it while two of its homes are dead. The first was not built.
 
 **The cure by two homes was built, and undone** (`be91c3d4`). A leave was believed only once two homes showed it, and a room without a position was withheld while its user reached fewer than two. That passed the marked tests of W5 and W31, and the chat's checker. But it failed in ordinary faults:
-- A tester found that the leave of a withheld room was `done` while the user stayed in it. That was mended (`f2680c4d`).
+- A tester found that the leave of a withheld room was `done` while the user stayed in it. That is [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md).
 - `two-deaths`, which had passed three runs of three, failed two of two with about 660 leaves or joins that were `unconfirmed`. One run ended with two rooms that were not live for a client, which was not traced.
 - In a plain cut, many users on the larger side reach only one home, so their new rooms were withheld. That is W31 again, in a far more common fault.
 - All five runs of `partition` and `sockets/partition` failed with "a member was told that it had left". By reading, no `left` was sent, and the benchmark's client took a withheld room for one that it had left. No ledger was looked at to confirm that.
 
 The unconfirmed leaves alone would have been a cost to keep. It was undone for the rest, which could not be traced and mended in time. It could be tried again with a benchmark client that knows withheld rooms.
+
+**The client keeps what it has read.** Posts came again only because the client forgot its position at `left`. Now it keeps that, and brings it as `left` when it signs in. Its session adds the leaves that it tells (`LeftRooms`).
+A room begins at the later of that position and the user's join, whatever the homes say. So nothing comes twice, and nothing need be withheld for that. This needs no wait, read or write, so it costs nothing in a cut or a death.
+A room is still withheld in the states above if the client had read beyond the join that the homes show, since that membership has most likely ended.
+
+`UnconfirmedLeaveTest#aClientThatKeepsItsLeftRoomsGetsNoPostTwiceOnThatNode` has the story on seven nodes, and `LeftRoomsTest` stages its variants.
+It costs a field in `sign_in`, and up to 1,000 positions in a client and in its session. Like the joins, it compares offsets across epochs. If a room has moved to a node whose clock is far behind, there can be a needless gap, or in this story a repeat.
+The demo's page brings `left`. The benchmark's clients do not.
+
+**What is left.** Each part has a test in `UnconfirmedLeaveTest` that is expected to fail.
+- A client that brings no `left` fares as before (`norOnANodeThatHasNotSeenThemAway`).
+- On such a node the room is listed again until the heal, and its new posts come (`norIsItShownTheRoomAgainOnThatNode`). To withhold it whenever a home is away would hit true members in a plain death, since a join that races a leave, or an import, can begin before what the client has read.
+
+**Why a client that forgets cannot be spared both this and [W31](W31-a-cut-that-heals-but-for-a-link-withholds-rooms.md).** Suppose that `left` can be told while a home lacks the leave, and that a cut then leaves the larger side with only such homes.
+In one story the client read the room and left it. In another it never knew the room, which its user joined on another device. It brings the same in both, and the homes show the same. The reads of the first story may have been served beyond the cut.
+So to serve the room from the join repeats posts in the first, and anything else withholds or loses posts in the second. The only way out is to tell `left` once all three homes have the leave, and then a plain death stops leaves.
+One could still choose the other evil more often, by asking the homes whether they have been away. That would widen W31, and was not built.

@@ -45,6 +45,9 @@ public interface Reader<E> {
       Context.Callback<String> onRemoved)
       throws Exception;
 
+  /** The position that it has reached in a topic, if it reads that topic and has one. */
+  Optional<Position> reached(String topic);
+
   /** Whether the topic's last change of state was to {@link Event.Live}. */
   boolean isLive(String topic);
 

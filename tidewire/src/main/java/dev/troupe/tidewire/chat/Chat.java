@@ -56,6 +56,9 @@ public final class Chat {
   /** A user in so many rooms is refused another. */
   public static final int MAX_ROOMS_OF_USER = 1000;
 
+  /** A session remembers so many of the rooms that its client has {@linkplain Client#left left}. */
+  public static final int MAX_LEFT_ROOMS = 1000;
+
   /** A drain dismisses all clients in this time, which leaves slack in the minute that it has. */
   public static final Duration TO_DISMISS_ALL = Duration.ofSeconds(30);
 

@@ -26,6 +26,15 @@ public interface Client {
     return Optional.empty();
   }
 
+  /**
+   * The last position that the client had in each room that it was told it had {@linkplain
+   * Notice.Left left}. No post up to there comes again. A session asks once, as it starts. If the
+   * client does not keep these it returns nothing, and in some cuts its new rooms are withheld.
+   */
+  default Optional<Map<String, Position>> left() {
+    return Optional.empty();
+  }
+
   /** The session has started or restarted, and takes {@link Request}s at this pid. */
   void onStart(Pid<SessionMessage> session);
 

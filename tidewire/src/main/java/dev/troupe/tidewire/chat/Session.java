@@ -78,6 +78,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private final Chat chat;
   private final WatchedClient client;
   private Reader<Post> reader;
+  private LeftRooms left;
   private Stage stage = Stage.NEW;
   private @Nullable Pid<UserMessage> user;
   private int failuresToFindUser;
@@ -103,6 +104,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
+    left = LeftRooms.of(client.left());
     chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
@@ -278,8 +280,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   /**
-   * A room that the client has no position in may be one that it was told it had left, and all its
-   * posts would come again. So it is not taken on the word of homes that may have missed that.
+   * A room that the client has no position in may be one that it was told it had left. Unless its
+   * {@link LeftRooms} rule that out, it is not taken on the word of homes that may have missed it.
    */
   private Map<String, Position> credible(
       Context<SessionMessage> self, Map<String, Position> joinedAt) {
@@ -294,7 +296,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     joinedAt.forEach(
         (room, start) -> {
           boolean isOwnJoin = changes.get(room) instanceof Change it && it.isJoinAt(start);
-          if (!isOwnJoin && !reader.contains(room) && !brought.orElse(Map.of()).containsKey(room)) {
+          boolean isKnown = reader.contains(room) || brought.orElse(Map.of()).containsKey(room);
+          if (!isOwnJoin && !isKnown && left.mayHaveEnded(room, start)) {
             rooms.remove(room);
           }
         });
@@ -324,13 +327,15 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     boolean wasSignedIn = isSignedIn();
     Optional<Map<String, Position>> brought = client.positions();
     boolean fromNow = stage == Stage.NEW && brought.isEmpty();
+    Map<String, Position> known = brought.orElse(Map.of());
+    left.noteAllBut(joinedAt, reader);
     reader.follow(
         joinedAt,
         (room, unread) ->
-            fromNow ? From.now() : From.after(brought.orElse(Map.of()).getOrDefault(room, unread)),
+            fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
         room -> client.onNotice(new Notice.Left(room)));
     if (stage == Stage.NEW) {
-      onFirstRooms(self, joinedAt.keySet(), brought.orElse(Map.of()).keySet());
+      onFirstRooms(self, joinedAt.keySet(), known.keySet());
     } else if (omitted != null) {
       omitted.forget(joinedAt.keySet());
     }
@@ -353,7 +358,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     signIn = null;
     Attendance.store(self, chat, client.user());
     if (!rooms.containsAll(brought)) {
-      omitted = new Omitted(chat, client, new HashSet<>(brought));
+      omitted = new Omitted(chat, client, left, new HashSet<>(brought));
       omitted.forget(rooms);
       omitted.check(self);
     }

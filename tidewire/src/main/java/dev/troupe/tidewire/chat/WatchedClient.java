@@ -98,6 +98,11 @@ final class WatchedClient implements Client {
   }
 
   @Override
+  public Optional<Map<String, Position>> left() {
+    return client.left();
+  }
+
+  @Override
   public void onStart(Pid<SessionMessage> session) {
     client.onStart(session);
   }

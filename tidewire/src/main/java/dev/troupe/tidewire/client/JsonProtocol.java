@@ -3,10 +3,10 @@ package dev.troupe.tidewire.client;
 import dev.troupe.tidewire.chat.Client;
 import dev.troupe.tidewire.chat.Request;
 import dev.troupe.topics.Position;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,7 +31,7 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
       @Override
       public void begin(WebSocket opened) {
         socket = opened;
-        signIn(opened, tokens.apply(client.user()), client.positions());
+        signIn(opened, tokens.apply(client.user()), client);
       }
 
       @Override
@@ -46,20 +46,30 @@ public record JsonProtocol(UnaryOperator<String> tokens) implements Protocol {
     };
   }
 
-  private static void signIn(
-      WebSocket socket, String token, Optional<Map<String, Position>> positions) {
-    List<Map.Entry<String, Position>> all = List.copyOf(positions.orElse(Map.of()).entrySet());
-    int sent = 0;
+  private static void signIn(WebSocket socket, String token, Client client) {
+    var parts = new ArrayList<ObjectNode>();
+    client.left().ifPresent(left -> addParts(parts, "left", left));
+    client.positions().ifPresent(positions -> addParts(parts, "positions", positions));
+    if (parts.isEmpty()) {
+      parts.add(typed("sign_in"));
+    }
+    for (ObjectNode part : parts) {
+      part.put("token", token).put("more", part != parts.getLast());
+      socket.send(JSON.writeValueAsBytes(part));
+    }
+  }
+
+  private static void addParts(
+      List<ObjectNode> parts, String field, Map<String, Position> positions) {
+    List<Map.Entry<String, Position>> all = List.copyOf(positions.entrySet());
+    int added = 0;
     do {
-      ObjectNode message = typed("sign_in").put("token", token);
-      int end = Math.min(all.size(), sent + POSITIONS_PER_MESSAGE);
-      if (positions.isPresent()) {
-        ObjectNode some = message.put("more", end < all.size()).putObject("positions");
-        all.subList(sent, end).forEach(it -> some.put(it.getKey(), it.getValue().toString()));
-      }
-      socket.send(JSON.writeValueAsBytes(message));
-      sent = end;
-    } while (sent < all.size());
+      parts.add(typed("sign_in"));
+      ObjectNode some = parts.getLast().putObject(field);
+      int end = Math.min(all.size(), added + POSITIONS_PER_MESSAGE);
+      all.subList(added, end).forEach(it -> some.put(it.getKey(), it.getValue().toString()));
+      added = end;
+    } while (added < all.size());
   }
 
   private static ObjectNode json(Request request) {

@@ -39,6 +39,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** The positions of many rooms take several messages. */
   private Optional<Map<String, Position>> positionsSoFar = Optional.empty();
 
+  private Optional<Map<String, Position>> leftSoFar = Optional.empty();
   private long bytesOfParts;
 
   Connection(Service service, Outbox outbox, Allowance allowance) {
@@ -58,7 +59,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       return;
     }
     OptionalLong id = OptionalLong.empty();
-    boolean mayBeAPart = positionsSoFar.isPresent();
+    boolean mayBeAPart = positionsSoFar.isPresent() || leftSoFar.isPresent();
     try {
       Inbound message = Inbound.parse(ByteBufUtil.getBytes(frame.content()));
       id = message.id();
@@ -112,11 +113,14 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private void signIn(Channel channel, Inbound message, int bytes) throws Inbound.Invalid {
     String user = service.tokens().userOf(message.token()).orElse(null);
     Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
+    Optional<Map<String, Position>> left = message.left(leftSoFar);
     positionsSoFar = Optional.empty();
+    leftSoFar = Optional.empty();
     if (user == null) {
       outbox.close(Farewell.BAD_TOKEN);
     } else if (message.hasMore()) {
       positionsSoFar = positions;
+      leftSoFar = left;
       bytesOfParts += bytes;
       if (bytesOfParts <= FREE_BYTES_OF_PARTS) {
         allowance.refund(bytes);
@@ -126,7 +130,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else if (service.roster().signIn(channel, user) instanceof Farewell refusal) {
       outbox.close(refusal);
     } else {
-      client = new SocketClient(user, positions, service, outbox);
+      client = new SocketClient(user, positions, left, service, outbox);
       var unused =
           service
               .chat()

@@ -97,23 +97,33 @@ final class Inbound {
   /** Its positions, added to those of earlier messages. Nothing if the client is new. */
   Optional<Map<String, Position>> positions(Optional<Map<String, Position>> earlier)
       throws Invalid {
-    if (!json.hasNonNull("positions")) {
+    return positions("positions", MAX_POSITIONS, earlier);
+  }
+
+  /** The same for the rooms that it has left. Nothing if the client does not keep those. */
+  Optional<Map<String, Position>> left(Optional<Map<String, Position>> earlier) throws Invalid {
+    return positions("left", Chat.MAX_LEFT_ROOMS, earlier);
+  }
+
+  private Optional<Map<String, Position>> positions(
+      String field, int most, Optional<Map<String, Position>> earlier) throws Invalid {
+    if (!json.hasNonNull(field)) {
       return earlier;
     }
     var positions = new HashMap<>(earlier.orElse(Map.of()));
-    for (var room : json.path("positions").properties()) {
+    for (var room : json.path(field).properties()) {
       if (!Chat.isName(room.getKey())) {
-        throw new Invalid("The keys of 'positions' must be names of rooms");
+        throw new Invalid("The keys of '" + field + "' must be names of rooms");
       }
-      positions.put(room.getKey(), position(room.getValue()));
+      positions.put(room.getKey(), position(field, room.getValue()));
     }
-    if (!json.path("positions").isObject() || positions.size() > MAX_POSITIONS) {
-      throw new Invalid("'positions' must be an object with at most " + MAX_POSITIONS + " rooms");
+    if (!json.path(field).isObject() || positions.size() > most) {
+      throw new Invalid("'" + field + "' must be an object with at most " + most + " rooms");
     }
     return Optional.of(positions);
   }
 
-  private static Position position(JsonNode text) throws Invalid {
+  private static Position position(String field, JsonNode text) throws Invalid {
     String brought = text.isString() ? text.stringValue() : "";
     try {
       return Position.parse(brought);
@@ -122,7 +132,7 @@ final class Inbound {
       if (forged.matches()) { // Its number is too large, so it gets a gap like any beyond the head.
         return Position.parse(forged.group(1) + Long.MAX_VALUE);
       }
-      throw new Invalid("Each of the 'positions' must be as a post, a live or a gap gave it");
+      throw new Invalid("Each of the '" + field + "' must be as a post, a live or a gap gave it");
     }
   }
 

@@ -26,12 +26,18 @@ final class SocketClient implements Client {
   private final Outbox outbox;
   private volatile @Nullable Pid<SessionMessage> session;
   private volatile Optional<Map<String, Position>> positions;
+  private volatile Optional<Map<String, Position>> left;
   private volatile boolean ended;
 
   SocketClient(
-      String user, Optional<Map<String, Position>> positions, Service service, Outbox outbox) {
+      String user,
+      Optional<Map<String, Position>> positions,
+      Optional<Map<String, Position>> left,
+      Service service,
+      Outbox outbox) {
     this.user = user;
     this.positions = positions;
+    this.left = left;
     this.service = service;
     this.outbox = outbox;
   }
@@ -47,7 +53,13 @@ final class SocketClient implements Client {
   }
 
   @Override
+  public Optional<Map<String, Position>> left() {
+    return left;
+  }
+
+  @Override
   public void onStart(Pid<SessionMessage> started) {
+    left = Optional.empty(); // The session has its own copy.
     session = started;
     var unused =
         service.node().whenDown(started).thenRun(() -> outbox.close(Farewell.SESSION_LOST));

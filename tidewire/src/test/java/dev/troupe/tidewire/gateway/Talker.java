@@ -70,6 +70,14 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
     return talker;
   }
 
+  /** Signs in as a client that keeps its last position in the rooms that it has left. */
+  Talker remember(String token, Map<String, String> positions, Map<String, String> left) {
+    send(Map.of("type", "sign_in", "token", token, "left", left, "more", true));
+    send(Map.of("type", "sign_in", "token", token, "positions", positions));
+    first("signed_in");
+    return this;
+  }
+
   static String type(JsonNode message) {
     return message.path("type").asString();
   }

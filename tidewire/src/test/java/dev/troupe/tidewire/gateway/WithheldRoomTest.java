@@ -12,6 +12,7 @@ import dev.troupe.tidewire.chat.Hooks;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class WithheldRoomTest {
   @TempDir Path folder;
+  private boolean keepsLeftRooms;
 
   @Test
   void thePhoneGetsItsPostsWhileOneHomeIsOutOfReach() throws Exception {
@@ -54,6 +56,12 @@ class WithheldRoomTest {
     joinAfterAStaggeredCut(0);
   }
 
+  @Test
+  void aPhoneThatKeepsItsLeftRoomsGetsThemEvenThen() throws Exception {
+    keepsLeftRooms = true;
+    joinAfterAStaggeredCut(0);
+  }
+
   private void joinAfterAStaggeredCut(int nodeOfUser) throws Exception {
     try (var servers = new StallingServers(folder, 6, Hooks.none())) {
       var node = servers.server(0).node();
@@ -72,7 +80,10 @@ class WithheldRoomTest {
       servers.stall(PATIENCE, 0, 4);
       await().atMost(PATIENCE).until(() -> node.cluster().reachable().size() == 4);
 
-      Talker first = servers.signIn(nodeOfUser, user);
+      Talker first =
+          keepsLeftRooms
+              ? servers.connect(nodeOfUser).remember(servers.token(user), Map.of(), Map.of())
+              : servers.signIn(nodeOfUser, user);
       Talker second = servers.signIn(1 - nodeOfUser, user);
       Talker phone = nodeOfUser == 0 ? first : second;
       joinAndPost(nodeOfUser == 0 ? second : first, room, phone, "post");

@@ -91,7 +91,7 @@ final class ProcessReader extends Cursors implements Reader<Object> {
 
   @Override
   public Optional<Position> remove(String topic) {
-    Optional<Position> reached = Optional.ofNullable(cursorOf(topic)).flatMap(Cursor::reached);
+    Optional<Position> reached = reached(topic);
     if (cursorOf(topic) instanceof Cursor cursor) {
       generation += cursor.hasOpenFetch() ? 1 : 0;
       cursor.leaveLine();
@@ -129,6 +129,11 @@ final class ProcessReader extends Cursors implements Reader<Object> {
             addCursor(new Cursor(topic, from, generation, readOnTo));
           }
         });
+  }
+
+  @Override
+  public Optional<Position> reached(String topic) {
+    return Optional.ofNullable(cursorOf(topic)).flatMap(Cursor::reached);
   }
 
   @Override

@@ -6,6 +6,7 @@ const POST_PATIENCE_MILLIS = 20_000;
 const BEAT_MILLIS = 3000;
 const SILENT_BEATS_UNTIL_LOST = 4;
 const POSITIONS_A_MESSAGE = 40;
+const LEFT_ROOMS_REMEMBERED = 1000;
 const KEYS_REMEMBERED = 1000;
 const WORTH_RETRYING = ["unavailable", "overloaded", "too_fast", "too_early"];
 
@@ -27,6 +28,8 @@ export class Link {
   #silentBeats = 0;
   /** The last position in each room, or null before the first sign-in. */
   #positions = null;
+  /** The last position in each room that the user has left, oldest first. */
+  #left = new Map();
   /** Who has posted where with which key, oldest first. */
   #keys = new Set();
 
@@ -95,18 +98,31 @@ export class Link {
   }
 
   #signIn(token) {
-    if (!this.#positions) return this.send({type: "sign_in", token});
-    const unsent = [...this.#positions];
+    const unsent = [...this.#positions ?? []];
+    const unsentLeft = [...this.#left];
+    let more;
     do {
-      const positions = Object.fromEntries(unsent.splice(0, POSITIONS_A_MESSAGE));
-      this.send({type: "sign_in", token, positions, more: unsent.length > 0});
-    } while (unsent.length);
+      const some = unsent.splice(0, POSITIONS_A_MESSAGE);
+      const left = Object.fromEntries(unsentLeft.splice(0, POSITIONS_A_MESSAGE - some.length));
+      more = unsent.length + unsentLeft.length > 0;
+      this.send({type: "sign_in", token, positions: this.#positions && Object.fromEntries(some), left, more});
+    } while (more);
   }
 
   #keepPosition({type, room, position}) {
     if (type === "signed_in") this.#positions ??= new Map();
-    else if (type === "left") this.#positions?.delete(room);
-    else if (room && position) this.#positions.set(room, position);
+    else if (type === "left") this.#keepAsLeft(room);
+    else if (room && position) {
+      this.#positions.set(room, position);
+      this.#left.delete(room);
+    }
+  }
+
+  #keepAsLeft(room) {
+    if (!this.hasPositionIn(room)) return;
+    this.#left.set(room, this.#positions.get(room));
+    this.#positions.delete(room);
+    if (this.#left.size > LEFT_ROOMS_REMEMBERED) this.#left.delete(this.#left.keys().next().value);
   }
 
   /** A room that has died forgets its keys, so a post that was tried again may come twice. */
