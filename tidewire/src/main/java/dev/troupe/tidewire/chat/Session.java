@@ -78,6 +78,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   private final Chat chat;
   private final WatchedClient client;
   private Reader<Post> reader;
+  private LeftRooms left;
   private Stage stage = Stage.NEW;
   private @Nullable Pid<UserMessage> user;
   private int failuresToFindUser;
@@ -106,6 +107,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   @Override
   public void onStart(Context<SessionMessage> self) {
     reader = chat.rooms().reader(self.pid(), User.FORWARD);
+    left = LeftRooms.of(client.left());
     chat.blockages().add(self.pid(), client.edges());
     signIn = new SignIn(self, chat, client);
     client.onStart(self.pid());
@@ -299,8 +301,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
   }
 
   /**
-   * A room that the client has no position in may be one that it was told it had left, and all its
-   * posts would come again. So it is not taken on the word of homes that may have missed that.
+   * A room that the client has no position in may be one that it was told it had left. Unless its
+   * {@link LeftRooms} rule that out, it is not taken on the word of homes that may have missed it.
    */
   private Map<String, Position> credible(
       Context<SessionMessage> self, Map<String, Position> joinedAt) {
@@ -315,7 +317,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     joinedAt.forEach(
         (room, start) -> {
           boolean isOwnJoin = changes.get(room) instanceof Change it && it.isJoinAt(start);
-          if (!isOwnJoin && !reader.contains(room) && !brought.orElse(Map.of()).containsKey(room)) {
+          boolean isKnown = reader.contains(room) || brought.orElse(Map.of()).containsKey(room);
+          if (!isOwnJoin && !isKnown && left.mayHaveEnded(room, start)) {
             rooms.remove(room);
           }
         });
@@ -345,13 +348,15 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     boolean wasSignedIn = isSignedIn();
     Optional<Map<String, Position>> brought = client.positions();
     boolean fromNow = stage == Stage.NEW && brought.isEmpty();
+    Map<String, Position> known = brought.orElse(Map.of());
+    left.noteAllBut(joinedAt, reader);
     reader.follow(
         joinedAt,
         (room, unread) ->
-            fromNow ? From.now() : From.after(brought.orElse(Map.of()).getOrDefault(room, unread)),
+            fromNow ? From.now() : From.after(known.getOrDefault(room, left.laterOf(room, unread))),
         room -> client.onNotice(new Notice.Left(room)));
     if (stage == Stage.NEW) {
-      onFirstRooms(self, joinedAt.keySet(), brought.orElse(Map.of()).keySet());
+      onFirstRooms(self, joinedAt.keySet(), known.keySet());
     } else if (omitted != null) {
       omitted.forget(joinedAt.keySet());
     }
@@ -361,11 +366,11 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     stage = Stage.SIGNED_IN;
     failuresToFindUser = 0;
     self.become(this); // Takes up the pages that have come meanwhile.
-    for (Change change : List.copyOf(changes.values())) {
-      change.review();
-    }
     if (isWithholding || withheld != Withheld.NONE) {
       withheld = withheld.tellChanges(client, all, reader, wasSignedIn);
+    }
+    for (Change change : List.copyOf(changes.values())) {
+      change.review();
     }
   }
 
@@ -374,7 +379,7 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     signIn = null;
     Attendance.store(self, chat, client.user());
     if (!rooms.containsAll(brought)) {
-      omitted = new Omitted(chat, client, new HashSet<>(brought));
+      omitted = new Omitted(chat, client, left, new HashSet<>(brought));
       omitted.forget(rooms);
       omitted.check(self);
     }
@@ -433,7 +438,8 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
     } else if (chat.shedder().isShedding(self.processes().nanoTime())) {
       refuse(tag, Refusal.OVERLOADED);
     } else if (admits(tag, room)) {
-      var change = new Change(self, tag, room, reader, answer -> onChanged(self, room, answer));
+      var change =
+          new Change(self, tag, room, reader, this::isWithheld, it -> onChanged(self, room, it));
       changes = changes.isEmpty() ? new HashMap<>() : changes;
       changes.put(room, change);
       change.onUser(user);
@@ -443,6 +449,10 @@ final class Session implements Behavior<SessionMessage>, Context.Callback<Event<
         change.leave();
       }
     }
+  }
+
+  private boolean isWithheld(String room) {
+    return withheld.contains(room);
   }
 
   private void onChanged(Context<SessionMessage> self, String room, Answer answer)
