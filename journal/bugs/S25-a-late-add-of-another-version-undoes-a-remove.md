@@ -15,17 +15,28 @@ A row that arrives is checked against each lens. For rows that came before the f
 No lens shows what a constructor changes, as by putting a text in lower case. So a node remembers the acknowledged removes and `set`s that were made while some node was away, and searches again when nodes come or go (`Rechecks`).
 A spelling that has turned up gets a fence with the point of that write.
 
+Those searches used to end with their node. Now such a write also leaves a `Reminder` on three disks, with its fence and a fingerprint of the code that reads its elements and keys (`KeyCode`):
+the class files of those records and of all classes that they refer to, however indirectly. While its owner is out of reach, each node with that fingerprint searches in its place (`Reminders`), also the same node after a restart.
+A node with any other fingerprint leaves it alone, since its constructor may make equal what the remover told apart. Records whose constructors only check their arguments need no reminder.
+
 **Test.** `ChangedKeysTest#anEntitysRemoveHoldsAgainstItsLateAddOfARecordThatLackedAField` was seen to fail without the first part. `andOfOneThatHadAFieldMore` and the five tests of `SpellingsTest` that name S25 were expected to fail until the lens.
 `LensesTest` gives a store 200 random histories of two versions in any order, with restarts, and compares what is left with what decoding says. `UnrelatedKeysTest` guards against S40.
 `andOfOneThatOnlyAConstructorMakesEqual` was expected to fail until the rechecks, which `RechecksTest` also tests.
+Its tests of a restart, of another node and of one that comes late were seen to fail without the reminders, and `aNodeWithOtherCodeLeavesItAlone` with one fingerprint for all code. `KeyCodeTest` shows which records get one.
 
 **Still open.** If only a constructor makes the two equal, the late add can be seen from the heal until the next search, which took under 3 s in the simulator.
-And it stays if the remover's node has stopped before that, or has made over 10,000 such writes since: `RechecksTest#itHoldsAlsoIfTheRemoversNodeHasRestarted` is expected to fail.
+If the remover's node has stopped, it stays until a node with the same code uses that kind of collection. `RechecksTest#itHoldsAlsoIfTheRemoversNodeHasRestarted`, in which none ever does, is expected to fail.
 By reading, the same holds beyond 15 foreseen spellings, and for filled-in fields of records inside collections.
 
-A home cannot close that gap. It gets the same bytes, a fence over `java` and a late add of `Java`, whether or not the remover's constructor makes them equal. In one case it must drop the row, and in the other that would lose an add.
-Its own constructor does not tell, since it may run a third version. Only a node that is known to run the remover's very code could, and nodes do not know that of each other.
-One cure is left, and was not built: a fence could carry a fingerprint of all the code that its node runs, and stay until a node with that fingerprint has searched again. The record's own class would not do for that, as its constructor may call any other. It would not help once that build runs nowhere.
+No fix is possible while that code runs nowhere. A home gets the same bytes, a fence over `java` and a late add of `Java`, whether or not the remover's constructor makes them equal. In one case it must drop the row, and in the other that would lose an add.
+Its own constructor does not tell, since it may run a third version. The remover cannot list in advance all that its constructor would make equal.
+
+By the code, the searches also still end with their node in these cases:
+
+- The element or key may hold any record, as in a field of type `Object`, or a class file cannot be read. Then there is no fingerprint.
+- The node stops before the reminder is stored. A write waits half a second for that, and is then acknowledged anyway.
+
+A fingerprint does not show what a constructor takes from its surroundings, such as a setting or a class that it finds by reflection. It must give the same value on each node, as keys always had to.
 
 **What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
 
@@ -36,3 +47,5 @@ It also missed two cases. A third run's fence replaced the one that it needed (`
 Format: such a fence grows by 16 bytes for each type and 8 for each field, and earlier builds misread it. A home reads up to about 8,192 rows more at a commit while a pass lasts, and remembers up to 16,384 collections.
 While a collection holds a kept process's rows with a field that the remover lacks, each remove there asks for another pass. In one of over about 1,000 rows, a late add that got to a home before the fence can be seen until the pass comes to it.
 After a change of who is in reach, a node searches seven times more for each of up to 10,000 writes under records, 64 at a time, also with one version. Speed was not measured.
+While a node is away or has just come back, a kept process's remove or `set` under a record whose constructor changes values waits for one more write. Each node that uses such a kind reads its reminders five times after a change of who is in reach, and searches for each whose owner is gone.
+There is one reminder for each process and place, like the fences. It goes 16 s after all nodes are back. If its code runs nowhere, a node with another fingerprint for that kind drops it after a calm hour. Without such a node it stays.

@@ -60,8 +60,7 @@ public final class NodeState implements State {
   @Override
   @SuppressWarnings("unchecked") // A kind's handle is its H.
   public <H> H at(String key, Kind<H, ?> kind) {
-    return (H)
-        Handle.of(kind, location(key, roots.computeIfAbsent(kind, _ -> Places.root(type(kind)))));
+    return (H) Handle.of(kind, location(key, roots.computeIfAbsent(kind, this::root)));
   }
 
   @Override
@@ -120,6 +119,12 @@ public final class NodeState implements State {
   private Location location(String key, Bytes root) {
     return new Location(
         gateway, codec, spellings, replica, usable(key), root, OmittedFields.NONE, null);
+  }
+
+  private Bytes root(Kind<?, ?> kind) {
+    String type = type(kind);
+    spellings.onUsed(kind, type);
+    return Places.root(type);
   }
 
   private String type(Kind<?, ?> kind) {

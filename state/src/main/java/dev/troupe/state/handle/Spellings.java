@@ -8,17 +8,24 @@ import dev.troupe.cluster.codec.DecodeException;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Scalar;
 import dev.troupe.process.message.Shape;
+import dev.troupe.state.Kind;
+import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Places;
 import dev.troupe.state.gateway.Gateway;
 import dev.troupe.state.handle.SpellingIndex.Found;
 import dev.troupe.state.read.Subject;
+import dev.troupe.state.write.Decoder;
+import dev.troupe.state.write.SpellingSearch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +82,7 @@ final class Spellings {
   private long keptBytes;
 
   private final Lookouts lookouts;
+  private final Set<Kind<?, ?>> used = ConcurrentHashMap.newKeySet();
 
   Spellings(Gateway gateway, Codec codec) {
     this.gateway = gateway;
@@ -132,6 +140,23 @@ final class Spellings {
       end = Places.childToward(place, end).length();
     }
     return places.subList(1, places.size());
+  }
+
+  /** Lets this node take over the searches that another with the same code has left for a kind. */
+  void onUsed(Kind<?, ?> kind, String type) {
+    KeyCode code = KeyCode.of(kind);
+    if ((code.types().isEmpty() && code.isClosed()) || !used.add(kind)) {
+      return;
+    }
+    var fingerprint = new CompletableFuture<Optional<Bytes>>();
+    gateway.add(new Decoder(type, fingerprint, this::searchFor));
+    gateway.processes().execute(() -> fingerprint.complete(code.fingerprint()));
+  }
+
+  private SpellingSearch searchFor(Fence fence) {
+    var collection = new Subject(fence.key(), fence.stem(), null);
+    return new SpellingSearch(
+        foresees -> toReplace(fence.scope(), collection, foresees), fence::lens);
   }
 
   Lookouts lookouts() {

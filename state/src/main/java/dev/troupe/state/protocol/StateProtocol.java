@@ -57,6 +57,7 @@ import dev.troupe.state.replica.Sweeper;
 import dev.troupe.state.store.KeyChange;
 import dev.troupe.state.write.Admission;
 import dev.troupe.state.write.Attendance;
+import dev.troupe.state.write.Decoder;
 import dev.troupe.state.write.Mutator;
 import dev.troupe.state.write.Writer;
 import java.time.Duration;
@@ -217,6 +218,11 @@ public final class StateProtocol implements Protocol<StateMessage> {
   public List<Row> shown(List<Row> rows) {
     boolean mayHide = !rows.isEmpty() && Row.isEphemeral(rows.getFirst().writer());
     return mayHide ? rows.stream().filter(peers::shows).toList() : rows;
+  }
+
+  /** This node has begun to use a type of collection. Use it only in a step. */
+  public void onDecoder(Decoder decoder) {
+    mutator.onDecoder(decoder);
   }
 
   /** A watched process has died. */

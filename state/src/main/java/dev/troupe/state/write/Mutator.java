@@ -93,7 +93,7 @@ public final class Mutator {
     traces = new Traces(host, writer, mint);
     tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
-    rechecks = new Rechecks(host, peers, reach, writer, mint);
+    rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
   }
 
   /** The size of all deltas so far, each counted once. */
@@ -109,6 +109,11 @@ public final class Mutator {
   /** These former members have yet to hand over. */
   public void onAwaited(List<NodeId> removed) {
     rechecks.onAwaited(removed);
+  }
+
+  /** This node has begun to use a type of collection. */
+  public void onDecoder(Decoder decoder) {
+    rechecks.add(decoder);
   }
 
   void apply(Mutation mutation, Attempt attempt) {
@@ -469,8 +474,7 @@ public final class Mutator {
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
-            rechecks.onAcknowledged(delta);
-            done.accept(outcome);
+            rechecks.onAcknowledged(delta, attempt.deadline(), () -> done.accept(outcome));
           } else {
             var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());
             deliver(more, false, attempt, done);

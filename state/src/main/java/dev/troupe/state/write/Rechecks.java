@@ -4,8 +4,6 @@ import dev.troupe.cluster.protocol.Host;
 import dev.troupe.cluster.view.Group;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
-import dev.troupe.state.StateUnavailableException;
-import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Delta;
 import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Mint;
@@ -13,6 +11,7 @@ import dev.troupe.state.fact.Row;
 import dev.troupe.state.peer.Alarm;
 import dev.troupe.state.peer.Peers;
 import dev.troupe.state.peer.Reach;
+import dev.troupe.state.read.Reader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,9 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Searches again for the other spellings of what entities have removed or set while a node was
@@ -42,14 +39,13 @@ final class Rechecks {
   private static final int QUICK_ROUNDS = 4;
   private static final int MOST_AT_ONCE = 64;
 
-  /** Beyond this the oldest are given up. */
+  /** Beyond this the oldest are left to their {@link Reminders}. */
   private static final int REMEMBERED = 10_000;
 
   /** The fence of a {@code set} may spare what that of an earlier remove does not. */
-  private record Subject(long entity, Spot own, boolean spares) {}
-
-  private record Recheck(Fence fence, SpellingSearch search, Set<Bytes> fenced) {
-    Subject subject() {
+  private record Subject(long entity, Spot own, boolean spares) {
+    static Subject of(Recheck recheck) {
+      Fence fence = recheck.fence();
       return new Subject(
           fence.entity(), new Spot(fence.key(), fence.scope()), fence.lineage() != null);
     }
@@ -61,6 +57,7 @@ final class Rechecks {
   private final Mint mint;
   private final Executor steps;
   private final Alarm nextLook;
+  private final Reminders reminders;
 
   /** By the row of one of the write's fences. */
   private final SequencedMap<Row, Recheck> unconfirmed = new LinkedHashMap<>();
@@ -73,19 +70,21 @@ final class Rechecks {
   private int looksSinceChange;
   private boolean isLastRound;
 
-  Rechecks(Host<?> host, Peers peers, Reach reach, Writer writer, Mint mint) {
+  Rechecks(Host<?> host, Peers peers, Reach reach, Reader reader, Writer writer, Mint mint) {
     this.peers = peers;
     this.reach = reach;
     this.writer = writer;
     this.mint = mint;
     steps = host::execute;
     nextLook = new Alarm(host, BETWEEN_LOOKS, this::look);
+    reminders = new Reminders(host, peers, reader, writer, mint, this::isAnyAway);
   }
 
   /** These former members have yet to hand over. */
   void onAwaited(List<NodeId> removed) {
     if (!removed.equals(formerMembers)) {
       formerMembers = removed;
+      reminders.onChange();
       looksSinceChange = 0;
     }
   }
@@ -97,16 +96,25 @@ final class Rechecks {
     }
   }
 
-  void onAcknowledged(Delta delta) {
+  /** This node has begun to use a type of collection. */
+  void add(Decoder decoder) {
+    reminders.add(decoder);
+  }
+
+  /** Runs {@code then} once the write may be told its outcome, which is before its deadline. */
+  void onAcknowledged(Delta delta, long deadline, Runnable then) {
     for (Row row : unconfirmed.isEmpty() ? List.<Row>of() : delta.rows()) {
       if (Fence.is(row) && unconfirmed.remove(row) instanceof Recheck recheck) {
-        Recheck other = open.get(recheck.subject());
-        if (other == null || other.fence.before().compareTo(recheck.fence.before()) < 0) {
-          remember(open, recheck.subject(), recheck);
-        }
         nextLook.set();
+        Recheck other = open.get(Subject.of(recheck));
+        if (other == null || other.fence().before().compareTo(recheck.fence().before()) < 0) {
+          remember(open, Subject.of(recheck), recheck);
+          reminders.leave(recheck.fence(), deadline, then);
+          return;
+        }
       }
     }
+    then.run();
   }
 
   private static <K> void remember(SequencedMap<K, Recheck> all, K key, Recheck recheck) {
@@ -155,41 +163,13 @@ final class Rechecks {
   private void searchDue() {
     for (; running < MOST_AT_ONCE && !due.isEmpty(); running++) {
       Recheck recheck = due.remove();
-      var _ =
-          recheck
-              .search
-              .again()
-              .whenComplete(
-                  (found, failure) -> steps.execute(() -> onFound(recheck, found, failure)));
+      recheck.run(writer, mint, steps, mustTryAgain -> end(recheck, mustTryAgain));
     }
-  }
-
-  private void onFound(Recheck recheck, @Nullable List<Bytes> found, @Nullable Throwable failure) {
-    if (found == null) {
-      // Any other failure would only come again, as when the key now has another type.
-      Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-      end(recheck, cause instanceof StateUnavailableException);
-      return;
-    }
-    List<Bytes> news = found.stream().filter(place -> !recheck.fenced.contains(place)).toList();
-    if (news.isEmpty()) {
-      end(recheck, false);
-      return;
-    }
-    List<Row> rows = news.stream().map(place -> recheck.fence.over(place).toRow(mint)).toList();
-    writer.writeUnhurried(
-        new Delta(recheck.fence.shard(), rows, Bytes.EMPTY),
-        false,
-        (outcome, _) -> {
-          boolean isStored = outcome instanceof WriteOutcome.Acknowledged;
-          recheck.fenced.addAll(isStored ? news : List.of());
-          steps.execute(() -> end(recheck, !isStored));
-        });
   }
 
   private void end(Recheck recheck, boolean mustTryAgain) {
     if (isLastRound && !mustTryAgain) {
-      open.remove(recheck.subject(), recheck);
+      open.remove(Subject.of(recheck), recheck);
     }
     running--;
     searchDue();

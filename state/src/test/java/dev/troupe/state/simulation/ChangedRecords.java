@@ -3,6 +3,7 @@ package dev.troupe.state.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -32,6 +33,12 @@ public final class ChangedRecords {
     record Room(String name) {}
 
     record Tag(String text) {}
+
+    record Word(String text) {
+      Word {
+        text = text.strip();
+      }
+    }
 
     enum Role {
       GUEST,
@@ -89,6 +96,12 @@ public final class ChangedRecords {
     }
 
     public static final Object TAG = new Tag("Java");
+
+    record Word(String text) {
+      Word {
+        text = text.toLowerCase(Locale.ROOT);
+      }
+    }
 
     record Room(String name, String kind) {
       Room {
@@ -182,11 +195,23 @@ public final class ChangedRecords {
       if (loaded != null) {
         return loaded;
       }
-      String file = name.replace("Version1", "Version2").replace('.', '/') + ".class";
-      try (InputStream in = requireNonNull(getResourceAsStream(file))) {
+      byte[] code = upgraded(name.replace('.', '/') + ".class");
+      return defineClass(name, code, 0, code.length);
+    }
+
+    /** Like any real loader, it shows the class files that it defines its classes from. */
+    @Override
+    public @Nullable InputStream getResourceAsStream(String file) {
+      return file.startsWith(Version1.class.getName().replace('.', '/'))
+          ? new ByteArrayInputStream(upgraded(file))
+          : super.getResourceAsStream(file);
+    }
+
+    private byte[] upgraded(String file) {
+      String other = file.replace("Version1", "Version2");
+      try (InputStream in = requireNonNull(super.getResourceAsStream(other))) {
         String text = new String(in.readAllBytes(), ISO_8859_1);
-        byte[] code = text.replace("Version2", "Version1").getBytes(ISO_8859_1);
-        return defineClass(name, code, 0, code.length);
+        return text.replace("Version2", "Version1").getBytes(ISO_8859_1);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }

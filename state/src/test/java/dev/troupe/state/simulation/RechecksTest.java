@@ -10,6 +10,7 @@ import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.SharedSet;
 import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
+import dev.troupe.state.fact.Reminder;
 import dev.troupe.state.simulation.ChangedRecords.Maker;
 import dev.troupe.state.simulation.HiddenWritesTest.User;
 import java.time.Duration;
@@ -78,6 +79,74 @@ class RechecksTest {
   }
 
   @Test
+  void theRemoversNodeTakesItUpAgainAfterARestart() {
+    simulation.machine(0).kill();
+    simulation.machine(0).start();
+    var _ = tags(0, NEW);
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]");
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasReminders());
+  }
+
+  @Test
+  void anotherNodeWithTheSameCodeTakesItOver() {
+    var _ = tags(4, NEW);
+    simulation.machine(0).kill();
+    simulation.runFor(Duration.ofSeconds(30));
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]");
+  }
+
+  @Test
+  void oneThatComesLongAfterTheHealSparesLaterAddsAndThoseOfOthers() {
+    simulation.machine(0).kill();
+    simulation.machine(0).start();
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(60));
+    cluster.author = new User(3);
+    await(tags(2, OLD).add(OLD.make("Tag", "JAVA")));
+    cluster.author = null;
+    await(tags(2, OLD).add(OLD.make("Tag", "JaVa")));
+
+    var _ = tags(4, NEW);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(stored()).containsOnly("Tag[text=Go]", "Tag[text=JAVA]", "Tag[text=JaVa]");
+  }
+
+  /** The old version only strips a word, so its remove has not meant the one with a capital. */
+  @Test
+  void aNodeWithOtherCodeLeavesItAlone() {
+    await(words(2, OLD).add(OLD.make("Word", "Java")));
+    cluster.author = new User(3);
+    await(words(3, OLD).remove(OLD.make("Word", "java")));
+    var _ = words(0, NEW);
+    simulation.machine(3).kill();
+    simulation.machine(3).start();
+
+    heal.run();
+    simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(await(words(2, OLD).readAgreed()).value()).containsOnly(OLD.make("Word", "Java"));
+  }
+
+  @Test
+  void aRemoverThatKeepsRunningErasesItsReminder() {
+    assertThat(hasReminders()).isTrue();
+
+    heal.run();
+
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasReminders());
+  }
+
+  /** After the restart no node has the remover's constructor, and only that could tell. */
+  @Test
   @KnownBug("S25")
   void itHoldsAlsoIfTheRemoversNodeHasRestarted() {
     simulation.machine(0).kill();
@@ -93,6 +162,16 @@ class RechecksTest {
   private List<String> stored() {
     Set<Object> tags = await(tags(2, OLD).readAgreed()).value();
     return tags.stream().map(Object::toString).toList();
+  }
+
+  private boolean hasReminders() {
+    return simulation.machines().stream()
+        .anyMatch(it -> SimulatedStorage.of(it).hasRowsUnder(Reminder.keyFor("set<Tag>")));
+  }
+
+  private SharedSet<Object> words(int machine, Maker version) {
+    return StateCluster.state(simulation.machine(machine).node())
+        .set("words", version.type("Word"));
   }
 
   private SharedSet<Object> tags(int machine, Maker version) {
