@@ -21,6 +21,10 @@ A `set` inherits nothing from a row that a node which it asks has removed ([S48]
 
 An earlier run's `clear` leaves no row to spare. It needs a home and three disks, though. So a run's first `set` that would carry unknown parts is refused while one of the key's homes and three nodes in all are out of reach.
 
+Another writer's `clear` left nothing either, so the later `set` took a cleared register for one whose only value is beyond the cut, and the late row's fields joined the fresh value.
+Now a removal that is made while a node is away leaves a `Clearing` for each entity whose `set` of a record it takes away, and that entity's `set` of an empty register looks for one.
+A late row from before the removed one then goes with it. One from after it may have been set before the `clear` or after, so the register has a value with its fields and one without.
+
 **Still open.** The late row's unknown parts are lost where no later row has a place for them:
 
 - Another writer's `set` has inherited nothing: it also replaced a value that has not left that legacy, or is of a third version, or four more entities have set the register since.
@@ -30,16 +34,20 @@ An earlier run's `clear` leaves no row to spare. It needs a home and three disks
 - By the code, they are constants of an enum that lies in an `Object` field or in no record, which no lineage lists.
 
 By the code, fields that an earlier run has cleared still come back if the cut has lasted until that home was replaced, or if the `set` is made before the `clear` has got to any node that it asks.
-If another writer clears the register and the later run then sets it afresh, the late row's unknown parts join that value. The lineage caused this case: that `set` cannot tell a cleared register from one whose only value is beyond the cut.
-`SparedValuesTest.anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` shows that, as a known bug. The `clear` had not seen the late row, so the result is that of the order `clear`, late `set`, later `set`.
+They also join a fresh value after another writer's `clear`, if what that has cleared was no `set` of the entity and had no legacy of it, or if the `clear` came before its node had noticed the cut.
+`SparedValuesTest.anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersOverwriteAndClear` shows that, as a known bug. The `clear` had not seen the late row, so the result is that of the order `clear`, late `set`, later `set`.
 
-No cure was built for what is listed here. One is left that would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not.
+No fix is possible for the fields that have no place, as long as writes are taken on both sides of a cut. The later `set` is acknowledged before any node on its side can know of them.
+After the heal the register can only lose them, or show a part that this `set` has dropped, and then the process's last write would not stand ([S44](S44-an-overwritten-value-comes-back.md)).
+
+One cure would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not. It was not built.
 
 **Test.** `UpgradedEntitiesTest` and `SparedValuesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the refusal. `fieldsThatOnlyStandInsHaveAreKeptToo` and five of the first nine tests of `SparedValuesTest` were seen to fail without the lineage; the other four show what must not be spared.
 `fieldsThatOnlyStandInsHaveAreKeptToo` used to ask for the earlier run's `mode` as well, although the last run had written that field. It now asks for one value, with the last run's count and mode and all four unknown fields.
 `WanderingEntityTest` moves an entity at random between two versions and across changing cuts. It passed 1,200 seeds, and keeps 33.
 `SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12. Its `theNewestOwnerOutlastsAReplicaThatLags` was seen to fail while only a single replaced row left legacies.
 `anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal. So it is weaker on availability than it was: it no longer asks that this `set` succeed in the cut.
+`anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` was expected to fail until the clearings, which the three tests after it also need.
 
 **What failed on the way.** A fence that only spared the row left two values, and the next `set` was refused. Subscribers at first saw two as well, since their copy of a row had no stamp.
 In 12 of 300 seeds of `WanderingEntityTest` an emptied field came back, since a row without unknown parts was never spared.
@@ -53,3 +61,4 @@ Nodes that `status` lists as not handed over count as away until `down` is given
 A tester saw that with one running version, 100 kept processes and a field that was removed for good: 43 were refused for a minute after the loss of a zone, and 23 when one more node was later stopped cleanly. Before the refusal none was.
 A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.
+While a node is away or has just come back, a removal writes one fence more for each other entity's record that it takes away, and a kept process's `set` of a record in an empty register asks one more round of questions. Where a clearing leaves two values, an older version's `set` is refused until the newer one has written.

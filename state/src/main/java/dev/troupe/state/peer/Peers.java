@@ -5,6 +5,7 @@ import dev.troupe.cluster.view.Member;
 import dev.troupe.cluster.view.View;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Attendee;
+import dev.troupe.state.fact.Fence;
 import dev.troupe.state.fact.Row;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -157,7 +158,7 @@ public final class Peers {
     if (!hasJoined()) {
       return List.of();
     }
-    List<NodeId> all = homesByPreference(view.shardOf(key));
+    List<NodeId> all = homesByPreference(view.shardOf(Fence.subjectOf(key)));
     return replica == null
         ? all
         : all.stream().filter(home -> home.name().equals(replica)).toList();

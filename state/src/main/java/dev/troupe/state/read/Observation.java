@@ -4,6 +4,7 @@ import dev.troupe.cluster.view.Group;
 import dev.troupe.cluster.view.Member;
 import dev.troupe.process.NodeId;
 import dev.troupe.state.fact.Dots;
+import dev.troupe.state.fact.Fence;
 import dev.troupe.state.message.Answer;
 import dev.troupe.state.message.Query;
 import dev.troupe.state.peer.Holders;
@@ -81,7 +82,7 @@ final class Observation extends Fetch {
     }
     ask(peers.self(), now, queries);
     // This runs for every answer, and there may be a hundred members.
-    List<NodeId> holding = holders.of(peers.view().shardOf(query.key()));
+    List<NodeId> holding = holders.of(peers.view().shardOf(Fence.subjectOf(query.key())));
     if (!holding.equals(askedHolders)) {
       askedHolders = holding;
       holding.forEach(holder -> ask(holder, now, queries));

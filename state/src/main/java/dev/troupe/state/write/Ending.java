@@ -4,6 +4,7 @@ import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WrongTypeException;
 import dev.troupe.state.fact.Places;
+import dev.troupe.state.message.Answer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,5 +36,15 @@ public record Ending(WriteOutcome outcome, @Nullable Mutation retry) {
   static WriteOutcome.Refused wrongType(String key, Bytes place, String held) {
     return new WriteOutcome.Refused(
         WriteOutcome.Why.WRONG_TYPE, WrongTypeException.describe(key, Places.type(place), held));
+  }
+
+  /** Why a write is declined whose observation is not complete. */
+  static String doubt(Mutation mutation, Answer seen) {
+    String doubt = "no home of '" + mutation.key() + "' could say for sure what there is to remove";
+    return seen.caughtUp()
+        ? doubt
+            + ": some of this node's writes are only on disks out of reach. If all three of those"
+            + " are lost for good, restart this node"
+        : doubt;
   }
 }

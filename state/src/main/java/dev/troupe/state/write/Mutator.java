@@ -1,7 +1,6 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.DecodeException;
-import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
@@ -66,6 +65,7 @@ public final class Mutator {
   private final Writer writer;
   private final Attendance attendance;
   private final Rechecks rechecks;
+  private final Clearings clearings;
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
@@ -94,6 +94,7 @@ public final class Mutator {
     tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
     rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
+    clearings = new Clearings(reader, mint, rechecks::mayMissRows);
   }
 
   /** The size of all deltas so far, each counted once. */
@@ -176,16 +177,22 @@ public final class Mutator {
                 .observe(
                     seen.caughtUp() ? replace.others() : null,
                     others ->
-                        replaceObserved(
-                            shard,
+                        clearings.find(
                             replace,
                             seen,
-                            others,
-                            own.orElseGet(Dots::new),
-                            carrying,
-                            attempt));
+                            attempt,
+                            cleared ->
+                                replaceObserved(
+                                    shard,
+                                    replace,
+                                    seen,
+                                    others,
+                                    own.orElseGet(Dots::new),
+                                    carrying,
+                                    cleared,
+                                    attempt)));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
           }
         });
   }
@@ -217,6 +224,7 @@ public final class Mutator {
       Map<Bytes, Answer> others,
       Dots own,
       @Nullable Row carrying,
+      Lineage.Origin cleared,
       Attempt attempt) {
     Answer all = others.values().stream().reduce(seen, Answer::join);
     CarriedValue carried;
@@ -243,7 +251,7 @@ public final class Mutator {
     var rows = new ArrayList<>(List.of(row));
     Lineage lineage = null;
     if (attempt.stamp().orElse(null) instanceof Stamp by) {
-      lineage = carried.lineage(replace, by, ownValues.origin(register, by));
+      lineage = carried.lineage(replace, by, ownValues.origin(register, by).and(cleared));
       rows.set(0, row.stamped(by, lineage));
       Lens lens = SpellingSearch.lensOf(replace.others());
       Bytes leaf = Omissions.leafOf(replace.place());
@@ -287,7 +295,7 @@ public final class Mutator {
                     remove.others(),
                     others -> removeObserved(shard, remove, seen, others, attempt));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(remove, seen));
           }
         });
   }
@@ -310,6 +318,7 @@ public final class Mutator {
       fences.addAll(fences(fence, slices.keySet(), remove.others()));
     }
     Answer all = others.values().stream().reduce(seen, Answer::join);
+    fences.addAll(clearings.of(shard, all.slice().rows(), attempt));
     Delta delta = traces.completing(shard, fences, all.traces());
     for (var each : slices.entrySet()) {
       delta = traces.removingObserved(delta, remove.key(), each.getKey(), each.getValue().rows());
@@ -331,15 +340,6 @@ public final class Mutator {
   /** Where this node's {@code serial} lies in an entity's history. */
   private Fence.Point point(Stamp by, long serial) {
     return new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
-  }
-
-  private static String doubt(Mutation mutation, Answer seen) {
-    String doubt = "no home of '" + mutation.key() + "' could say for sure what there is to remove";
-    return seen.caughtUp()
-        ? doubt
-            + ": some of this node's writes are only on disks out of reach. If all three of those"
-            + " are lost for good, restart this node"
-        : doubt;
   }
 
   /**
@@ -408,7 +408,7 @@ public final class Mutator {
           String held = seen.slice().otherType();
           if (!held.isEmpty() && scan.from().length() == 0) {
             attempt.finish(Ending.wrongType(scan.key(), scan.scope(), held));
-          } else if (wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
+          } else if (OtherSpellings.wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
             attempt.decline(
                 WriteOutcome.Why.WRONG_TYPE,
                 ("'%s' holds an element or key that has the same bytes, but another type of a field."
@@ -418,16 +418,6 @@ public final class Mutator {
             then.accept(seen);
           }
         });
-  }
-
-  private static boolean wouldRemoveAnotherValue(Mutation mutation, List<Row> observed) {
-    OmittedFields own =
-        switch (mutation) {
-          case Remove remove -> remove.omitted();
-          case Replace replace -> Omissions.at(replace.place());
-          default -> OmittedFields.NONE;
-        };
-    return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
   /** {@code ended} hears how the delivery ended, which may be after the attempt's deadline. */

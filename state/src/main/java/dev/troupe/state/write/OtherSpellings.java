@@ -1,10 +1,12 @@
 package dev.troupe.state.write;
 
+import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.process.Bytes;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.fact.Dots;
 import dev.troupe.state.fact.Omissions;
 import dev.troupe.state.fact.Places;
+import dev.troupe.state.fact.Row;
 import dev.troupe.state.fact.Trace;
 import dev.troupe.state.message.Answer;
 import java.util.Comparator;
@@ -61,6 +63,17 @@ record OtherSpellings(
         .max(Comparator.naturalOrder())
         .filter(last -> !Places.isWithin(last, Omissions.leafOf(replace.place())))
         .orElse(replace.place());
+  }
+
+  /** Whether a row has the same bytes as the write's element or key, but is of another type. */
+  static boolean wouldRemoveAnotherValue(Mutation mutation, List<Row> observed) {
+    OmittedFields own =
+        switch (mutation) {
+          case Mutation.Remove remove -> remove.omitted();
+          case Mutation.Replace replace -> Omissions.at(replace.place());
+          default -> OmittedFields.NONE;
+        };
+    return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
   private void onFound(@Nullable List<Bytes> places, Consumer<Map<Bytes, Answer>> then) {

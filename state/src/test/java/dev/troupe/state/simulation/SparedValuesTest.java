@@ -322,7 +322,6 @@ class SparedValuesTest {
   }
 
   @Test
-  @KnownBug("S22")
   void anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear() {
     setBeyondACut(owned("second", "bob"));
     cluster.author = null;
@@ -335,8 +334,78 @@ class SparedValuesTest {
     assertThat(await(on(0).readAgreed()).value()).contains(owned("fresh", ""));
   }
 
+  /** The clear has not seen the late value, which may have been set after it. */
+  @Test
+  void itStaysInAConcurrentValueAndTheClearLeavesNothingBehind() {
+    setBeyondACut(owned("second", "alice"));
+    cluster.author = null;
+    await(on(4).clear());
+    cluster.author = new User(2);
+    await(on(3).set(titled("fresh")));
+    await(on(3).set(titled("fresher")));
+
+    heal.run();
+    simulation.runUntil(Duration.ofSeconds(60), () -> !hasFences());
+
+    assertHolds(owned("fresher", ""), owned("fresher", "alice"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerStaysAwayIfTheClearHasSeenWhatReplacedItsValue(boolean byAnHeir) {
+    setBeyondACut(owned("second", "alice"));
+    await(on(3).set(titled("third")));
+    cluster.author = null;
+    if (byAnHeir) {
+      await(on(5).set(titled("other")));
+    }
+    await(on(4).clear());
+    cluster.author = new User(3);
+    await(on(3).set(titled("fresh")));
+
+    heal.run();
+
+    assertHolds(owned("fresh", ""));
+  }
+
+  /** A field that was removed for good makes no second value, which would refuse the next set. */
+  @Test
+  void withOneVersionAClearLeavesOneValue() {
+    cluster.author = new User(2);
+    await(on(1).set(titled("carried")));
+    setBeyondACut(1, titled("second"));
+    cluster.author = null;
+    await(on(5).clear());
+    cluster.author = new User(3);
+    await(on(3).set(titled("fresh")));
+
+    heal.run();
+
+    assertHolds(owned("fresh", ""));
+  }
+
+  /** The cleared value tells nothing of the entity, so the clear leaves no word for it. */
+  @Test
+  @KnownBug("S22")
+  void anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersOverwriteAndClear() {
+    setBeyondACut(owned("second", "bob"));
+    cluster.author = null;
+    await(on(4).overwrite(owned("other", "zoe")));
+    await(on(4).clear());
+    cluster.author = new User(2);
+    await(on(3).set(titled("fresh")));
+
+    heal.run();
+
+    assertThat(await(on(0).readAgreed()).value()).contains(owned("fresh", ""));
+  }
+
   /** What follows is written by the entity's second run. */
   private void setBeyondACut(Object profile) {
+    setBeyondACut(0, profile);
+  }
+
+  private void setBeyondACut(int machine, Object profile) {
     simulation.runFor(Duration.ofSeconds(5));
     Machine[] side = WITHOUT_HOMES.stream().map(simulation::machine).toArray(Machine[]::new);
     var cut = simulation.network().isolate(side);
@@ -346,7 +415,7 @@ class SparedValuesTest {
           cut.heal();
           simulation.runFor(Duration.ofSeconds(5));
         };
-    await(on(0).set(profile));
+    await(on(machine).set(profile));
     cluster.author = new User(2);
   }
 
