@@ -31,7 +31,7 @@ A late row from before the removed one then goes with it. One from after it may 
 - By the code, that value need not be concurrent: a node that lags may still show one from before the later run's `set`.
 - The late row lies under another spelling of the key than the later one ([S43](S43-a-value-under-a-second-key-is-hidden.md)).
 - The later run has dropped or replaced the part that holds them, or they are a second element or key that it reads as equal to another. Without the cut its `set` would have been refused.
-- By the code, they are constants of an enum that lies in an `Object` field or in no record, which no lineage lists.
+- By the code, they are constants of an enum that lies in an `Object` field or in no record, and the later value has no constant of that enum, so that its lineage does not list it.
 
 By the code, fields that an earlier run has cleared still come back if the cut has lasted until that home was replaced, or if the `set` is made before the `clear` has got to any node that it asks.
 They also join a fresh value after another writer's `clear`, if what that has cleared was no `set` of the entity and had no legacy of it, or if the `clear` came before its node had noticed the cut.
@@ -40,6 +40,7 @@ They also join a fresh value after another writer's `clear`, if what that has cl
 No fix is possible for the fields that have no place, as long as writes are taken on both sides of a cut. The later `set` is acknowledged before any node on its side can know of them.
 After the heal the register can only lose them, or show a part that this `set` has dropped, and then the process's last write would not stand ([S44](S44-an-overwritten-value-comes-back.md)).
 
+Nothing was built for the other cases. A late row under another spelling is another entry to the newer version, so no reader could take it in ([S43](S43-a-value-under-a-second-key-is-hidden.md)), and any bound on legacies has a case beyond it.
 One cure would do for all of it: to refuse each run's first `set` of a record while three nodes are away. A node cannot tell whether a newer version runs beyond the cut, so that would stop such writes in every partition, upgrade or not. It was not built.
 
 **Test.** `UpgradedEntitiesTest` and `SparedValuesTest`. `aRunsFirstSetIsRefusedWhileItCannotSeeWhatItWouldErase` was seen to fail without the refusal. `fieldsThatOnlyStandInsHaveAreKeptToo` and five of the first nine tests of `SparedValuesTest` were seen to fail without the lineage; the other four show what must not be spared.
@@ -48,6 +49,7 @@ One cure would do for all of it: to refuse each run's first `set` of a record wh
 `SparedValuesTest.theNewestOwnerOutlastsAnotherWritersSet` was expected to fail until the legacy. `HeirsTest` has random chains of other writers, and random histories of four writers in which no entity's earlier value may come back. It passed 300 seeds of each, and keeps 12. Its `theNewestOwnerOutlastsAReplicaThatLags` was seen to fail while only a single replaced row left legacies.
 `anOwnerThatAnEarlierRunHasClearedStaysAway` was expected to fail until the refusal. It asks for the same value as before, but lets the `set` be refused in the cut, and then makes it after the heal. So it is weaker on availability than it was: it no longer asks that this `set` succeed in the cut.
 `anOwnerDoesNotJoinWhatWasSetAfterAnotherWritersClear` was expected to fail until the clearings, which the three tests after it also need.
+`soIsOneInAFieldOfAnyType` was seen to fail while a lineage listed only the enums that a record's fields name.
 
 **What failed on the way.** A fence that only spared the row left two values, and the next `set` was refused. Subscribers at first saw two as well, since their copy of a row had no stamp.
 In 12 of 300 seeds of `WanderingEntityTest` an emptied field came back, since a row without unknown parts was never spared.

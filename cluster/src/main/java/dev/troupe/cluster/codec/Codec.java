@@ -250,7 +250,9 @@ public final class Codec {
     return results.getFirst();
   }
 
-  /** What this version knows of the records in a value, and of the enums in their fields. */
+  /**
+   * What this version knows of the records in a value, and of the enums in their fields or in it.
+   */
   public Vocabulary vocabularyOf(Bytes value) {
     return Vocabulary.of(List.of(value), true, registry);
   }

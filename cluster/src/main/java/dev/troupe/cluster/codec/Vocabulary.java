@@ -70,7 +70,16 @@ public final class Vocabulary {
         names.put(each.id, each.hashes().sorted().toArray());
       }
     }
-    partsOf(value).forEach(part -> gather(part, withConstants, registry, names));
+    for (Tree part : partsOf(value)) {
+      // No field names the enum of a constant that lies in one of type Object, or in no record.
+      if (withConstants
+          && part instanceof Constant constant
+          && !names.containsKey(constant.type())
+          && registry.find(constant.type()) instanceof EnumFormat format) {
+        names.put(format.id, format.hashes().sorted().toArray());
+      }
+      gather(part, withConstants, registry, names);
+    }
   }
 
   private static List<Tree> partsOf(Tree value) {

@@ -49,6 +49,8 @@ public final class ChangedRecords {
 
     record Grant(String user, Role role) {}
 
+    record Badge(Object roles) {}
+
     record Limits(String title, Role role, Map<Role, Integer> quota) {}
 
     public static final Object TAG = new Tag("Java");
@@ -86,6 +88,8 @@ public final class ChangedRecords {
     record Profile(String title, Set<Role> roles, String owner) {}
 
     record Grant(String user, Role role) {}
+
+    record Badge(Object roles) {}
 
     record Limits(String title, Role role, Map<Role, Integer> quota) {}
 

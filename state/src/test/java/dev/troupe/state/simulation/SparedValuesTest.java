@@ -111,6 +111,23 @@ class SparedValuesTest {
   }
 
   @Test
+  void soIsOneInAFieldOfAnyType() {
+    for (Machine each : simulation.machines()) {
+      Maker version = each.index() % 2 == 0 ? NEW : OLD;
+      var _ = StateCluster.state(each.node()).register("role", version.type("Role"));
+    }
+    await(on(0).clear());
+    type = "Badge";
+    await(on(0).set(NEW.make(type, Set.of())));
+    setBeyondACut(NEW.make(type, Set.of(NEW.role("ADMIN"))));
+    await(on(3).set(OLD.make(type, Set.of(OLD.role("HOST")))));
+
+    heal.run();
+
+    assertHolds(NEW.make(type, Set.of(NEW.role("HOST"), NEW.role("ADMIN"))));
+  }
+
+  @Test
   void aLaterOwnerOfTheNewVersionStands() {
     setBeyondACut(owned("second", "alice"));
     await(on(4).set(owned("third", "carol")));
