@@ -1,7 +1,6 @@
 package dev.troupe.state.write;
 
 import dev.troupe.cluster.codec.DecodeException;
-import dev.troupe.cluster.codec.OmittedFields;
 import dev.troupe.cluster.protocol.Host;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.NodeId;
@@ -66,6 +65,7 @@ public final class Mutator {
   private final Writer writer;
   private final Attendance attendance;
   private final Rechecks rechecks;
+  private final Clearings clearings;
   private final int copies;
   private final Mint mint;
   private final Tallies tallies;
@@ -93,7 +93,8 @@ public final class Mutator {
     traces = new Traces(host, writer, mint);
     tallies = new Tallies(host, peers, mint, traces);
     ownWrites = new OwnWrites(mint);
-    rechecks = new Rechecks(host, peers, reach, writer, mint);
+    rechecks = new Rechecks(host, peers, reach, reader, writer, mint);
+    clearings = new Clearings(reader, mint, rechecks::mayMissRows);
   }
 
   /** The size of all deltas so far, each counted once. */
@@ -109,6 +110,11 @@ public final class Mutator {
   /** These former members have yet to hand over. */
   public void onAwaited(List<NodeId> removed) {
     rechecks.onAwaited(removed);
+  }
+
+  /** This node has begun to use a type of collection. */
+  public void onDecoder(Decoder decoder) {
+    rechecks.add(decoder);
   }
 
   void apply(Mutation mutation, Attempt attempt) {
@@ -171,16 +177,22 @@ public final class Mutator {
                 .observe(
                     seen.caughtUp() ? replace.others() : null,
                     others ->
-                        replaceObserved(
-                            shard,
+                        clearings.find(
                             replace,
                             seen,
-                            others,
-                            own.orElseGet(Dots::new),
-                            carrying,
-                            attempt));
+                            attempt,
+                            cleared ->
+                                replaceObserved(
+                                    shard,
+                                    replace,
+                                    seen,
+                                    others,
+                                    own.orElseGet(Dots::new),
+                                    carrying,
+                                    cleared,
+                                    attempt)));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(replace, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(replace, seen));
           }
         });
   }
@@ -212,6 +224,7 @@ public final class Mutator {
       Map<Bytes, Answer> others,
       Dots own,
       @Nullable Row carrying,
+      Lineage.Origin cleared,
       Attempt attempt) {
     Answer all = others.values().stream().reduce(seen, Answer::join);
     CarriedValue carried;
@@ -238,7 +251,7 @@ public final class Mutator {
     var rows = new ArrayList<>(List.of(row));
     Lineage lineage = null;
     if (attempt.stamp().orElse(null) instanceof Stamp by) {
-      lineage = carried.lineage(replace, by, ownValues.origin(register, by));
+      lineage = carried.lineage(replace, by, ownValues.origin(register, by).and(cleared));
       rows.set(0, row.stamped(by, lineage));
       Lens lens = SpellingSearch.lensOf(replace.others());
       Bytes leaf = Omissions.leafOf(replace.place());
@@ -282,7 +295,7 @@ public final class Mutator {
                     remove.others(),
                     others -> removeObserved(shard, remove, seen, others, attempt));
           } else {
-            attempt.decline(WriteOutcome.Why.UNAVAILABLE, doubt(remove, seen));
+            attempt.decline(WriteOutcome.Why.UNAVAILABLE, Ending.doubt(remove, seen));
           }
         });
   }
@@ -305,6 +318,7 @@ public final class Mutator {
       fences.addAll(fences(fence, slices.keySet(), remove.others()));
     }
     Answer all = others.values().stream().reduce(seen, Answer::join);
+    fences.addAll(clearings.of(shard, all.slice().rows(), attempt));
     Delta delta = traces.completing(shard, fences, all.traces());
     for (var each : slices.entrySet()) {
       delta = traces.removingObserved(delta, remove.key(), each.getKey(), each.getValue().rows());
@@ -326,15 +340,6 @@ public final class Mutator {
   /** Where this node's {@code serial} lies in an entity's history. */
   private Fence.Point point(Stamp by, long serial) {
     return new Fence.Point(by.token(), mint.writer(serial), Mint.counter(serial));
-  }
-
-  private static String doubt(Mutation mutation, Answer seen) {
-    String doubt = "no home of '" + mutation.key() + "' could say for sure what there is to remove";
-    return seen.caughtUp()
-        ? doubt
-            + ": some of this node's writes are only on disks out of reach. If all three of those"
-            + " are lost for good, restart this node"
-        : doubt;
   }
 
   /**
@@ -403,7 +408,7 @@ public final class Mutator {
           String held = seen.slice().otherType();
           if (!held.isEmpty() && scan.from().length() == 0) {
             attempt.finish(Ending.wrongType(scan.key(), scan.scope(), held));
-          } else if (wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
+          } else if (OtherSpellings.wouldRemoveAnotherValue(mutation, seen.slice().rows())) {
             attempt.decline(
                 WriteOutcome.Why.WRONG_TYPE,
                 ("'%s' holds an element or key that has the same bytes, but another type of a field."
@@ -413,16 +418,6 @@ public final class Mutator {
             then.accept(seen);
           }
         });
-  }
-
-  private static boolean wouldRemoveAnotherValue(Mutation mutation, List<Row> observed) {
-    OmittedFields own =
-        switch (mutation) {
-          case Remove remove -> remove.omitted();
-          case Replace replace -> Omissions.at(replace.place());
-          default -> OmittedFields.NONE;
-        };
-    return !own.isEmpty() && observed.stream().map(Omissions::of).anyMatch(own::clashWith);
   }
 
   /** {@code ended} hears how the delivery ended, which may be after the attempt's deadline. */
@@ -469,8 +464,7 @@ public final class Mutator {
           } else if (displaced.isEmpty()) {
             ownWrites.onAcknowledged(delta);
             traces.onAcknowledged(delta);
-            rechecks.onAcknowledged(delta);
-            done.accept(outcome);
+            rechecks.onAcknowledged(delta, attempt.deadline(), () -> done.accept(outcome));
           } else {
             var more = new Resend(sent.key(), withoutDisplaced(delta, displaced), sent.rest());
             deliver(more, false, attempt, done);
