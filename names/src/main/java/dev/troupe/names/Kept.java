@@ -76,7 +76,9 @@ public interface Kept<M> extends Named<M> {
   /**
    * Stops the process with {@link Reason#SHUTDOWN} once it has finished its work, as in a move, and
    * forgets its id. A later message starts it anew. The stop, and its 10 s, begin only once the
-   * messages that the caller has sent by this name have left, or have been dropped.
+   * messages that the caller has sent by this name have left, or have been dropped, and this node's
+   * search for the holder on behalf of earlier monitors has ended. A {@link #start} or {@link
+   * #reach} that has not completed may take effect before the stop or after it.
    *
    * <p>The stop is confirmed once it is on three disks, where it leaves one small row for good: no
    * start that was written before it, however late that arrives, brings the process back. Two of

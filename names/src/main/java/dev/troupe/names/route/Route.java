@@ -226,14 +226,9 @@ public abstract class Route<M> extends Destination<M> {
     return binding;
   }
 
-  /** Completes once all that the caller has sent by this name has left, or has been dropped. */
-  protected final CompletableFuture<?> whenCallersSendsAreGone() {
-    if (callersSequencer() instanceof Sender sender) {
-      synchronized (sender) {
-        return sender.order.whenGone(name());
-      }
-    }
-    return CompletableFuture.completedFuture(null);
+  /** See {@link EarlierUses}. */
+  protected final CompletableFuture<?> whenEarlierUsesAreOver() {
+    return EarlierUses.whenOver(this, callersSequencer() instanceof Sender own ? own : null);
   }
 
   /** Whether this process of this node holds the name. */

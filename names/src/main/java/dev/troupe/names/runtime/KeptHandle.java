@@ -66,10 +66,10 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     return yesOrNo("move", then -> protocol().seeker.move(name(), node, then));
   }
 
-  /** An earlier message that the stop had overtaken would start the process again. */
+  /** An earlier message or monitor that the stop had overtaken would start the process again. */
   @Override
   public CompletableFuture<Boolean> stop() {
-    CompletableFuture<?> earlier = whenCallersSendsAreGone();
+    CompletableFuture<?> earlier = whenEarlierUsesAreOver();
     return yesOrNo("stop", then -> after(earlier, () -> protocol().seeker.stop(name(), then)));
   }
 
