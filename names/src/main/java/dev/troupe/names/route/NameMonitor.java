@@ -5,11 +5,16 @@ import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One monitor of a name. It fires once: when the holder that it has found dies, when it finds none,
  * or when a send by the name is dropped (see {@link NameMonitors}).
+ *
+ * <p>While it waits in a lobby, it keeps a {@link Place} among its maker's sends. Otherwise a later
+ * one could end the holder by its pid, and the monitor would find only the successor.
  */
 final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   /** This keeps a monitor within its promise of 5 s. */
@@ -18,6 +23,9 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   private final NameMonitors.Key key;
   private final long deadline;
   private volatile @Nullable AnyPid<Object> holder;
+
+  /** Completes once it watches a holder, or has fired or been cancelled. */
+  private final CompletableFuture<?> settled = new CompletableFuture<>();
 
   /** Null before the monitor is made, and once it has fired or been cancelled. */
   private volatile @Nullable Watch watcher;
@@ -53,6 +61,21 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
     watcher = watch;
     route().routes.monitors.add(key, this);
     route().dispatch(this);
+    if (!settled.isDone()) {
+      keepPlace(new Place(route().name(), settled, true));
+    }
+  }
+
+  private void keepPlace(Place place) {
+    if (callersSequencer() instanceof Sender sender) {
+      synchronized (sender) {
+        if (sender.sequencer() != null) {
+          sender.step(() -> sender.holdPlace(place));
+          return;
+        }
+      }
+    }
+    Sender.beginBehind(route().routes.router, List.of(place));
   }
 
   @Override
@@ -78,6 +101,7 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
     if (watcher == null) {
       leaveHolder();
     }
+    settled.complete(null);
   }
 
   @Override
@@ -91,6 +115,9 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   private void leaveHolder() {
     if (holder instanceof AnyPid<Object> watched) {
       watched.unwatch(onHolder);
+    } else {
+      // The caller may hold the lock of another sender.
+      engine().execute(() -> settled.complete(null));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.troupe.names.route;
 
 import dev.troupe.process.runtime.AnyPid;
+import org.jspecify.annotations.Nullable;
 
 /** A send that its {@link Sender} could not complete at once. */
 sealed interface Send permits Send.ToPid, SendByName {
@@ -18,6 +19,11 @@ sealed interface Send permits Send.ToPid, SendByName {
   /** Whether a lobby has it, so that it cannot leave its sender yet. */
   default boolean isInLobby() {
     return this instanceof SendByName byName && byName.inLobby;
+  }
+
+  /** The place of a monitor, if that is what it stands for. It counts against no bound. */
+  default @Nullable Place monitorsPlace() {
+    return null;
   }
 
   /** From when on it overdraws its receiver's mailbox, by the engine's clock. */

@@ -5,6 +5,7 @@ import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import dev.troupe.process.runtime.AnyPid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message by name, from its send until it is delivered or dropped. Its sender's lock guards it.
@@ -47,9 +48,14 @@ final class SendByName implements Send, Parcel {
     newestMonitor = route.routes.monitors.newest();
   }
 
-  /** Whether it only stands for the sends of an earlier run. */
+  /** Whether it only stands for the sends of an earlier run, or for a monitor. */
   boolean isPlace() {
     return message instanceof Place;
+  }
+
+  @Override
+  public @Nullable Place monitorsPlace() {
+    return message instanceof Place place && place.isForMonitor() ? place : null;
   }
 
   /** Call this only while it is in no lobby. */

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * being dropped: a send goes past a name only once its receiver is known not to hold that name.
  */
 final class SendOrder {
+  private static final AtomicLong UNCOUNTED = new AtomicLong();
+
   private final Router router;
   private final Sender sender;
   private final HolderChecks checks;
@@ -54,7 +56,7 @@ final class SendOrder {
 
   /** Puts a send at the end of its queue. */
   void add(Send send) {
-    waiting.put(send, router.charge(send));
+    waiting.put(send, send.monitorsPlace() == null ? router.charge(send) : UNCOUNTED);
     SendQueue queue =
         switch (send) {
           case Send.ToPid toPid -> byPid.computeIfAbsent(toPid.receiver(), _ -> new SendQueue());
@@ -71,7 +73,9 @@ final class SendOrder {
     SendQueue queue = queueOf(send);
     AtomicLong cohort = Objects.requireNonNull(waiting.remove(send));
     queue.remove(send, due::add);
-    router.discharge(send, cohort);
+    if (cohort != UNCOUNTED) {
+      router.discharge(send, cohort);
+    }
     if (send instanceof SendByName marker && marker.isPlace()) {
       queue.onPlaceGone(router.engine.nanoTime());
     }
@@ -134,9 +138,24 @@ final class SendOrder {
 
   /** Completes once the sends that now wait for this name have been delivered or dropped. */
   CompletableFuture<?> whenGone(String name) {
-    return queuesLike(name).get(name) instanceof SendQueue queue
-        ? awaited.computeIfAbsent(queue.last(), _ -> new CompletableFuture<>())
-        : CompletableFuture.completedFuture(null);
+    if (queuesLike(name).get(name) instanceof SendQueue queue) {
+      // A monitor may leave ahead of older sends.
+      for (Send last : queue.all().reversed()) {
+        if (last.monitorsPlace() == null) {
+          return awaited.computeIfAbsent(last, _ -> new CompletableFuture<>());
+        }
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** The sender has ended, and neither its last sends nor that news may wait for its monitors. */
+  void freeMonitorsPlaces() {
+    for (Send send : all()) {
+      if (send.monitorsPlace() instanceof Place place) {
+        place.gone().complete(null);
+      }
+    }
   }
 
   List<String> names() {

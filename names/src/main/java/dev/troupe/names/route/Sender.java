@@ -169,6 +169,7 @@ final class Sender implements Sequencer {
 
   @Override
   public synchronized boolean takesEnd() {
+    order.freeMonitorsPlaces();
     if (!retired && author instanceof Author.AProcess(Pid<?> dead)) {
       deathSignals = new DeathSignals(router, this, order, dead);
       router.deadSenders.incrementAndGet();
@@ -348,7 +349,7 @@ final class Sender implements Sequencer {
   }
 
   /** It counts as a send in a lobby, but is in none and is never delivered. */
-  private void holdPlace(Place place) {
+  void holdPlace(Place place) {
     var mail = new Mail.Plain(router.routeTo(place.receiver()));
     var marker = new SendByName(this, ++sends, mail, place, 0, 0, false);
     add(marker);

@@ -1,0 +1,15 @@
+# N71. A send by pid overtakes its sender's monitor of the name, which then misses the death
+
+**Found by** a tester of the core, on real nodes with no fault.
+
+**How it showed.** A process monitored a name that its node had not cached, and then crashed or killed the holder by its pid. For a kept process, 84 of 100 monitors did not fire, and a further message was lost without a signal. The others, and all 100 of a registered name, gave `NO_PROCESS` and not the true reason.
+
+**Cause.** The monitor waited in the lobby, outside its maker's `SendOrder`. So the send went ahead, and the monitor found the successor or nobody.
+
+**Fix.** A monitor that has to wait keeps a `Place` in that order until it watches the holder, fires or is cancelled. The place counts against no bound, and is given up when its process ends, so it is never among last sends.
+
+**Test.** `MonitorThenSendTest`, in which the crash, the kill and the registered name failed without the fix. In the tester's run on real nodes, every monitor now gives the true reason.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A send to a pid that may hold the name waits as it would behind a send by that name: for a round trip, or up to 4 s if the holder cannot be found. It is dropped if its sender is killed meanwhile. The `whenDown` of a process that ends before the holder is found can still be overtaken, and so can that of a callback which is no process.
