@@ -32,8 +32,8 @@ They go sooner only if the receiver has had no room for 25 s, since after 30 s t
 - Their order with the process's other sends could not be kept from another node: a send by pid is queued behind them, there are several names and one is a registered one, or they are themselves queued behind those of an earlier run.
 - Some are calls or tracked sends, whose outcome is on the closing node.
 
-**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also go in one burst, and in one run with slow TLS that ended the stream, so that 258 of 300 arrived.
-The way by a third node is such a burst too. It is not paced, makes a stop up to 6 s longer, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
+**Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also went in one burst, which could end a slow stream ([N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md)).
+The way by a third node is still such a burst. It makes a stop up to 6 s longer, and briefly counts towards that node's mailbox budget. The rows are lost if that node dies. If it is stopped in its turn, a successor that is already running can overtake them.
 The names have one more question on the wire.
 
 **Review of the hand-over.** A tester stopped real nodes beside slow consumers, with stalls of 27 to 30 s and with two nodes closing at once. All rows arrived in order, where `584bc4bc` delivered 53 of 90, except when the majority was lost or the producer was killed; both were signalled. Such a stop took up to 112 s.

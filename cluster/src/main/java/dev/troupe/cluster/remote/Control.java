@@ -80,7 +80,10 @@ sealed interface Control {
   record Room(long from, long messages, long bytes, long nodeBytes, long belowBrim, boolean isIdle)
       implements Control {}
 
-  /** Precedes messages that have had to wait. If its id is 0, it wants no answer. */
+  /**
+   * Precedes messages that have had to wait. If its id is 0, it wants no answer. For no messages,
+   * it renews what has been granted.
+   */
   record AskOverdraft(long to, int messages, long bytes, Urgency urgency, long id)
       implements Control {}
 

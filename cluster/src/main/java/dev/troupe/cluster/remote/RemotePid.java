@@ -171,6 +171,20 @@ sealed class RemotePid<M> extends AnyPid<M> {
   }
 
   @Override
+  public boolean isLinkCongested() {
+    return session() instanceof Session open && open.throttle.isCongested();
+  }
+
+  @Override
+  public void onLinksTurn(Runnable task) {
+    if (session() instanceof Session open) {
+      open.turns.add(task);
+    } else {
+      super.onLinksTurn(task);
+    }
+  }
+
+  @Override
   public boolean admit(int bytes) {
     Session session = session();
     return session == null

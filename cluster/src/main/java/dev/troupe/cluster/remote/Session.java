@@ -44,6 +44,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   final Credits credits;
   final OverdraftRequests overdrafts;
   final Throttle throttle;
+  final Turns turns;
   final HeldFrames held;
   final Arrivals arrivals;
   final LastWordsTable lastWords;
@@ -73,6 +74,7 @@ final class Session implements Receiver, HeldFrames.Owner {
     this.arrivals = new Arrivals(this::send);
     this.lastWords = new LastWordsTable(peers.engine, this::send);
     this.throttle = new Throttle(stream, peers.engine);
+    this.turns = new Turns(stream, peers.engine);
   }
 
   void send(Control control) {

@@ -14,8 +14,14 @@ final class FetchPauses {
   /** Null until the first fetch, which most lobbies never see. */
   private @Nullable Map<Fetcher, Long> ends;
 
+  /** To whom what has been fetched is still being handed. No fetch of it is needed meanwhile. */
+  private @Nullable Pid<?> beingServed;
+
   /** Whether that watcher may fetch now. If so, it may not again for this long. */
   synchronized boolean admits(Pid<?> watcher, Urgency urgency, long now, long nanos) {
+    if (watcher.equals(beingServed)) {
+      return false;
+    }
     if (ends != null) {
       ends.values().removeIf(end -> end - now <= 0);
       if (ends.containsKey(new Fetcher(watcher, urgency))) {
@@ -24,6 +30,16 @@ final class FetchPauses {
     }
     pause(watcher, urgency, now, nanos);
     return true;
+  }
+
+  synchronized void beginServing(Pid<?> watcher) {
+    beingServed = watcher;
+  }
+
+  synchronized void endServing(Pid<?> watcher) {
+    if (watcher.equals(beingServed)) {
+      beingServed = null;
+    }
   }
 
   synchronized void pause(Pid<?> watcher, Urgency urgency, long now, long nanos) {

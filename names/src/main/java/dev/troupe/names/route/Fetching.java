@@ -4,15 +4,16 @@ import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.LastWords;
 import dev.troupe.process.runtime.Urgency;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
  * Takes the messages of dead senders out of a lobby, for a holder whose signal of such a death is
  * waiting for them. They wait neither for the look-up, since the holder has said who it is, nor for
  * room, since its mailbox is overdrawn for them. If that is refused they stay, and it asks again.
+ * They do wait for the stream: see {@link Delivery}.
  *
  * <p>Those of all dead senders go together, or a kept process's could overtake its predecessor's.
  * So one fetch serves all signals of its watcher, and the others that come meanwhile are ignored.
@@ -45,28 +46,41 @@ record Fetching(
             .filter(send -> send.sender().hasEnded())
             .toList();
     if (sends.isEmpty()) {
-      lobby.fetches.pause(fetch.watcher(), urgency, route.engine().nanoTime(), BETWEEN_FETCHES);
+      onOver();
     } else {
       long bytes = sends.stream().mapToLong(SendByName::bytes).sum();
-      Runnable handOver = () -> handOver(new HashSet<>(sends));
-      holder().overdraw(sends.size(), bytes, urgency, () -> route.engine().execute(handOver));
+      var delivery = new Delivery(this, sends);
+      holder()
+          .overdraw(sends.size(), bytes, urgency, () -> route.engine().execute(delivery::begin));
     }
   }
 
-  private void handOver(Set<Parcel> sends) {
+  /**
+   * Hands over those of these that are still in the lobby. Returns false if some may have stayed.
+   *
+   * @param isRecent whether the watcher's promise to stay can still be relied on
+   */
+  boolean handOver(Set<Parcel> sends, boolean isRecent) {
     if (lobby.bindingTo(fetch.watcher()) instanceof Binding found) {
-      lobby.hand(found, sends::contains);
-    } else if (fetch.stays()) {
+      return lobby.hand(found, sends::contains);
+    }
+    var handed = new AtomicBoolean();
+    if (fetch.stays() && isRecent) {
       var unlisted = new Binding(route.routes, route.id(), holder());
       unlisted.holder.watch(unlisted);
-      whileItStays.accept(() -> lobby.hand(unlisted, sends::contains));
+      whileItStays.accept(() -> handed.set(lobby.hand(unlisted, sends::contains)));
       unlisted.recall(() -> {});
     }
+    return handed.get();
+  }
+
+  /** Other fetches of this urgency are ignored for a moment more. */
+  void onOver() {
     lobby.fetches.pause(fetch.watcher(), urgency, route.engine().nanoTime(), BETWEEN_FETCHES);
   }
 
   @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
-  private AnyPid<Object> holder() {
+  AnyPid<Object> holder() {
     return (AnyPid<Object>) AnyPid.of(fetch.watcher());
   }
 }

@@ -377,14 +377,16 @@ final class Lobby extends Gated implements Slot {
     searchAgainOrClose();
   }
 
-  /** Hands these parcels over out of turn, unless the binding has closed. */
-  void hand(Binding binding, Predicate<Parcel> which) {
-    if (binding.enter()) {
-      try {
-        take(which).forEach(parcel -> parcel.hand(binding));
-      } finally {
-        binding.leave();
-      }
+  /** Hands these parcels over out of turn, or returns false if the binding has closed. */
+  boolean hand(Binding binding, Predicate<Parcel> which) {
+    if (!binding.enter()) {
+      return false;
+    }
+    try {
+      take(which).forEach(parcel -> parcel.hand(binding));
+      return true;
+    } finally {
+      binding.leave();
     }
   }
 

@@ -14,6 +14,9 @@ import java.time.Duration;
  *
  * <p>An offer was accepted before anything was known of the holder's node. So it also waits while
  * that is too full for it, and after the same long time it is dropped, and not forced on the node.
+ *
+ * <p>Whatever the room, a congested stream gets only one slice for each turn that it gives. A burst
+ * that waited there for 4 s would end it.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
@@ -31,6 +34,9 @@ final class Ration {
   /** This leaves a closing node the time to find a {@link Courier}. */
   private static final long NEARLY_LONGEST_STALL = Duration.ofSeconds(25).toNanos();
 
+  /** What one lobby adds to a congested stream in one turn. */
+  static final long SLICE_BYTES = 256 << 10;
+
   final Binding binding;
 
   private final Router router;
@@ -42,6 +48,8 @@ final class Ration {
   private boolean hasRefused;
   private boolean isLifted;
   private boolean waitsForNode;
+  private long bytesInTurn;
+  private volatile boolean awaitsTurn;
   private volatile long admittedAt;
   private volatile long refusedAt;
 
@@ -61,6 +69,10 @@ final class Ration {
   /** Whether a message may go now. If so, it has taken up its room. */
   boolean admits(SendByName send) {
     int bytes = send.bytes();
+    if (!linkHasRoom()) {
+      waitsForNode = false;
+      return false;
+    }
     waitsForNode = send.isOffered && !binding.holder.admitToNode(bytes);
     if (waitsForNode) {
       return false;
@@ -85,6 +97,7 @@ final class Ration {
       routes.onOfferHanded(id, binding.holder);
     }
     hasAdmitted = true;
+    bytesInTurn += bytes;
     admittedAt = router.engine.nanoTime();
     return true;
   }
@@ -119,6 +132,18 @@ final class Ration {
     refusedAt = router.engine.nanoTime();
     return Math.clamp(
         stalledFor(), SHORTEST_PAUSE, waitsForNode ? LONGEST_PAUSE_FOR_A_NODE : LONGEST_PAUSE);
+  }
+
+  private boolean linkHasRoom() {
+    if (!binding.holder.isLinkCongested()) {
+      return true;
+    }
+    if (bytesInTurn >= SLICE_BYTES && !awaitsTurn) {
+      bytesInTurn = 0;
+      awaitsTurn = true;
+      binding.holder.onLinksTurn(() -> awaitsTurn = false);
+    }
+    return !awaitsTurn;
   }
 
   private boolean hasWaitedEnough() {

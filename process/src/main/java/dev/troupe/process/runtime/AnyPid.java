@@ -89,6 +89,24 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
   /** The same for messages that may wait for the answer. {@code ifGranted} must be brief. */
   public void overdraw(int messages, long bytes, Urgency urgency, @Nullable Runnable ifGranted) {}
 
+  /** Makes what has been granted, and has not lapsed, last as if it had been granted now. */
+  public final void renewOverdraft() {
+    overdraw(0, 0);
+  }
+
+  /** Whether so much waits on the way to its node that more could end the stream. */
+  public boolean isLinkCongested() {
+    return false;
+  }
+
+  /**
+   * Runs a task on a worker when it is its turn to add to the stream to this pid's node. Turns come
+   * only as fast as that stream clears, or at once if there is none.
+   */
+  public void onLinksTurn(Runnable task) {
+    engine().execute(task);
+  }
+
   /**
    * The part of {@link #admit} that keeps offers to busy processes from filling their node. It
    * takes up room there, and never waits.

@@ -51,8 +51,13 @@ final class Overdrafts {
     mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
   }
 
-  /** Makes room for all of these messages, or for none. */
+  /** Makes room for all of these messages, or for none. To ask for none renews earlier grants. */
   synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes, Urgency urgency) {
+    if (messages == 0) {
+      accounts.computeIfPresent(mailbox, (_, old) -> new Account(Amount.NONE, old.total()));
+      reservations.renew(mailbox);
+      return true;
+    }
     var asked = new Amount(messages, bytes + (long) messages * Letter.OVERHEAD_BYTES);
     Account account = accounts.getOrDefault(mailbox, Account.NONE);
     if (account.total().plus(asked).bytes > mostBytes) {

@@ -43,6 +43,13 @@ final class Reservations {
     outstanding += bytes;
   }
 
+  void renew(Mailbox<?> mailbox) {
+    if (older.remove(mailbox) instanceof Promised first) {
+      recent.merge(
+          mailbox, first, (more, _) -> new Promised(first.backlogBefore, first.bytes + more.bytes));
+    }
+  }
+
   void onReview() {
     older = recent;
     recent = new HashMap<>();

@@ -1,0 +1,25 @@
+# N65. A burst of messages that have waited ends a slow stream
+
+**Found by** a tester of the fix of [N52](N52-a-stop-drops-last-sends-for-a-half-full-node.md), on real nodes with slow TLS and no fault. It is partly open.
+
+**How it showed.** A kept producer sent rows of 128 KB by name to a slow consumer, and its node was drained. The stream to the consumer's node ended, and 54 and 65 rows were lost.
+On three real nodes in one JVM, on two cores with `-XX:TieredStopAtLevel=1`, 729 of 1,000 rows arrived, and the log said "messages waited 4 s behind others".
+
+**Cause.** A stream ends if a frame waits on it for 4 s, however well it moves, since that frame may be a signal that is due within 5 s. So senders are held back while it is congested.
+But nothing held back a lobby. A fetch of last sends gave it up to 128 MiB at once, and so did a lobby whose holder had stalled for 30 s.
+
+**Fix.** The stream's rule stays. A lobby adds to a congested stream only in turns of 256 KiB, which come as it clears, and which other senders cannot starve (`Turns`, `Ration`).
+A fetch still gets its overdraft for all or for none. It then hands them over in such turns, and renews the overdraft meanwhile (`Delivery`).
+
+**Test.** Three stories of `SlowLinkTest` failed without the fix: 356, 325 and 232 of 480 rows arrived. In the run on real nodes all 1,000 now arrive, in order. Each side was run once.
+
+**What failed on the way.** Nothing.
+
+**What is left.** Two bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
+- Sends that are [queued in their sender](../../docs/names.md#order), behind a look-up or an earlier run's sends. Replies and signals are among them, for which the receiver may be waiting, and a kept process's are dropped if they stay queued for 7 s while it is wanted. No pacing was tried there.
+  `SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` is expected to fail.
+- The hand-over to a third node (N52), for which a closing node has only 6 s anyway.
+
+A link that carries under about 300 KB a second can end for any sender, since a stream is not congested below 1 MiB.
+
+**Cost.** Heavy last sends leave at the stream's pace, and a watcher that must wait over 4 s for them gets `NO_CONNECTION` before they follow ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). A request for an overdraft of no messages now renews the earlier ones.

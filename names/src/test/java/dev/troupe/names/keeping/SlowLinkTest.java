@@ -1,0 +1,142 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.knownbugs.KnownBug;
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Bytes;
+import dev.troupe.process.Context;
+import dev.troupe.process.Down;
+import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Recipient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * N65. Rows by name wait on n1 for consumers on n0, and the link between the two carries only a few
+ * megabytes a second. Nothing fails.
+ */
+class SlowLinkTest {
+  record Row(int number, Bytes padding) {}
+
+  /** If there is a pid, they go to that, after a greeting by name. */
+  record SendRows(String kind, int count, List<Pid<Object>> pid) {
+    SendRows(String kind, int count) {
+      this(kind, count, List.of());
+    }
+  }
+
+  private final List<Integer> handled = new ArrayList<>();
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
+  private Duration perRow = ofMillis(200);
+  private int sent;
+
+  /** The consumer is so slow that the drain ends only since the rows overdraw its mailbox. */
+  @Test
+  void aDrainLosesNoneOfTheLastSends() {
+    perRow = ofMillis(500);
+    start("small").send(new SendRows("small", 480));
+    cluster.simulation().runFor(ofSeconds(1));
+    var drain = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(40));
+    assertThat(drain).isCompleted();
+
+    assertThatAllAreHandled(480);
+  }
+
+  @Test
+  void norDoesAWatcherThatFetchesThem() {
+    Pid<SendRows> producer = start("small");
+    cluster.node(0).kept("small", "main").send(producer);
+    cluster.simulation().runFor(ofSeconds(1));
+    producer.send(new SendRows("small", 480));
+    cluster.simulation().runFor(ofSeconds(1));
+    var _ = cluster.node(1).kept("producer", "main").stop();
+
+    assertThatAllAreHandled(480);
+  }
+
+  /** A holder that has had no room for 30 s gets all that waits. */
+  @Test
+  void norDoesAHolderThatHasStalled() {
+    perRow = ofSeconds(35);
+    start("small").send(new SendRows("small", 480));
+    cluster.simulation().runFor(ofSeconds(10));
+    perRow = ofMillis(200);
+
+    assertThatAllAreHandled(480);
+  }
+
+  /** These wait in their sender, and not in a lobby. */
+  @Test
+  @KnownBug("N65")
+  void noneIsLostThatWaitedBehindAnotherSend() {
+    Pid<SendRows> producer = start("large");
+    Kept<Object> consumer = cluster.node(0).kept("large", "main");
+    producer.send(
+        new SendRows("large", 480, List.of(cluster.await(consumer.whereIs()).orElseThrow())));
+
+    assertThatAllAreHandled(480);
+  }
+
+  private Pid<SendRows> start(String kind) {
+    cluster.await(cluster.node(0).kept(kind, "main").start(Placement.on("n0")));
+    Kept<SendRows> producer = cluster.node(0).kept("producer", "main");
+    Pid<SendRows> pid = cluster.await(producer.start(Placement.on("n1")));
+    var _ = cluster.simulation().network().delay(cluster.machine(1), ofMillis(150));
+    return pid;
+  }
+
+  private void assertThatAllAreHandled(int count) {
+    cluster.simulation().runFor(perRow.multipliedBy(count).plusSeconds(40));
+    assertThat(handled).hasSize(count).isEqualTo(IntStream.range(0, count).boxed().toList());
+  }
+
+  private void declare(WholeNode node) {
+    List.of(Row.class, SendRows.class).forEach(node.cluster()::register);
+    var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
+    node.names()
+        .keepAlive(
+            "small", _ -> new Consumer(), options.withMailbox(new MailboxLimit(200, 8 << 20)));
+    node.names().keepAlive("large", _ -> new Consumer(), options);
+    node.names().<SendRows>keepAlive("producer", _ -> (_, rows) -> send(node, rows), options);
+  }
+
+  private void send(WholeNode node, SendRows rows) {
+    Kept<Object> consumer = node.kept(rows.kind(), "main");
+    Recipient<Object> to = consumer;
+    if (!rows.pid().isEmpty()) {
+      consumer.send("hello");
+      to = rows.pid().getFirst();
+    }
+    for (int row = 0; row < rows.count(); row++) {
+      to.send(new Row(sent++, Bytes.copyOf(new byte[128_000])));
+    }
+  }
+
+  private final class Consumer implements Behavior<Object> {
+    @Override
+    public void onMessage(Context<Object> self, Object message) {
+      if (message instanceof Row row) {
+        self.processes().sleep(perRow);
+        handled.add(row.number());
+      } else if (message instanceof Pid<?> producer) {
+        var _ = self.monitor(producer);
+      }
+    }
+
+    @Override
+    public void onDown(Context<Object> self, Down down) {}
+  }
+}
