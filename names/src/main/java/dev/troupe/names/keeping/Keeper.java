@@ -184,6 +184,9 @@ public final class Keeper {
       case Question.AwaitStarts _ -> bookkeeper.afterStarts(() -> asker.reply(Plain.YES));
       case Question.KeepPlace keep -> stragglers.onKeep(asker, keep);
       case Question.FreePlace free -> stragglers.onFree(asker.node(), free);
+      case Question.PassOnPlace request -> stragglers.onPassOn(asker, request);
+      case Question.HearOfPlace word -> stragglers.onHearsay(asker, word);
+      case Question.StillPlaced doubt -> stragglers.onAsked(asker, doubt);
       case Question.Offer(List<Load> loads) -> market.onOffer(asker.node(), loads);
     }
   }

@@ -1,17 +1,23 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.cluster.view.Member;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -20,13 +26,19 @@ import java.util.stream.Stream;
  * is down and may itself be waiting for that successor. It starts, and keeps their places in the
  * order of its own sends instead.
  *
- * <p>Invariant: every node in reach is told of them before their sender's name is given up, since
- * any may run the successor. It keeps their place until they have arrived or been dropped, or until
- * its stream to their node ends.
+ * <p>Invariant: every node in reach, or in reach of one that is, is told of them before their
+ * sender's name is given up, since any may run the successor. It keeps their place until they have
+ * arrived or been dropped, or until neither it nor any node in its reach has had a stream to their
+ * node ever since. So one that is only cut off from that node keeps the place on the word of the
+ * others, and after a death none does.
  */
 public final class Stragglers {
   /** The sends of one dead {@code run} on that {@code node} to one name, and when they are over. */
-  public record Entry(NodeId node, long run, String receiver, CompletableFuture<?> gone) {}
+  public record Entry(NodeId node, long run, String receiver, CompletableFuture<?> gone) {
+    private boolean is(NodeId itsNode, long itsRun, String itsReceiver) {
+      return node.equals(itsNode) && run == itsRun && receiver.equals(itsReceiver);
+    }
+  }
 
   /** How many places this node has others keep, each counted once for each of those nodes. */
   private static final int MOST_KEPT = 131_072;
@@ -34,8 +46,14 @@ public final class Stragglers {
   /** A node that has not answered by then is silent, and must not hold up every move. */
   private static final Duration FOR_ANSWERS = Duration.ofMillis(500);
 
+  private static final Duration BETWEEN_INQUIRIES = Duration.ofMillis(250);
+
   private final Site site;
   private final Map<String, List<Entry>> bySender = new ConcurrentHashMap<>();
+
+  /** By node, the runs whose places are kept only on the word of others. */
+  private final Map<NodeId, Set<Long>> hearsay = new HashMap<>();
+
   private int kept;
 
   Stragglers(Site site) {
@@ -62,7 +80,7 @@ public final class Stragglers {
     kept += others.size();
     var keep = new Question.KeepPlace(name, run, receiver);
     add(site.self(), keep);
-    askAll(others, keep, whenTold);
+    askAll(others, keep, told -> passOn(keep, told, whenTold));
     return () -> {
       kept -= others.size();
       var free = new Question.FreePlace(name, run, receiver);
@@ -71,52 +89,141 @@ public final class Stragglers {
     };
   }
 
-  /** A question can be read after its stream has ended, and nothing would then free its place. */
+  /** A question can be read after its stream has ended, and its node would then free no place. */
   void onKeep(Asker asker, Question.KeepPlace keep) {
-    if (site.isUp(asker.node())) {
-      add(asker.node(), keep);
+    add(asker.node(), keep);
+    if (!site.isUp(asker.node())) {
+      doubt(asker.node(), List.of(keep.run()));
     }
     asker.reply(Answer.Plain.YES);
   }
 
   void onFree(NodeId from, Question.FreePlace free) {
-    remove(
-        free.name(),
-        it ->
-            it.node().equals(from)
-                && it.run() == free.run()
-                && it.receiver().equals(free.receiver()));
+    remove(free.name(), it -> it.is(from, free.run(), free.receiver()));
+  }
+
+  void onPassOn(Asker asker, Question.PassOnPlace request) {
+    askAll(
+        request.members().stream().filter(site::isUp).toList(),
+        new Question.HearOfPlace(asker.node(), request.place()),
+        _ -> asker.reply(Answer.Plain.YES));
+  }
+
+  void onHearsay(Asker asker, Question.HearOfPlace word) {
+    add(word.node(), word.place());
+    doubt(word.node(), List.of(word.place().run()));
+    asker.reply(Answer.Plain.YES);
   }
 
   void onPeerDown(NodeId peer) {
-    List.copyOf(bySender.keySet()).forEach(name -> remove(name, it -> it.node().equals(peer)));
+    doubt(peer, runsOf(peer));
   }
 
-  private void askAll(List<NodeId> nodes, Question.KeepPlace keep, Runnable then) {
-    if (nodes.isEmpty()) {
-      then.run();
-      return;
+  /** Hearsay is not passed on, or two nodes could keep a dead one's places for each other. */
+  void onAsked(Asker asker, Question.StillPlaced question) {
+    Set<Long> vouched = new HashSet<>(runsOf(question.node()));
+    vouched.removeAll(hearsay.getOrDefault(question.node(), Set.of()));
+    asker.reply(new Answer.Placed(question.runs().stream().filter(vouched::contains).toList()));
+  }
+
+  private List<Long> runsOf(NodeId node) {
+    return bySender.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.node().equals(node))
+        .map(Entry::run)
+        .toList();
+  }
+
+  private void doubt(NodeId node, List<Long> runs) {
+    if (hearsay.get(node) instanceof Set<Long> doubted) {
+      doubted.addAll(runs);
+    } else if (!runs.isEmpty()) {
+      hearsay.put(node, new TreeSet<>(runs));
+      inquire(node);
     }
-    var told = new CompletableFuture<Boolean>();
-    var _ = told.thenRun(then);
-    site.after(FOR_ANSWERS, () -> told.complete(false));
-    Set<NodeId> awaited = new HashSet<>(nodes);
-    for (NodeId node : nodes) {
+  }
+
+  /** Each node answers, or its stream ends. This one is asked too, and never vouches. */
+  private void inquire(NodeId node) {
+    var question = new Question.StillPlaced(node, List.copyOf(doubtedRunsOf(node)));
+    Set<Long> over = new HashSet<>(question.runs());
+    Set<NodeId> awaited = new HashSet<>(site.peers());
+    for (NodeId witness : site.peers()) {
       site.ask(
-          node,
-          keep,
-          _ -> {
-            awaited.remove(node);
-            if (awaited.isEmpty()) {
-              told.complete(true);
+          witness,
+          question,
+          answer -> {
+            if (answer instanceof Answer.Placed(List<Long> runs)) {
+              runs.forEach(over::remove);
+            }
+            if (awaited.remove(witness) && awaited.isEmpty()) {
+              onInquiryOver(node, over);
             }
           });
     }
   }
 
+  private void onInquiryOver(NodeId node, Set<Long> over) {
+    for (String name : List.copyOf(bySender.keySet())) {
+      remove(name, it -> it.node().equals(node) && over.contains(it.run()));
+    }
+    doubtedRunsOf(node).removeAll(over);
+    if (doubtedRunsOf(node).isEmpty()) {
+      hearsay.remove(node);
+    } else {
+      site.after(BETWEEN_INQUIRIES, () -> inquire(node));
+    }
+  }
+
+  private Set<Long> doubtedRunsOf(NodeId node) {
+    return Objects.requireNonNull(hearsay.get(node));
+  }
+
+  private void passOn(Question.KeepPlace keep, List<NodeId> told, Runnable then) {
+    List<NodeId> missed =
+        site.view().members().values().stream()
+            .map(Member::id)
+            .filter(it -> !it.equals(site.self()) && !told.contains(it))
+            .toList();
+    askAll(
+        missed.isEmpty() ? List.of() : told,
+        new Question.PassOnPlace(keep, missed),
+        _ -> then.run());
+  }
+
+  /** {@code then} gets those that have agreed in time. */
+  private void askAll(List<NodeId> nodes, Question question, Consumer<List<NodeId>> then) {
+    if (nodes.isEmpty()) {
+      then.accept(List.of());
+      return;
+    }
+    List<NodeId> agreed = new ArrayList<>();
+    var over = new CompletableFuture<Boolean>();
+    var _ = over.thenRun(() -> then.accept(List.copyOf(agreed)));
+    site.after(FOR_ANSWERS, () -> over.complete(false));
+    Set<NodeId> awaited = new HashSet<>(nodes);
+    for (NodeId node : nodes) {
+      site.ask(
+          node,
+          question,
+          answer -> {
+            if (answer == Answer.Plain.YES) {
+              agreed.add(node);
+            }
+            awaited.remove(node);
+            if (awaited.isEmpty()) {
+              over.complete(true);
+            }
+          });
+    }
+  }
+
+  /** Several nodes may tell of one place. */
   private void add(NodeId node, Question.KeepPlace keep) {
-    var place = new Entry(node, keep.run(), keep.receiver(), new CompletableFuture<>());
-    bySender.put(keep.name(), Stream.concat(of(keep.name()).stream(), Stream.of(place)).toList());
+    if (of(keep.name()).stream().noneMatch(it -> it.is(node, keep.run(), keep.receiver()))) {
+      var place = new Entry(node, keep.run(), keep.receiver(), new CompletableFuture<>());
+      bySender.put(keep.name(), Stream.concat(of(keep.name()).stream(), Stream.of(place)).toList());
+    }
   }
 
   private void remove(String name, Predicate<Entry> which) {

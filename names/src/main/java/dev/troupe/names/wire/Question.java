@@ -1,6 +1,7 @@
 package dev.troupe.names.wire;
 
 import dev.troupe.process.Bytes;
+import dev.troupe.process.NodeId;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -83,6 +84,15 @@ public sealed interface Question {
 
   /** They have arrived, or have been dropped. */
   record FreePlace(String name, long run, String receiver) implements ToKeeper {}
+
+  /** These members have not heard that from me. Tell those in your reach, and then answer. */
+  record PassOnPlace(KeepPlace place, List<NodeId> members) implements ToKeeper {}
+
+  /** That node has said this to me, and could not say it to you. */
+  record HearOfPlace(NodeId node, KeepPlace place) implements ToKeeper {}
+
+  /** I may miss what that node says. For which of these runs of its do you vouch for a place? */
+  record StillPlaced(NodeId node, List<Long> runs) implements ToKeeper {}
 
   /** How many processes of a kind a node runs. */
   record Load(String kind, int count) {}

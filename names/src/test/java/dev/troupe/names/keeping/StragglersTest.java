@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
@@ -18,6 +19,8 @@ import dev.troupe.process.supervision.Backoff;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * N44. A room on n0 has crashed, and is down for 9 s. Meanwhile its user ends on n1, whose links
@@ -69,9 +72,8 @@ class StragglersTest {
     assertThatTheRoomHears("join 1", "join 2");
   }
 
-  /** The successor's node cannot tell this from the above. */
+  /** The successor's node tells this from the above by asking the others. */
   @Test
-  @KnownBug("N44")
   void butNotIfItIsOnlyCutOffFromTheSuccessor() {
     crashTheRoom();
     cluster.await(user().moveTo("n2"));
@@ -82,6 +84,64 @@ class StragglersTest {
             .cut(List.of(List.of(cluster.machine(1)), List.of(cluster.machine(2))));
 
     assertThatTheRoomHears("join 1", "leave 1", "join 2");
+  }
+
+  @Test
+  void norIfThatCutHealsAgain() {
+    crashTheRoom();
+    cluster.await(user().moveTo("n2"));
+    var cut = cutBetween(1, 2);
+    cluster.simulation().runFor(ofSeconds(4));
+    cut.heal();
+
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
+  }
+
+  @Test
+  void itIsGivenUpIfTheirNodeDiesDuringSuchACut() {
+    crashTheRoom();
+    cluster.await(user().moveTo("n2"));
+    var _ = cutBetween(1, 2);
+    cluster.simulation().runFor(ofSeconds(4));
+    cluster.machine(1).crash();
+
+    assertThatTheRoomHears("join 1", "join 2");
+  }
+
+  /** Nobody can tell this from their node's death. */
+  @Test
+  @KnownBug("N44")
+  void theyKeepTheirPlaceIfTheirNodeIsCutOffFromAllForAWhile() {
+    crashTheRoom();
+    cluster.await(user().moveTo("n2"));
+    var cut = cluster.simulation().network().isolate(cluster.machine(1));
+    cluster.simulation().runFor(ofSeconds(4));
+    cut.heal();
+
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
+  }
+
+  /** In the second case, the stream has not ended yet when the others are told. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatWasCutOffBeforeHearsOfThemFromTheOthers(boolean longBefore) {
+    if (longBefore) {
+      var _ = cutBetween(1, 2);
+      cluster.simulation().runFor(ofSeconds(5));
+    }
+    crashTheRoom();
+    var _ = cutBetween(1, 2);
+    cluster.await(user().stop());
+    cluster.await(user().start(Placement.on("n2")));
+
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
+  }
+
+  private Damage cutBetween(int one, int other) {
+    return cluster
+        .simulation()
+        .network()
+        .cut(List.of(List.of(cluster.machine(one)), List.of(cluster.machine(other))));
   }
 
   private void moveWhileTheRoomIsDown() {
