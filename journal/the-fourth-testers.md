@@ -61,5 +61,5 @@ Someone else judged each.
 ## Leads that nobody has followed
 - With a slow JIT compiler and TLS, the burst of last sends in a drain ended the stream to the consumer's node in two runs, and 54 and 65 rows were lost. None was with the default options. This has since become [N65](bugs/N65-a-burst-of-waiting-messages-ends-a-slow-stream.md).
 - In two runs of quick cuts, 14 of 400 registers had a concurrent value without a newer version's field since S48's fix, and 7 before it. No register lost the field.
-- By reading: crossed foundings may still split more than five nodes; a drain is not taken back if the leave fails after it; paced posts to a stalled room may hold up those to others; the lists that W43's fix holds back count towards no budget; a join may end a crashed user's rest early.
+- By reading: crossed foundings may still split more than five nodes; paced posts to a stalled room may hold up those to others; the lists that W43's fix holds back count towards no budget; a join may end a crashed user's rest early.
 - With no fault, on cores 76% busy, two runs had about 20 writes refused. One with its data in memory had none.

@@ -140,7 +140,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N59](N59-a-first-publish-overtakes-a-send-by-name.md). A node's first publish to a group overtakes an earlier message by name
 - [N60](N60-a-stop-overtakes-its-callers-message.md). A stop overtakes its caller's earlier message, which then starts the process again
 - [N61](N61-whereis-says-nobody-for-a-running-process.md). `bin/troupe whereis` says that nobody holds the name of a running kept process
-- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing (*open*)
+- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing
 - [N63](N63-a-lost-first-publish-is-not-signalled.md). The loss of a node's first publish to a group is not signalled
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)

@@ -12,9 +12,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The ways in which a node prepares to go. Only a leave that fails is taken back. */
 final class Departure {
+  private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
+
   /** As long as a supervisor gives its children by default. */
   private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
 
@@ -48,8 +52,12 @@ final class Departure {
   private final Lifetime lifetime;
   private final List<Supplier<? extends CompletableFuture<?>>> tasks = new CopyOnWriteArrayList<>();
 
-  /** Those that have not been taken back. */
+  private final List<Runnable> undoings = new CopyOnWriteArrayList<>();
+
+  /** Those that have not been taken back. It changes only under this object's lock. */
   private final AtomicInteger drains = new AtomicInteger();
+
+  private volatile boolean undoingHasFailed;
 
   private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
@@ -68,14 +76,15 @@ final class Departure {
   }
 
   boolean hasBegun() {
-    return drains.get() > 0;
+    return drains.get() > 0 || undoingHasFailed;
   }
 
-  void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+  void onDrain(Supplier<? extends CompletableFuture<?>> task, Runnable undo) {
+    undoings.add(undo);
     tasks.add(task);
   }
 
-  CompletableFuture<Void> drain() {
+  synchronized CompletableFuture<Void> drain() {
     drains.incrementAndGet();
     return CompletableFuture.allOf(
         Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
@@ -95,8 +104,7 @@ final class Departure {
   CompletableFuture<Void> leave() {
     return whenFreeOfDoubt(LOOKS_AT_DOUBT)
         .thenCompose(_ -> membership.prepareToLeave())
-        .thenComposeAsync(_ -> drainOrStay(), workers)
-        .thenCompose(_ -> membership.leave());
+        .thenComposeAsync(_ -> leaveOrStay(), workers);
   }
 
   /** It would leave its doubt to the members, for as long as the others are away. */
@@ -113,22 +121,37 @@ final class Departure {
         .thenCompose(this::whenFreeOfDoubt);
   }
 
-  private CompletableFuture<Void> drainOrStay() {
+  private CompletableFuture<Void> leaveOrStay() {
     return drain()
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                stay();
-              }
-            });
+        .thenCompose(_ -> membership.leave())
+        .exceptionallyComposeAsync(
+            failure -> {
+              stay();
+              return CompletableFuture.failedFuture(failure);
+            },
+            workers);
   }
 
-  /** Nothing undoes the application's tasks, so a node that has run any is not ready again. */
-  private void stay() {
+  /** The lock keeps the undoing from following the tasks of a later drain. */
+  private synchronized void stay() {
+    if (lifetime.isEnding()) {
+      return;
+    }
     membership.stay();
     names.callOffDrain();
-    if (tasks.isEmpty()) {
-      drains.decrementAndGet();
+    if (drains.get() == 1) {
+      undoingHasFailed = false;
+      undoings.forEach(this::undo);
+    }
+    drains.decrementAndGet();
+  }
+
+  private void undo(Runnable undoing) {
+    try {
+      undoing.run();
+    } catch (RuntimeException failure) {
+      LOG.error("A task of the drain could not be undone. Drain or restart this node", failure);
+      undoingHasFailed = true;
     }
   }
 

@@ -109,17 +109,26 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
    * begun at once, and must not block. Kept-alive processes are handed over meanwhile, and the
    * drain ends when both are done. {@link #isReady} stays true, since the node is still a replica,
    * so it is the task that must turn new clients away.
+   *
+   * @param undo runs if a {@link #leave} has failed and no other drain stands, before {@code
+   *     /ready} says yes again. It lets clients in again, and must not block. If it throws, the
+   *     node goes on showing as leaving.
    */
-  void onDrain(Supplier<? extends CompletableFuture<?>> task);
+  void onDrain(Supplier<? extends CompletableFuture<?>> task, Runnable undo);
+
+  /** The same, for a task that leaves nothing to undo, and so turns no client away for good. */
+  default void onDrain(Supplier<? extends CompletableFuture<?>> task) {
+    onDrain(task, () -> {});
+  }
 
   /**
    * Drains, hands over its seats and data too, and leaves for good. Close it afterwards. It begins
    * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
    * would stay, or if it cannot vouch for its disk after a crash or damage while other nodes are
    * away. Like the other orders, it also fails if the node stops first. So it does if the node is
-   * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded. If its
-   * drain fails, it stays a member, and takes kept processes again. The tasks of {@link #onDrain}
-   * are not undone, so if it has any, {@code /ready} says no until it is restarted.
+   * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded. If it
+   * fails and stays a member, its drain is taken back: it takes kept processes again, undoes the
+   * tasks of {@link #onDrain(Supplier, Runnable)}, and is ready again.
    */
   CompletableFuture<Void> leave();
 

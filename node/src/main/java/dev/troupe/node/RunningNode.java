@@ -108,8 +108,9 @@ final class RunningNode implements Node {
   }
 
   @Override
-  public void onDrain(Supplier<? extends CompletableFuture<?>> task) {
-    parts.departure.onDrain(Objects.requireNonNull(task, "task"));
+  public void onDrain(Supplier<? extends CompletableFuture<?>> task, Runnable undo) {
+    parts.departure.onDrain(
+        Objects.requireNonNull(task, "task"), Objects.requireNonNull(undo, "undo"));
   }
 
   @Override

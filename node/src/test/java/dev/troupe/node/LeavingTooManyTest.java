@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.troupe.cluster.view.Address;
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.node.ClusterFolder.Plan;
 import dev.troupe.node.admin.Endpoint;
 import java.io.IOException;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,9 +109,50 @@ class LeavingTooManyTest {
     assertThat(node.leave()).succeedsWithin(PATIENCE);
   }
 
-  /** Only the last wait may time out: a failure before it is an ordinary one. */
+  /** N62. */
   @Test
-  @KnownBug(value = "N62", failsWith = ConditionTimeoutException.class)
+  void theTasksAreUndoneUnlessAnotherDrainStands() {
+    Node node = nodes.get(3);
+    var undone = new AtomicInteger();
+    node.onDrain(
+        () -> CompletableFuture.failedFuture(new IllegalStateException("not now")),
+        undone::incrementAndGet);
+    assertThat(node.leave()).failsWithin(PATIENCE);
+    assertThat(undone).hasValue(1);
+
+    assertThat(node.drain()).failsWithin(PATIENCE);
+    assertThat(node.leave()).failsWithin(PATIENCE);
+    assertThat(undone).hasValue(1);
+  }
+
+  /** N62. Another leave fails and gives up the cluster's consent, which a second node then gets. */
+  @Test
+  void aLeaveThatFailsAfterItsDrainTakesThatBack() {
+    Node node = nodes.get(3);
+    var rooms = node.<String>keepAlive("room", _ -> (_, _) -> {});
+    var slowTask = new CompletableFuture<Void>();
+    var tries = new AtomicInteger();
+    node.onDrain(
+        () ->
+            tries.getAndIncrement() == 0
+                ? slowTask
+                : CompletableFuture.failedFuture(new IllegalStateException("not now")));
+    CompletableFuture<Void> first = node.leave();
+    await().atMost(PATIENCE).until(() -> tries.get() == 1);
+    assertThat(node.leave()).failsWithin(PATIENCE);
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(nodes.get(2).leave()).succeedsWithin(PATIENCE));
+    await().atMost(PATIENCE).until(() -> node.cluster().view().orElseThrow().members().size() == 3);
+
+    slowTask.complete(null);
+
+    assertThat(first).failsWithin(PATIENCE).withThrowableThat().withMessageContaining("fewer than");
+    assertThat(rooms.get("lobby").start()).succeedsWithin(PATIENCE);
+  }
+
+  /** N62. */
+  @Test
   void aNodeWithDrainTasksIsReadyAgainAfterItsLeaveHasFailed()
       throws IOException, InterruptedException {
     Node node = nodes.get(3);

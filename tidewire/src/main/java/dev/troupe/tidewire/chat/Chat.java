@@ -148,7 +148,7 @@ public final class Chat {
             () -> shedder.isShedding(node.nanoTime()));
     sessions = node.supervise(sessionSupervisor(limit));
     node.cluster().onOverdue(this::onOverdue);
-    node.onDrain(this::drain);
+    node.onDrain(this::drain, () -> isDraining = false);
   }
 
   /**

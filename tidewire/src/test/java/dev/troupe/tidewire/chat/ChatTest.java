@@ -436,6 +436,29 @@ class ChatTest {
     }
   }
 
+  /** N62. A single node cannot leave, so this takes the drain back as a failed leave would. */
+  @Test
+  void clientsAreTakenAgainOnceADrainIsUndone() {
+    try (Node real = startNode()) {
+      var undo = new CompletableFuture<Runnable>();
+      InvocationHandler spy =
+          (_, called, arguments) -> {
+            if (called.getName().equals("onDrain")) {
+              undo.complete(arguments.length > 1 ? (Runnable) arguments[1] : () -> {});
+            }
+            return called.invoke(real, arguments);
+          };
+      Class<?>[] types = {Node.class};
+      var service =
+          new Chat((Node) Proxy.newProxyInstance(Node.class.getClassLoader(), types, spy), LIMIT);
+      real.drain().join();
+
+      undo.join().run();
+
+      assertThat(service.takesClients()).isTrue();
+    }
+  }
+
   private static Node startNode() {
     Class<?>[] messages = Chat.MESSAGES.toArray(Class<?>[]::new);
     return Node.builder().unsafeSingleCopy().messages(messages).start().awaitReady(PATIENCE);
