@@ -56,7 +56,7 @@ Someone else judged each.
 - S22's `anOwnerThatAnEarlierRunHasClearedStaysAway` now accepts a refusal, so it is weaker on availability.
 - D45's test now follows the new way of restoring, and covers only that.
 - The client of L14's two tests now blocks for 1.25 s. They also pass with the old wait.
-- The stops in `CourierTest` and `StopBesideAFullNodeTest` begin the hand-over themselves, so no test shows that a closing node does.
+- The stops in `CourierTest` and `StopBesideAFullNodeTest` begin the hand-over themselves, so no test showed that a closing node does. `LastSendsOfAClosingNodeTest` now does.
 
 ## Leads that nobody has followed
 - With a slow JIT compiler and TLS, the burst of last sends in a drain ended the stream to the consumer's node in two runs, and 54 and 65 rows were lost. None was with the default options. This has since become [N65](bugs/N65-a-burst-of-waiting-messages-ends-a-slow-stream.md).

@@ -37,4 +37,4 @@ The way by a third node is still such a burst. It makes a stop up to 6 s longer,
 The names have one more question on the wire.
 
 **Review of the hand-over.** A tester stopped real nodes beside slow consumers, with stalls of 27 to 30 s and with two nodes closing at once. All rows arrived in order, where `584bc4bc` delivered 53 of 90, except when the majority was lost or the producer was killed; both were signalled. Such a stop took up to 112 s.
-Only those runs show that `Departure.finishLastSends` begins the hand-over. The simulated tests begin it themselves, and `LastSendsOfAClosingNodeTest` gets there by the stall of 25 s.
+`LastSendsOfAClosingNodeTest#alsoIfTheConsumerTakesSomeAllTheTime` shows that `Departure.finishLastSends` begins the hand-over, and fails if it does not. The simulated tests begin it themselves.

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,12 +28,14 @@ class LastSendsOfAClosingNodeTest {
   private record Handles(Kept<Row> consumer, Kept<Integer> producer) {}
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final int ROWS = 200;
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<Integer> handled = new CopyOnWriteArrayList<>();
   private final AtomicInteger sent = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
+
+  /** How long the consumer takes for a row, until the producer's node has closed. */
+  private volatile Duration perRow = Duration.ofDays(1);
 
   @AfterEach
   void close() {
@@ -42,6 +45,17 @@ class LastSendsOfAClosingNodeTest {
 
   @Test
   void aThirdNodeDeliversThem(@TempDir Path folder) {
+    assertThatAllArrive(folder, 200);
+  }
+
+  /** The consumer never stalls for long, so only the last step of the close gives them away. */
+  @Test
+  void alsoIfTheConsumerTakesSomeAllTheTime(@TempDir Path folder) {
+    perRow = Duration.ofSeconds(1);
+    assertThatAllArrive(folder, 300);
+  }
+
+  private void assertThatAllArrive(Path folder, int rows) {
     List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
     var cluster = ClusterFolder.init(folder, plans);
     for (var plan : plans) {
@@ -51,15 +65,15 @@ class LastSendsOfAClosingNodeTest {
     Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
     first.consumer().start(Placement.on("n0")).join();
     Kept<Integer> producer = first.producer();
-    producer.start(Placement.on("n1")).join().send(ROWS);
-    await().atMost(PATIENCE).until(() -> sent.get() == ROWS);
+    producer.start(Placement.on("n1")).join().send(rows);
+    await().atMost(PATIENCE).until(() -> sent.get() == rows);
 
     nodes.get(1).close();
     producer.send(5);
-    await().atMost(PATIENCE).until(() -> sent.get() == ROWS + 5);
+    await().atMost(PATIENCE).until(() -> sent.get() == rows + 5);
     closed.countDown();
 
-    List<Integer> all = IntStream.range(0, ROWS + 5).boxed().toList();
+    List<Integer> all = IntStream.range(0, rows + 5).boxed().toList();
     await().atMost(PATIENCE).untilAsserted(() -> assertThat(handled).isEqualTo(all));
   }
 
@@ -70,7 +84,7 @@ class LastSendsOfAClosingNodeTest {
                 "consumer",
                 _ ->
                     (_, row) -> {
-                      closed.await();
+                      var _ = closed.await(perRow.toMillis(), TimeUnit.MILLISECONDS);
                       handled.add(row.number());
                     },
                 options.withMailbox(new MailboxLimit(200, 8 << 20)))
