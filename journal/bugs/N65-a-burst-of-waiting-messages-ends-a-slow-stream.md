@@ -22,4 +22,4 @@ A fetch still gets its overdraft for all or for none. It then hands them over in
 
 A link that carries under about 300 KB a second can end for any sender, since a stream is not congested below 1 MiB.
 
-**Cost.** Heavy last sends leave at the stream's pace, and a watcher that must wait over 4 s for them gets `NO_CONNECTION` before they follow ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). A request for an overdraft of no messages now renews the earlier ones.
+**Cost.** Heavy last sends leave at the stream's pace, and a watcher that must wait over 4 s for them gets `NO_CONNECTION` before they follow ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). A request for an overdraft of nothing now renews the earlier ones.

@@ -51,9 +51,9 @@ final class Overdrafts {
     mostBytes = Math.min(MOST_BYTES, budgetBytes / 4);
   }
 
-  /** Makes room for all of these messages, or for none. To ask for none renews earlier grants. */
+  /** Makes room for all of these messages, or for none. To ask for nothing renews all grants. */
   synchronized boolean grant(Mailbox<?> mailbox, int messages, long bytes, Urgency urgency) {
-    if (messages == 0) {
+    if (messages == 0 && bytes == 0) {
       accounts.computeIfPresent(mailbox, (_, old) -> new Account(Amount.NONE, old.total()));
       reservations.renew(mailbox);
       return true;
