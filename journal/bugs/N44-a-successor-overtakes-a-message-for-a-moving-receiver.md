@@ -19,16 +19,17 @@ All nodes are told, and not just the heir, since after a stop, a passivation or 
 
 **The third fix.** A node with no stream to the old one kept no place, since it cannot tell a cut from a death. But the others can.
 - When its stream ends, it now keeps the places, and asks all nodes in its reach four times a second. It gives a run's places up once none that has them at first hand still keeps them. After a death that is so at the first or second asking.
-- If a member has not answered the old node's announcement, those that have are asked to pass it on, before the name is given up.
+- If a member has not answered the old node's announcement in 250 ms, four that have are asked to pass it on, before the name is given up.
 
 Nothing is dropped for this. `StragglersTest#butNotIfItIsOnlyCutOffFromTheSuccessor`, `#norIfThatCutHealsAgain` and `#aNodeThatWasCutOffBeforeHearsOfThemFromTheOthers` failed without it. It has not been run on real nodes.
+At first the passing on had 500 ms of its own. Beside a silent node, a courier then came too late for `CourierTest#itPassesThemOnIfItIsStoppedInItsTurn`, so both now share that time.
 
 **What is left.** A successor can still overtake if no node is in reach of both runs' nodes, as when one of them is cut off from all, and that heals while the sends still wait. `StragglersTest#theyKeepTheirPlaceIfTheirNodeIsCutOffFromAllForAWhile` is expected to fail.
 No cure can keep both the messages and their order there. To the successor's side such a cut is the same as a death, after which the successor's messages must be delivered, so the older ones can only come late or never.
 They could be dropped, by the old node once it has lost its streams, or by a receiver that has heard from a newer run. The first loses last sends in cuts that would have reordered nothing, and the second needs the sender's name and run on every message. Neither was built.
-Nor is a place kept by a node that takes over a second to read of it, or beyond 131,072 places for all other nodes together, which is 1,100 waiting names among 120 nodes.
+Nor is a place kept by a node that takes over 500 ms to read of it, or that was cut off beforehand from those four too, or beyond 131,072 places for all other nodes together, which is 1,100 waiting names among 120 nodes.
 
 **Cost.** A move takes as much longer as its receivers need to start, and 2 s longer in such a circle. A drain of 1,250 such pairs took 12.5 s, since each wait keeps one of the 256 moves that a node makes at once.
 For each name that is still down after that, every node gets two small notes, and the move takes one more round trip, or 500 ms if a node is silent. The wire's version is raised.
-While a member is away, that is two round trips and twice the notes, and 1 s if a node is silent. When a node with such sends is lost, each other node asks all the rest once or twice, and successors keep its places until all have answered or lost their streams.
+While a member is away, that is one more round trip to four nodes. When a node with such sends is lost, each other node asks all the rest once or twice, and successors keep its places until all have answered or lost their streams.
 The names have three more questions and one more answer, within version 5 of the wire. Not measured.

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * is down and may itself be waiting for that successor. It starts, and keeps their places in the
  * order of its own sends instead.
  *
- * <p>Invariant: every node in reach, or in reach of one that is, is told of them before their
+ * <p>Invariant: every node in reach, or of one of a few that are, is told of them before their
  * sender's name is given up, since any may run the successor. It keeps their place until they have
  * arrived or been dropped, or until neither it nor any node in its reach has had a stream to their
  * node ever since. So one that is only cut off from that node keeps the place on the word of the
@@ -45,6 +45,9 @@ public final class Stragglers {
 
   /** A node that has not answered by then is silent, and must not hold up every move. */
   private static final Duration FOR_ANSWERS = Duration.ofMillis(500);
+
+  /** If all passed a place on, an overload in which many answer late would multiply the notes. */
+  private static final int MESSENGERS = 4;
 
   private static final Duration BETWEEN_INQUIRIES = Duration.ofMillis(250);
 
@@ -80,7 +83,7 @@ public final class Stragglers {
     kept += others.size();
     var keep = new Question.KeepPlace(name, run, receiver);
     add(site.self(), keep);
-    askAll(others, keep, told -> passOn(keep, told, whenTold));
+    tellAll(others, keep, whenTold);
     return () -> {
       kept -= others.size();
       var free = new Question.FreePlace(name, run, receiver);
@@ -103,15 +106,15 @@ public final class Stragglers {
   }
 
   void onPassOn(Asker asker, Question.PassOnPlace request) {
-    askAll(
-        request.members().stream().filter(site::isUp).toList(),
-        new Question.HearOfPlace(asker.node(), request.place()),
-        _ -> asker.reply(Answer.Plain.YES));
+    List<NodeId> inReach = request.members().stream().filter(site::isUp).toList();
+    var word = new Question.HearOfPlace(asker.node(), request.place());
+    var _ = askAll(inReach, word, _ -> {}).thenRun(() -> asker.reply(Answer.Plain.YES));
   }
 
   void onHearsay(Asker asker, Question.HearOfPlace word) {
-    add(word.node(), word.place());
-    doubt(word.node(), List.of(word.place().run()));
+    if (add(word.node(), word.place())) {
+      doubt(word.node(), List.of(word.place().run()));
+    }
     asker.reply(Answer.Plain.YES);
   }
 
@@ -179,28 +182,39 @@ public final class Stragglers {
     return Objects.requireNonNull(hearsay.get(node));
   }
 
-  private void passOn(Question.KeepPlace keep, List<NodeId> told, Runnable then) {
+  /** Members that are out of reach, or have not answered in half the time, are told by others. */
+  private void tellAll(List<NodeId> others, Question.KeepPlace keep, Runnable then) {
+    List<NodeId> told = new ArrayList<>();
+    CompletableFuture<Boolean> direct = askAll(others, keep, told::add);
+    CompletableFuture<Boolean> passedOn =
+        atMost(FOR_ANSWERS.dividedBy(2), direct).thenCompose(_ -> passOn(keep, told));
+    var _ = atMost(FOR_ANSWERS, CompletableFuture.allOf(direct, passedOn)).thenRun(then);
+  }
+
+  private CompletableFuture<Boolean> passOn(Question.KeepPlace keep, List<NodeId> told) {
     List<NodeId> missed =
         site.view().members().values().stream()
             .map(Member::id)
             .filter(it -> !it.equals(site.self()) && !told.contains(it))
             .toList();
-    askAll(
-        missed.isEmpty() ? List.of() : told,
-        new Question.PassOnPlace(keep, missed),
-        _ -> then.run());
+    List<NodeId> messengers = told.stream().limit(missed.isEmpty() ? 0 : MESSENGERS).toList();
+    return askAll(messengers, new Question.PassOnPlace(keep, missed), _ -> {});
   }
 
-  /** {@code then} gets those that have agreed in time. */
-  private void askAll(List<NodeId> nodes, Question question, Consumer<List<NodeId>> then) {
-    if (nodes.isEmpty()) {
-      then.accept(List.of());
-      return;
-    }
-    List<NodeId> agreed = new ArrayList<>();
+  private CompletableFuture<Boolean> atMost(Duration time, CompletableFuture<?> work) {
     var over = new CompletableFuture<Boolean>();
-    var _ = over.thenRun(() -> then.accept(List.copyOf(agreed)));
-    site.after(FOR_ANSWERS, () -> over.complete(false));
+    var _ = work.thenRun(() -> over.complete(true));
+    site.after(time, () -> over.complete(false));
+    return over;
+  }
+
+  /** Completes once each has answered, or has lost its stream. */
+  private CompletableFuture<Boolean> askAll(
+      List<NodeId> nodes, Question question, Consumer<NodeId> ifAgreed) {
+    if (nodes.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var over = new CompletableFuture<Boolean>();
     Set<NodeId> awaited = new HashSet<>(nodes);
     for (NodeId node : nodes) {
       site.ask(
@@ -208,7 +222,7 @@ public final class Stragglers {
           question,
           answer -> {
             if (answer == Answer.Plain.YES) {
-              agreed.add(node);
+              ifAgreed.accept(node);
             }
             awaited.remove(node);
             if (awaited.isEmpty()) {
@@ -216,14 +230,17 @@ public final class Stragglers {
             }
           });
     }
+    return over;
   }
 
-  /** Several nodes may tell of one place. */
-  private void add(NodeId node, Question.KeepPlace keep) {
-    if (of(keep.name()).stream().noneMatch(it -> it.is(node, keep.run(), keep.receiver()))) {
-      var place = new Entry(node, keep.run(), keep.receiver(), new CompletableFuture<>());
-      bySender.put(keep.name(), Stream.concat(of(keep.name()).stream(), Stream.of(place)).toList());
+  /** Returns false if it is known, since several nodes may tell of one place. */
+  private boolean add(NodeId node, Question.KeepPlace keep) {
+    if (of(keep.name()).stream().anyMatch(it -> it.is(node, keep.run(), keep.receiver()))) {
+      return false;
     }
+    var place = new Entry(node, keep.run(), keep.receiver(), new CompletableFuture<>());
+    bySender.put(keep.name(), Stream.concat(of(keep.name()).stream(), Stream.of(place)).toList());
+    return true;
   }
 
   private void remove(String name, Predicate<Entry> which) {
