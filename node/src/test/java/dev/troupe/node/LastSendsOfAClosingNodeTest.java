@@ -8,6 +8,8 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.supervision.Backoff;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +30,7 @@ class LastSendsOfAClosingNodeTest {
   private record Handles(Kept<Row> consumer, Kept<Integer> producer) {}
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration DOWN = Duration.ofSeconds(3);
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<Integer> handled = new CopyOnWriteArrayList<>();
@@ -63,9 +66,15 @@ class LastSendsOfAClosingNodeTest {
       nodes.add(builder.set("mailbox-budget-mb", "64").start());
     }
     Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
-    first.consumer().start(Placement.on("n0")).join();
+    Pid<Row> consumer = first.consumer().start(Placement.on("n0")).join();
     Kept<Integer> producer = first.producer();
-    producer.start(Placement.on("n1")).join().send(rows);
+    producer.start(Placement.on("n1")).join();
+    // Rows are paced only if they have waited for their holder, so that is down while they are
+    // sent.
+    var down = nodes.getFirst().whenDown(consumer);
+    nodes.getFirst().kill(consumer);
+    down.join();
+    producer.send(rows);
     await().atMost(PATIENCE).until(() -> sent.get() == rows);
 
     nodes.get(1).close();
@@ -87,7 +96,9 @@ class LastSendsOfAClosingNodeTest {
                       var _ = closed.await(perRow.toMillis(), TimeUnit.MILLISECONDS);
                       handled.add(row.number());
                     },
-                options.withMailbox(new MailboxLimit(200, 8 << 20)))
+                options
+                    .withMailbox(new MailboxLimit(200, 8 << 20))
+                    .withBackoff(new Backoff(DOWN, DOWN, 0)))
             .get("main");
     Kept<Integer> producer =
         node.<Integer>keepAlive(
