@@ -37,6 +37,8 @@ class LastSendsOfAClosingNodeTest {
   private final AtomicInteger sent = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
 
+  private volatile boolean hasBegun;
+
   /** How long the consumer takes for a row, until the producer's node has closed. */
   private volatile Duration perRow = Duration.ofDays(1);
 
@@ -75,7 +77,7 @@ class LastSendsOfAClosingNodeTest {
     nodes.getFirst().kill(consumer);
     down.join();
     producer.send(rows);
-    await().atMost(PATIENCE).until(() -> sent.get() == rows);
+    await().atMost(PATIENCE).until(() -> sent.get() == rows && hasBegun);
 
     nodes.get(1).close();
     producer.send(5);
@@ -93,6 +95,7 @@ class LastSendsOfAClosingNodeTest {
                 "consumer",
                 _ ->
                     (_, row) -> {
+                      hasBegun = true;
                       var _ = closed.await(perRow.toMillis(), TimeUnit.MILLISECONDS);
                       handled.add(row.number());
                     },
