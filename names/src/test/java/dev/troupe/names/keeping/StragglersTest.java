@@ -137,6 +137,18 @@ class StragglersTest {
     assertThatTheRoomHears("join 1", "leave 1", "join 2");
   }
 
+  /** These are the steps of a close that no drain has preceded. */
+  @Test
+  @KnownBug("N52")
+  void theyAreNotLostIfTheirNodeIsClosed() {
+    crashTheRoom();
+    cluster.await(cluster.node(1).stopKeptProcesses());
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.machine(1).crash();
+
+    assertThatTheRoomHears("join 1", "leave 1", "join 2");
+  }
+
   private Damage cutBetween(int one, int other) {
     return cluster
         .simulation()
