@@ -144,6 +144,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N63](N63-a-lost-first-publish-is-not-signalled.md). The loss of a node's first publish to a group is not signalled
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
+- [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

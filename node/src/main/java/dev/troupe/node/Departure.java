@@ -182,6 +182,7 @@ final class Departure {
       names.relayLastSends();
       Lifetime.await(keptAreStopped, TO_RELAY, "Giving last messages to other nodes");
     }
+    names.reportLastSends();
   }
 
   private void awaitLastSends() {

@@ -77,13 +77,17 @@ public final class Router {
     relaying = true;
   }
 
-  /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
-  public void close() {
+  /** Call this before the engine closes, which drops them and leaves nothing to report. */
+  public void reportLastSends() {
     if (hasLastSends()) {
       LOG.error(
           "This node ends before {} dead processes are done with their last messages. Any that still wait are lost",
           deadSenders.get());
     }
+  }
+
+  /** Fails all that waits for a holder. Call it once the resolver fails every new search. */
+  public void close() {
     byKind.values().forEach(Routes::close);
   }
 

@@ -385,6 +385,11 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     router.relayLastSends();
   }
 
+  /** This node has done all its waiting, so it logs an error if last sends are left. */
+  public void reportLastSends() {
+    router.reportLastSends();
+  }
+
   /** Fails the requests that are still open, and all that waits for a holder. */
   @Override
   public void close() {
