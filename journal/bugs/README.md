@@ -140,11 +140,13 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N59](N59-a-first-publish-overtakes-a-send-by-name.md). A node's first publish to a group overtakes an earlier message by name
 - [N60](N60-a-stop-overtakes-its-callers-message.md). A stop overtakes its caller's earlier message, which then starts the process again
 - [N61](N61-whereis-says-nobody-for-a-running-process.md). `bin/troupe whereis` says that nobody holds the name of a running kept process
-- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing (*open*)
+- [N62](N62-a-failed-leave-leaves-a-member-that-hosts-nothing.md). After a leave has failed, the node stays a member but hosts nothing
 - [N63](N63-a-lost-first-publish-is-not-signalled.md). The loss of a node's first publish to a group is not signalled
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N70](N70-a-stop-overtakes-a-monitor.md). A stop overtakes an earlier monitor, which then starts the process again and never fires
 - [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death
+- [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
+- [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 
 **Topics**
 - [T1](T1-a-replay-starves-the-network-thread.md). A replay on a topic's own node starved the network's thread

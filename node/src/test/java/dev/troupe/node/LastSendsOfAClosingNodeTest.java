@@ -8,12 +8,15 @@ import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.process.Bytes;
 import dev.troupe.process.MailboxLimit;
+import dev.troupe.process.Pid;
+import dev.troupe.process.supervision.Backoff;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,12 +30,17 @@ class LastSendsOfAClosingNodeTest {
   private record Handles(Kept<Row> consumer, Kept<Integer> producer) {}
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final int ROWS = 200;
+  private static final Duration DOWN = Duration.ofSeconds(3);
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<Integer> handled = new CopyOnWriteArrayList<>();
   private final AtomicInteger sent = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
+
+  private volatile boolean hasBegun;
+
+  /** How long the consumer takes for a row, until the producer's node has closed. */
+  private volatile Duration perRow = Duration.ofDays(1);
 
   @AfterEach
   void close() {
@@ -42,6 +50,17 @@ class LastSendsOfAClosingNodeTest {
 
   @Test
   void aThirdNodeDeliversThem(@TempDir Path folder) {
+    assertThatAllArrive(folder, 200);
+  }
+
+  /** The consumer never stalls for long, so only the last step of the close gives them away. */
+  @Test
+  void alsoIfTheConsumerTakesSomeAllTheTime(@TempDir Path folder) {
+    perRow = Duration.ofSeconds(1);
+    assertThatAllArrive(folder, 300);
+  }
+
+  private void assertThatAllArrive(Path folder, int rows) {
     List<ClusterFolder.Plan> plans = Plans.threeOnLoopback();
     var cluster = ClusterFolder.init(folder, plans);
     for (var plan : plans) {
@@ -49,17 +68,23 @@ class LastSendsOfAClosingNodeTest {
       nodes.add(builder.set("mailbox-budget-mb", "64").start());
     }
     Handles first = nodes.stream().map(it -> declare(it.awaitReady(PATIENCE))).toList().getFirst();
-    first.consumer().start(Placement.on("n0")).join();
+    Pid<Row> consumer = first.consumer().start(Placement.on("n0")).join();
     Kept<Integer> producer = first.producer();
-    producer.start(Placement.on("n1")).join().send(ROWS);
-    await().atMost(PATIENCE).until(() -> sent.get() == ROWS);
+    producer.start(Placement.on("n1")).join();
+    // Rows are paced only if they have waited for their holder, so that is down while they are
+    // sent.
+    var down = nodes.getFirst().whenDown(consumer);
+    nodes.getFirst().kill(consumer);
+    down.join();
+    producer.send(rows);
+    await().atMost(PATIENCE).until(() -> sent.get() == rows && hasBegun);
 
     nodes.get(1).close();
     producer.send(5);
-    await().atMost(PATIENCE).until(() -> sent.get() == ROWS + 5);
+    await().atMost(PATIENCE).until(() -> sent.get() == rows + 5);
     closed.countDown();
 
-    List<Integer> all = IntStream.range(0, ROWS + 5).boxed().toList();
+    List<Integer> all = IntStream.range(0, rows + 5).boxed().toList();
     await().atMost(PATIENCE).untilAsserted(() -> assertThat(handled).isEqualTo(all));
   }
 
@@ -70,10 +95,13 @@ class LastSendsOfAClosingNodeTest {
                 "consumer",
                 _ ->
                     (_, row) -> {
-                      closed.await();
+                      hasBegun = true;
+                      var _ = closed.await(perRow.toMillis(), TimeUnit.MILLISECONDS);
                       handled.add(row.number());
                     },
-                options.withMailbox(new MailboxLimit(200, 8 << 20)))
+                options
+                    .withMailbox(new MailboxLimit(200, 8 << 20))
+                    .withBackoff(new Backoff(DOWN, DOWN, 0)))
             .get("main");
     Kept<Integer> producer =
         node.<Integer>keepAlive(
