@@ -193,6 +193,9 @@ final class Shutdown {
       return;
     }
     if (isOutOfTime) {
+      if (reason.equals(Kept.MOVED)) {
+        worker.blameTheMove();
+      }
       worker.stopAfterBacklog(Kept.UNFINISHED);
       killer = site.after(FOR_STOP_HOOK, () -> evict(worker, Reason.KILLED));
     }

@@ -65,6 +65,9 @@ public interface Worker extends Occupant {
     return false;
   }
 
+  /** Makes its coming death a loss to those linked to it, as a move is, whatever its reason. */
+  default void blameTheMove() {}
+
   /** Has it stop itself once it has handled what is in its mailbox, whatever work that leaves. */
   void stopAfterBacklog(Reason reason);
 

@@ -208,6 +208,11 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
+  public void blameTheMove() {
+    AnyPid.of(pid()).blameAnotherNode();
+  }
+
+  @Override
   public void stopAfterBacklog(Reason reason) {
     desk.engine.stopAfterBacklog(pid(), reason);
   }

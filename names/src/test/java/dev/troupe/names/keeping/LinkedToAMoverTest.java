@@ -3,6 +3,7 @@ package dev.troupe.names.keeping;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -16,12 +17,21 @@ import dev.troupe.process.supervision.Supervisor;
 import dev.troupe.process.supervision.SupervisorSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** N64. Three supervised children on n0 are linked to a room. The limit is one restart in 5 s. */
 class LinkedToAMoverTest {
+  private static final KeepAliveOptions SHORT_STOP =
+      KeepAliveOptions.DEFAULT.withStopTimeout(ofSeconds(2));
+
   private final SimulatedCluster cluster =
-      SimulatedCluster.start(1, 3, node -> node.names().keepAlive("room", _ -> (_, _) -> {}));
+      SimulatedCluster.start(
+          1,
+          3,
+          node -> node.names().keepAlive("room", _ -> LinkedToAMoverTest::handle, SHORT_STOP));
   private final List<Pid<?>> children = new ArrayList<>();
 
   @Test
@@ -56,12 +66,32 @@ class LinkedToAMoverTest {
     assertThat(livingChildren()).isEqualTo(3);
   }
 
+  /** N77. The room ends as {@link Kept#UNFINISHED}, or is killed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"poll", "block"})
+  void alsoIfThatMoveRunsOutOfTime(String endlessWork) {
+    supervise(Restart.PERMANENT, "n0");
+    room().send(endlessWork);
+    cluster.simulation().runFor(ofSeconds(1));
+    cluster.await(room().moveTo("n2"));
+
+    assertThat(livingChildren()).isEqualTo(3);
+  }
+
   @Test
   void transientChildrenStayDownIfItIsStoppedOnTheirOwnNode() {
     supervise(Restart.TRANSIENT, "n0");
     cluster.await(room().stop());
 
     assertThat(livingChildren()).isZero();
+  }
+
+  private static void handle(Context<Object> self, Object message) {
+    if (message.equals("poll")) {
+      self.onComplete(new CompletableFuture<>(), _ -> {}, _ -> {});
+    } else {
+      self.processes().sleep(ofSeconds(60));
+    }
   }
 
   private void supervise(Restart restart, String home) {

@@ -49,6 +49,12 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     linkBroken(other, reason);
   }
 
+  /**
+   * Notes that a local process is about to die of a move, or of something that happened on another
+   * node or on the way there.
+   */
+  public void blameAnotherNode() {}
+
   /** See {@link Engine#isVictimOfAnotherNode}. */
   public boolean isVictimOfAnotherNode() {
     return false;

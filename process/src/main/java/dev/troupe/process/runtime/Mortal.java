@@ -99,10 +99,8 @@ abstract class Mortal<M> extends Mailbox<M> {
     return fate == null;
   }
 
-  /**
-   * The process is about to die of something that happened on another node, or on the way there.
-   */
-  final void blameAnotherNode() {
+  @Override
+  public final void blameAnotherNode() {
     if (fate == null) {
       victimOfAnotherNode = true;
     }
