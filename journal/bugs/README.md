@@ -145,6 +145,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N70](N70-a-stop-overtakes-a-monitor.md). A stop overtakes an earlier monitor, which then starts the process again and never fires
 - [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death
+- [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 
@@ -281,6 +282,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W42](W42-a-repeated-join-prunes-itself.md). A repeated join prunes what it has stored, and an earlier leave then undoes it
 - [W43](W43-lists-of-rooms-overflow-a-session.md). Leaves on one device overflow the session of another that reads slowly
 - [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md). The leave of a withheld room is `done` while the user is still in it
+- [W45](W45-a-stalled-client-holds-up-its-users-move.md). A client that has stopped reading holds up its user's move, and so its other clients
 - [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
 
 **Under the benchmark's load**

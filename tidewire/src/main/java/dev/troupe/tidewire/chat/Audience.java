@@ -1,5 +1,6 @@
 package dev.troupe.tidewire.chat;
 
+import dev.troupe.process.CallFailedException;
 import dev.troupe.process.Context;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Outcome;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +59,15 @@ final class Audience {
 
   /** The way to a session that has marks to answer. */
   private static final class Line {
+    final int number;
     int marks;
     @Nullable Long inquiredAt;
     final Queue<Held> held = new ArrayDeque<>(0);
     int count;
+
+    Line(int number) {
+      this.number = number;
+    }
 
     void hold(Held next) {
       held.add(next);
@@ -87,6 +94,7 @@ final class Audience {
 
   private @Nullable Abridgement abridgement;
   private int sinceMark;
+  private int lastLine;
 
   Audience(Blockages blockages, Predicate<NodeId> isCongested, Exemptions exemptions) {
     this.blockages = blockages;
@@ -138,7 +146,7 @@ final class Audience {
     if (sinceMark >= STEP) {
       sinceMark = 0;
       lines = lines.isEmpty() && !receivers.isEmpty() ? new HashMap<>() : lines;
-      receivers.forEach(it -> mark(self, it, lines.computeIfAbsent(it, _ -> new Line())));
+      receivers.forEach(it -> mark(self, it, lines.computeIfAbsent(it, _ -> new Line(++lastLine))));
       findPrompt();
     }
   }
@@ -205,26 +213,50 @@ final class Audience {
     return false;
   }
 
+  /**
+   * A user is not moved before its callbacks have run. So only the mark that fills a line is one,
+   * and a move waits for a session only if messages are being held back for it.
+   */
   private void mark(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {
-    line.marks++;
-    self.<SessionMessage, Boolean>ask(
-        session,
-        FromUser.Mark::new,
-        PATIENCE,
-        outcome -> {
-          if (lines.get(session) == line) {
-            line.marks--;
-            switch (outcome) {
-              case Outcome.Replied<Boolean>(var isQuick) ->
-                  sendAStep(self, session, line, !isQuick);
-              case Outcome.Failed<Boolean>(var why) when why == Reason.TIMEOUT -> {
-                mark(self, session, line); // Its step is still in the session's mailbox.
-                inquire(self, session, line);
-              }
-              case Outcome.Failed<Boolean> _ -> stopPacing(self, session); // Its monitor fires too.
-            }
-          }
-        });
+    if (++line.marks >= MOST_MARKS) {
+      self.<SessionMessage, Boolean>ask(
+          session,
+          FromUser.Mark::new,
+          PATIENCE,
+          outcome -> onAnswer(self, new User.Local.Marked(session, line.number, outcome)));
+    } else {
+      Pid<UserMessage> user = self.pid();
+      int number = line.number;
+      var _ =
+          session
+              .<Boolean>ask(FromUser.Mark::new, PATIENCE)
+              .handle(Audience::outcomeOf)
+              .thenAccept(outcome -> user.send(new User.Local.Marked(session, number, outcome)));
+    }
+  }
+
+  private static Outcome<Boolean> outcomeOf(Boolean isQuick, @Nullable Throwable failure) {
+    if (failure == null) {
+      return new Outcome.Replied<>(isQuick);
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return new Outcome.Failed<>(
+        cause instanceof CallFailedException failed ? failed.reason() : Reason.NO_CONNECTION);
+  }
+
+  void onAnswer(Context<UserMessage> self, User.Local.Marked answer) {
+    Pid<SessionMessage> session = answer.session();
+    if (lines.get(session) instanceof Line line && line.number == answer.line()) {
+      line.marks--;
+      switch (answer.outcome()) {
+        case Outcome.Replied<Boolean>(var isQuick) -> sendAStep(self, session, line, !isQuick);
+        case Outcome.Failed<Boolean>(var why) when why == Reason.TIMEOUT -> {
+          mark(self, session, line); // Its step is still in the session's mailbox.
+          inquire(self, session, line);
+        }
+        case Outcome.Failed<Boolean> _ -> stopPacing(self, session); // Its monitor fires too.
+      }
+    }
   }
 
   private void inquire(Context<UserMessage> self, Pid<SessionMessage> session, Line line) {

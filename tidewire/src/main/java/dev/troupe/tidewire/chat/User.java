@@ -3,6 +3,7 @@ package dev.troupe.tidewire.chat;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Down;
+import dev.troupe.process.Outcome;
 import dev.troupe.process.Pid;
 import dev.troupe.tidewire.chat.FromUser.Forwarded;
 import dev.troupe.tidewire.chat.FromUser.Rooms;
@@ -35,8 +36,12 @@ final class User implements Behavior<UserMessage> {
 
   /** Messages that never leave the node. */
   sealed interface Local extends UserMessage
-      permits Local.Admit, Local.TellHeads, Confirm, Reservations.Review {
+      permits Local.Admit, Local.Marked, Local.TellHeads, Confirm, Reservations.Review {
     record Admit(Open open) implements Local {}
+
+    /** What has become of a mark on the line with that number; see {@link Audience}. */
+    record Marked(Pid<SessionMessage> session, int line, Outcome<Boolean> outcome)
+        implements Local {}
 
     /** See {@link Abridgement}. */
     record TellHeads() implements Local {}
@@ -79,6 +84,7 @@ final class User implements Behavior<UserMessage> {
       case Propose proposal -> proposals.consider(self, proposal);
       case Save save -> memberships.save(self, save, answer -> onSaved(self, save, answer));
       case UserMessage.Blocked(var session) -> sessions.stopPacing(self, session);
+      case Local.Marked answer -> sessions.onAnswer(self, answer);
       case Local.TellHeads _ -> sessions.tellHeads();
       case Reservations.Review _ -> memberships.reviewReservations(self);
       case Stored news -> onStored(self, news);

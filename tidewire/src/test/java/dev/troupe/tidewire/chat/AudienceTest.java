@@ -53,6 +53,8 @@ class AudienceTest {
             (self, request) -> {
               if (request instanceof UserMessage.Blocked(var session)) {
                 audience.stopPacing(self, session);
+              } else if (request instanceof User.Local.Marked answer) {
+                audience.onAnswer(self, answer);
               } else {
                 messages.forEach(message -> audience.sendAll(self, message));
               }

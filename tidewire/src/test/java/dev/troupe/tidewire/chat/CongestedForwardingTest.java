@@ -102,6 +102,8 @@ class CongestedForwardingTest {
               if (message instanceof Memberships.Confirm) {
                 IntStream.range(0, 1600).forEach(offset -> audience.sendAll(self, post(offset)));
                 audience.sendAll(self, end);
+              } else if (message instanceof User.Local.Marked answer) {
+                audience.onAnswer(self, answer);
               }
             });
 

@@ -263,6 +263,27 @@ class MovingTest {
     assertThat(listeners).allSatisfy(listener -> assertThat(listener.errors).isEmpty());
   }
 
+  /** W45. The move used to wait for the answer to a mark, and then for that to its renewal. */
+  @Test
+  void aClientThatHasStoppedReadingDoesNotHoldUpTheMoveOfItsUser() {
+    Kept<?> user = chats.get(1).user("gus");
+    user.start(Placement.NEAR_CALLER).join();
+    var gus = new Person(chats.getFirst(), "gus", "porch");
+    var host = new Person(chats.get(2), "host of the porch", "porch");
+    host.say("porch", "first");
+    gus.hearUpTo("first");
+    gus.reading = new CompletableFuture<>();
+    List<String> texts = IntStream.range(0, 600).mapToObj(String::valueOf).toList();
+    try {
+      texts.forEach(text -> host.say("porch", text));
+
+      assertThat(user.moveTo("n2")).succeedsWithin(Duration.ofSeconds(8)).isEqualTo(true);
+    } finally {
+      gus.reading.complete(null);
+    }
+    assertThat(gus.hearUpTo(texts.getLast())).isEqualTo(texts);
+  }
+
   @Test
   void onlyARunningProcessMovesAndOnlyToANodeInReach() {
     Kept<?> user = chats.getFirst().user("eve");
