@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its node asks for a hurry, and it is let in at once.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
- * out of reach. Those are then dropped, unless they only wait for their receiver to catch up.
+ * out of reach. The process then {@linkplain Worker#makeWay makes way}.
  */
 final class Shutdown {
   private static final long FIRST_CHECK = Duration.ofMillis(50).toNanos();
@@ -268,7 +268,7 @@ final class Shutdown {
     if (!ward.hasWaitingSenders() && wasEnding) {
       noneWaitedAt = site.now();
     } else if (wasEnding && isOverdueAfter(0)) {
-      evict(worker, Kept.UNFINISHED);
+      worker.makeWay();
     }
     wasEnding = !worker.isAlive();
     timer = site.after(CHECKS_WHILE_ENDING, () -> checkEnding(worker));

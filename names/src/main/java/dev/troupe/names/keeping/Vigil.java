@@ -1,6 +1,5 @@
 package dev.troupe.names.keeping;
 
-import dev.troupe.names.Kept;
 import dev.troupe.names.site.Asker;
 import dev.troupe.names.site.Site;
 import dev.troupe.names.wire.Question;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
  * name that is out of reach. Those are then dropped, as in a {@link Shutdown}. Last sends that wait
- * for a slow receiver are not, and earn a reprieve for as long as they wait.
+ * for a slow receiver are not, and earn a reprieve for as long as they wait. So do those of a
+ * process that was slow to end, until they have had a time of their own.
  */
 final class Vigil {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
@@ -76,15 +76,17 @@ final class Vigil {
     boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
         waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
-    boolean isEarned = awaitsRoom || (isSlow && hasTime);
-    boolean mayBeEarned = looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT && hasTime;
+    boolean isFresh = ward.worker() instanceof Worker it && it.hasFreshLastSends();
+    boolean hasDiedLate = isFresh && waited >= Shutdown.LONGEST_WAIT;
+    boolean isEarned = awaitsRoom || ((isSlow || hasDiedLate) && hasTime);
+    boolean mayBeEarned = (isFresh || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT) && hasTime;
     if ((isEarned || mayBeEarned) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name(), !isEarned);
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));
     }
     if (ward.worker() instanceof Worker last && !(ward.phase instanceof Departure)) {
-      if (wasDead && !isPaced && waited >= Shutdown.LONGEST_WAIT) {
-        last.evict(Kept.UNFINISHED);
+      if (wasDead && waited >= Shutdown.LONGEST_WAIT) {
+        last.makeWay();
       }
       wasDead = !last.isAlive();
     }

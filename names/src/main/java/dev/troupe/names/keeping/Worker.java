@@ -1,5 +1,6 @@
 package dev.troupe.names.keeping;
 
+import dev.troupe.names.Kept;
 import dev.troupe.names.directory.Occupant;
 import dev.troupe.names.lock.Hold;
 import dev.troupe.names.resource.Resource;
@@ -53,6 +54,19 @@ public interface Worker extends Occupant {
    */
   default boolean hasPacedLastSends() {
     return false;
+  }
+
+  /** Whether it has died so lately that its last sends have not had their chance yet. */
+  default boolean hasFreshLastSends() {
+    return false;
+  }
+
+  /**
+   * It is dead, and senders have waited too long for its successor. Unless its last sends are paced
+   * or fresh, they hold that up no longer, and those for a receiver out of reach are dropped.
+   */
+  default void makeWay() {
+    evict(Kept.UNFINISHED);
   }
 
   /** Whether it is dead, and some of its last sends have been queued behind others ever since. */

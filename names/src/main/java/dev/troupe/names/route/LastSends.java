@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LastSends {
   private static final long FOR_A_START = Duration.ofSeconds(2).toNanos();
+
+  /** By then the node of a receiver that is in a long stop hook has said so. */
+  private static final long LEAST_TIME = Duration.ofMillis(3500).toNanos();
+
   private static final long BEFORE_FETCHING = Duration.ofSeconds(1).toNanos();
   private static final long BETWEEN_FETCHES = Duration.ofMillis(250).toNanos();
   private static final long STALL = Duration.ofSeconds(10).toNanos();
@@ -92,6 +96,38 @@ final class LastSends {
     synchronized (sender) {
       return !over && !slowHolders().isEmpty();
     }
+  }
+
+  /** Whether it is too soon to tell a receiver that is out of reach from one that is moving. */
+  boolean areFresh() {
+    synchronized (sender) {
+      return !over && router.engine.nanoTime() - diedAt < LEAST_TIME;
+    }
+  }
+
+  /**
+   * The successor can wait no longer, so it keeps the places of those whose receiver is in reach,
+   * but is slow to end or between two runs. Returns true if it then waits for none.
+   */
+  boolean makeWay() {
+    List<Route<?>> routes;
+    synchronized (sender) {
+      routes = order.names().stream().<Route<?>>map(order::routeOf).toList();
+    }
+    List<String> reprieved =
+        routes.stream().filter(LastSends::isReprieved).map(Route::name).toList();
+    synchronized (sender) {
+      if (!over && awaited instanceof Set<String> names) {
+        sender.step(
+            () -> names.removeIf(name -> reprieved.contains(name) || downSince.containsKey(name)));
+      }
+      return over;
+    }
+  }
+
+  /** This takes the lobby's lock, so do not hold the sender's. */
+  private static boolean isReprieved(Route<?> route) {
+    return route.routes.slot(route.id()) instanceof Lobby lobby && lobby.isReprieved();
   }
 
   /** Whether some have been queued in the sender, and so in no lobby, ever since its death. */

@@ -157,6 +157,11 @@ final class Lobby extends Gated implements Slot {
     reprieve.grant(inDoubt ? Reprieve.IN_DOUBT : Reprieve.BRIEF);
   }
 
+  /** Whether the holder's node has lately said that it is worth waiting. */
+  synchronized boolean isReprieved() {
+    return reprieve.until() > router.engine.nanoTime();
+  }
+
   /** The holder for whose room messages have lately waited, if it is still in reach. */
   @Nullable AnyPid<?> slowHolder() {
     return pacing instanceof Ration last && last.hasLatelyRefused() ? last.binding.holder : null;

@@ -109,6 +109,16 @@ public final class Router {
     return lastSendsOf(engine, dead) instanceof LastSends last && last.arePaced();
   }
 
+  /** See {@link LastSends#areFresh}. */
+  public static boolean hasFreshLastSends(Engine engine, Pid<?> dead) {
+    return lastSendsOf(engine, dead) instanceof LastSends last && last.areFresh();
+  }
+
+  /** See {@link LastSends#makeWay}. */
+  public static boolean lastSendsMakeWay(Engine engine, Pid<?> dead) {
+    return lastSendsOf(engine, dead) instanceof LastSends last && last.makeWay();
+  }
+
   /** See {@link LastSends#areQueued}. */
   public static boolean hasQueuedLastSends(Engine engine, Pid<?> dead) {
     return lastSendsOf(engine, dead) instanceof LastSends last && last.areQueued();

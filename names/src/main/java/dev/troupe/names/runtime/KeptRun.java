@@ -198,6 +198,20 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
+  public boolean hasFreshLastSends() {
+    return Router.hasFreshLastSends(desk.engine, pid());
+  }
+
+  @Override
+  public void makeWay() {
+    if (!hasPacedLastSends()
+        && !hasFreshLastSends()
+        && !Router.lastSendsMakeWay(desk.engine, pid())) {
+      evict(Kept.UNFINISHED);
+    }
+  }
+
+  @Override
   public boolean hasQueuedLastSends() {
     return Router.hasQueuedLastSends(desk.engine, pid());
   }

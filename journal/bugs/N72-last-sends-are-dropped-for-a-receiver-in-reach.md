@@ -1,0 +1,17 @@
+# N72. Last sends are dropped although their receiver is in reach
+
+**Found by** a tester of the core, on five real nodes, with no fault.
+
+**How it showed.** A user and its room were moved at once, and one message waited for the user. If the user's stop hook took 6.5 s, 2 of 6 goodbyes arrived. If the room's took 9 s, none of 5 did. Both ended with `MOVED`.
+
+**Cause.** Last sends were dropped once others had waited 7 s for the process ([N11](N11-last-sends-keep-a-process-down.md)). That counted the time of its own stop hook, and took a receiver in a long stop hook for one that is out of reach.
+
+**Fix.** Last sends now have at least 3.5 s from the death, and the waiting senders get a reprieve for that. At the limit, those whose receiver is between two runs, or whose receiver's node has granted a reprieve, are not dropped. The successor starts, and keeps their place as for [N44](N44-a-successor-overtakes-a-message-for-a-moving-receiver.md). `Shutdown` and `Vigil` both use `Worker.makeWay`, so it is the same after a passivation or a crash.
+
+**Test.** `GoodbyeToAMovingRoomTest`. Four of the six cases of `#theGoodbyeArrivesHoweverLongEitherTakesToStop` failed without the fix.
+
+**What failed on the way.** Nothing. The successor does not wait for the receiver's whole hook, since that hook may be calling it.
+
+**What is left.** By reading, a run whose sends have been queued behind one another ever since its death, outside any lobby, still drops them at the limit. Three tries to show that for a receiver in reach lost nothing.
+
+**Cost.** If a process was slow to end and a last send is for a name out of reach, its successor starts up to 3.5 s later than before.
