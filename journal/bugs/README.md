@@ -146,6 +146,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N70](N70-a-stop-overtakes-a-monitor.md). A stop overtakes an earlier monitor, which then starts the process again and never fires
 - [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death
 - [N72](N72-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends are dropped although their receiver is in reach
+- [N73](N73-a-long-onidle-drops-messages.md). An `onIdle` of over 10 s drops messages by name
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error

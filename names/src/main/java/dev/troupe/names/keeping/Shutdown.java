@@ -115,6 +115,10 @@ final class Shutdown {
     this.passivating = passivating;
   }
 
+  boolean isPassivating() {
+    return passivating;
+  }
+
   void onDeath() {
     cancelTimers();
     if (recalled) {

@@ -25,6 +25,11 @@ final class Vigil {
   /** Senders may have waited 7 s when the hook begins, so one of under 2 s ends in time. */
   private static final int LOOKS_AT_A_HOOK = 5;
 
+  /**
+   * A passivation waits 3 s for callbacks, which a fault can delay. After that a handler blocks.
+   */
+  private static final int LOOKS_AT_IDLENESS = 7;
+
   /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
 
@@ -40,6 +45,7 @@ final class Vigil {
   private long since;
   private boolean wasDead;
   private int looksAtHook;
+  private int looksAtIdleness;
   private int looksAtTransit;
 
   Vigil(Ward ward) {
@@ -70,10 +76,14 @@ final class Vigil {
     follow(senders);
     long waited = site.now() - since;
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
+    looksAtIdleness = isActingOnIdleness() ? looksAtIdleness + 1 : 0;
     looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
     boolean isPaced = ward.worker() instanceof Worker it && it.hasPacedLastSends();
     boolean awaitsRoom = isPaced || (awaitsTransit() && hasPacedPredecessor());
-    boolean isSlow = looksAtHook >= LOOKS_AT_A_HOOK || looksAtTransit >= LOOKS_AT_TRANSIT;
+    boolean isSlow =
+        looksAtHook >= LOOKS_AT_A_HOOK
+            || looksAtIdleness >= LOOKS_AT_IDLENESS
+            || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
         waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
     boolean isFresh = ward.worker() instanceof Worker it && it.hasFreshLastSends();
@@ -90,6 +100,14 @@ final class Vigil {
       }
       wasDead = !last.isAlive();
     }
+  }
+
+  /** Senders wait for a passivation only if they came too late to call it off. */
+  private boolean isActingOnIdleness() {
+    boolean isPassivating =
+        ward.phase instanceof Passivation
+            || (ward.phase instanceof Departure departure && departure.shutdown().isPassivating());
+    return isPassivating && ward.worker() instanceof Worker it && it.isAlive();
   }
 
   private boolean hasPacedPredecessor() {
