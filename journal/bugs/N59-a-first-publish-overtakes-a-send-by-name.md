@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** Such a publish can wait in its sender as any later one can. It still counts as sent only when it completes.
+**Cost.** Such a publish can wait in its sender as any later one can. It still counts as sent only when it completes; see [N76](N76-a-first-publish-is-overtaken.md).

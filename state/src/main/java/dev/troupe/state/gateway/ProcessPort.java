@@ -4,6 +4,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.state.author.Author;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,6 +37,12 @@ public interface ProcessPort {
   default <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
     return this::sendAll;
   }
+
+  /**
+   * Holds the calling process back for a short while, until a send that is made on its behalf has
+   * left. Any other caller goes on at once.
+   */
+  default void awaitSend(CompletableFuture<?> sent) {}
 
   /**
    * Makes a write on behalf of the calling thread, and tells {@code write} which entity that is

@@ -81,8 +81,13 @@ final class Audience<M> implements Follower {
         gateway.follow(this);
         gateway.after(FETCH_TIME, this::review);
       }
+      if (found == Phase.CLOSED) {
+        return null;
+      }
       if (found != Phase.CURRENT) {
-        return found == Phase.CLOSED ? null : held.published;
+        // Otherwise the caller's next message, or the news of its end, would arrive first.
+        gateway.processes().awaitSend(held.published);
+        return held.published;
       }
     }
   }

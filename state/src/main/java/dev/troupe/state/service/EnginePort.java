@@ -11,6 +11,7 @@ import dev.troupe.process.runtime.Watch;
 import dev.troupe.state.author.Author;
 import dev.troupe.state.gateway.ProcessPort;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -23,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * @param afterClose runs the application's code once the engine has closed. A node that was removed
  *     hands over after that, so this code must still keep off the protocol's thread
  */
-record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implements ProcessPort {
+record EnginePort(Engine engine, PidMapping pids, Executor afterClose, SendWaits sendWaits)
+    implements ProcessPort {
+  EnginePort(Engine engine, PidMapping pids, Executor afterClose) {
+    this(engine, pids, afterClose, new SendWaits(engine));
+  }
+
   /** One of these is kept for every process that is present, so it is as small as can be. */
   private static final class Death extends Watch implements Runnable {
     private final AnyPid<?> target;
@@ -82,6 +88,11 @@ record EnginePort(Engine engine, PidMapping pids, Executor afterClose) implement
   @Override
   public <M> BiConsumer<List<Pid<M>>, M> sendAllBehindCaller() {
     return DeferredSend.ofCaller(engine)::sendAll;
+  }
+
+  @Override
+  public void awaitSend(CompletableFuture<?> sent) {
+    sendWaits.await(sent);
   }
 
   @Override
