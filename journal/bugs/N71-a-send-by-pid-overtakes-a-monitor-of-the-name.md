@@ -12,4 +12,6 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A send to a pid that may hold the name waits as it would behind a send by that name: for a round trip, or up to 4 s if the holder cannot be found. It is dropped if its sender is killed meanwhile. The `whenDown` of a process that ends before the holder is found can still be overtaken, and so can that of a callback which is no process.
+**Cost.** A send to a pid that may hold the name waits as it would behind a send by that name: for a round trip, or up to 4 s if the holder cannot be found. It is dropped if its sender is killed meanwhile.
+
+**What is left.** The `whenDown` of a process that ends before the holder is found can still be overtaken, and so can that of a callback which is no process. It then watches the successor, and does not fire for the death. Two marked tests in `MonitorThenSendTest` show that. Keeping the place past the end would make a monitor one of the last sends, for which successors and a closing node wait. Such a callback has no order to keep a place in.

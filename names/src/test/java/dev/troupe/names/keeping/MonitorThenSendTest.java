@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Placement;
@@ -101,6 +102,36 @@ class MonitorThenSendTest {
     cluster.simulation().runFor(ofMillis(100));
 
     assertThat(left).isDone();
+  }
+
+  @Test
+  @KnownBug("N71")
+  void theWhenDownOfAProcessThatEndsAtOnceSeesTheCrash() {
+    act(
+        self -> {
+          var _ = self.processes().whenDown(room(2)).thenAccept(downs::add);
+          room.send("crash");
+          self.stop();
+        });
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(downs).singleElement().isInstanceOf(Reason.Crashed.class);
+  }
+
+  @Test
+  @KnownBug("N71")
+  void soDoesThatOfACallbackThatIsNoProcess() {
+    cluster.await(
+        room(2)
+            .whereIs()
+            .thenRun(
+                () -> {
+                  var _ = cluster.node(2).processes().whenDown(room(2)).thenAccept(downs::add);
+                  room.send("crash");
+                }));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(downs).singleElement().isInstanceOf(Reason.Crashed.class);
   }
 
   private void act(Consumer<Context<String>> action) {
