@@ -39,3 +39,5 @@ The names have one more question on the wire.
 
 **Review of the hand-over.** A tester stopped real nodes beside slow consumers, with stalls of 27 to 30 s and with two nodes closing at once. All rows arrived in order, where `584bc4bc` delivered 53 of 90, except when the majority was lost or the producer was killed; both were signalled. Such a stop took up to 112 s.
 `LastSendsOfAClosingNodeTest#alsoIfTheConsumerTakesSomeAllTheTime` shows that `Departure.finishLastSends` begins the hand-over, and fails if it does not. The simulated tests begin it themselves.
+
+**Review of the test.** The new set-up of `LastSendsOfAClosingNodeTest` was read. It keeps the consumer down while the rows are sent, and still demands every row, once and in order, within the same time. In the first story the consumer still takes nothing until the node has closed, so that is as strict as before.

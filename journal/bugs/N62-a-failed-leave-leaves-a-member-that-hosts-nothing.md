@@ -21,3 +21,5 @@ A leave can also fail after its drain, if another leave of the same node has fai
 
 **Cost.** `Draining` and `DrainHeard` carry a flag, within version 5 of the wire. New processes may start on a node that its operator still wants to remove; the next drain moves them.
 An application that turns clients away in a task must give its undoing, or `/ready` says yes after a failed leave while it still turns them away.
+
+**Review.** The change was read, and no fault was found. It was not tried on real nodes.

@@ -15,11 +15,14 @@ A fetch still gets its overdraft for all or for none. It then hands them over in
 
 **What failed on the way.** Nothing.
 
-**What is left.** Two bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
+**What is left.** Three bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
 - Sends that are [queued in their sender](../../docs/names.md#order), behind a look-up or an earlier run's sends. Replies and signals are among them, for which the receiver may be waiting, and a kept process's are dropped if they stay queued for 7 s while it is wanted. No pacing was tried there.
   `SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` is expected to fail.
 - The hand-over to a third node (N52), for which a closing node has only 6 s anyway.
+- The first 256 KiB of each lobby, which wait for no turn. Many lobbies that find their holders together still make a burst.
 
 A link that carries under about 300 KB a second can end for any sender, since a stream is not congested below 1 MiB.
 
 **Cost.** Heavy last sends leave at the stream's pace, and a watcher that must wait over 4 s for them gets `NO_CONNECTION` before they follow ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). A request for an overdraft of nothing now renews the earlier ones.
+
+**Review.** On three separate nodes with a link of 3 MB a second, a process sent 400 rows of 64 KB by names that were not cached. To one name all arrived, and 236 before the fix. Spread over 100 names, 198 arrived and the stream ended, as it did before the fix with 213. Each was run once.

@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** None.
+
+**Review.** The change was read, and no fault was found. It was not tried on separate nodes.

@@ -6,10 +6,15 @@
 
 **Cause.** The monitor waited in the lobby, outside its maker's `SendOrder`. So the send went ahead, and the monitor found the successor or nobody.
 
-**Fix.** A monitor that has to wait keeps a `Place` in that order until it watches the holder, fires or is cancelled. The place counts against no bound, and is given up when its process ends, so it is never among last sends.
+**Fix.** A monitor that has to wait keeps a `Place` in that order until it watches the holder, fires or is cancelled. The place counts against no bound of messages, and is given up when its process ends, so it is never among last sends.
 
 **Test.** `MonitorThenSendTest`, in which the crash, the kill and the registered name failed without the fix. In the tester's run on real nodes, every monitor now gives the true reason.
 
 **What failed on the way.** Nothing.
 
 **Cost.** A send to a pid that may hold the name waits as it would behind a send by that name: for a round trip, or up to 4 s if the holder cannot be found. It is dropped if its sender is killed meanwhile. The `whenDown` of a process that ends before the holder is found can still be overtaken, and so can that of a callback which is no process.
+
+**Review.** On real nodes, all 400 monitors of the first tester's run gave the true reason. A moving or stopping process that waited for a plain send from its new watcher got it 0.5 to 1.5 s later than before; a reply was hardly delayed.
+Thousands of waiting monitors stalled their maker ([N80](N80-many-monitors-hold-up-sends-by-pid.md)), so places are now bounded.
+
+**What is left.** A monitor can be overtaken as before if its maker already waits for 16 other registered names, or 1,024 other kept ones. `MonitorThenSendTest#theLastOfVeryManyMonitorsSeesACrashToo` is expected to fail.

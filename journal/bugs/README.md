@@ -144,8 +144,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N63](N63-a-lost-first-publish-is-not-signalled.md). The loss of a node's first publish to a group is not signalled
 - [N64](N64-a-move-ends-a-local-transient-child.md). The move of a kept process ends a linked transient child on its own node for good
 - [N70](N70-a-stop-overtakes-a-monitor.md). A stop overtakes an earlier monitor, which then starts the process again and never fires
-- [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death
+- [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death (*open*)
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
+- [N80](N80-many-monitors-hold-up-sends-by-pid.md). Thousands of waiting monitors hold up their maker's sends by pid for many seconds
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

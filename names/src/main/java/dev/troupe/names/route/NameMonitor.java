@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * or when a send by the name is dropped (see {@link NameMonitors}).
  *
  * <p>While it waits in a lobby, it keeps a {@link Place} among its maker's sends. Otherwise a later
- * one could end the holder by its pid, and the monitor would find only the successor.
+ * one could end the holder by its pid, and the monitor would find only the successor. It keeps none
+ * if its maker waits for too many names already.
  */
 final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   /** This keeps a monitor within its promise of 5 s. */
@@ -70,7 +71,9 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
     if (callersSequencer() instanceof Sender sender) {
       synchronized (sender) {
         if (sender.sequencer() != null) {
-          sender.step(() -> sender.holdPlace(place));
+          if (sender.order.hasRoomForMonitorOf(place.receiver())) {
+            sender.step(() -> sender.holdPlace(place));
+          }
           return;
         }
       }

@@ -31,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class SendOrder {
   private static final AtomicLong UNCOUNTED = new AtomicLong();
 
+  /** A send to another node asks about each registered name, and looks again at each answer. */
+  private static final int MOST_REGISTERED_FOR_MONITORS = 16;
+
+  /** A send to another node is only compared with each kept name. */
+  private static final int MOST_KEPT_FOR_MONITORS = 1024;
+
   private final Router router;
   private final Sender sender;
   private final HolderChecks checks;
@@ -147,6 +153,12 @@ final class SendOrder {
       }
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether a monitor of this name may keep a place, which makes every later send dearer. */
+  boolean hasRoomForMonitorOf(String name) {
+    int most = Keys.isKept(name) ? MOST_KEPT_FOR_MONITORS : MOST_REGISTERED_FOR_MONITORS;
+    return waitsFor(name) || queuesLike(name).size() < most;
   }
 
   /** The sender has ended, and neither its last sends nor that news may wait for its monitors. */

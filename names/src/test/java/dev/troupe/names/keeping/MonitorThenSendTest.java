@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
 import dev.troupe.names.Placement;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** N71. A process monitors a name that its node has not cached, and then ends the holder by pid. */
 class MonitorThenSendTest {
@@ -101,6 +103,43 @@ class MonitorThenSendTest {
     cluster.simulation().runFor(ofMillis(100));
 
     assertThat(left).isDone();
+  }
+
+  /** N80. Each name that keeps a place makes a question, and each answer a look at every send. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void thousandsOfMonitorsDoNotHoldUpSendsToThousandsOfBystanders() {
+    List<Pid<String>> bystanders = new ArrayList<>();
+    for (int i = 0; i < 4000; i++) {
+      Kept<String> bystander = cluster.node(2).kept("room", "bystander" + i);
+      var _ = bystander.start(Placement.on("n0")).thenAccept(bystanders::add);
+      cluster.simulation().runFor(ofMillis(1));
+    }
+    cluster.simulation().runFor(ofSeconds(5));
+    act(
+        self -> {
+          for (int i = 0; i < 4000; i++) {
+            self.monitor(cluster.node(2).names().name("free" + i, String.class));
+          }
+          bystanders.forEach(it -> it.send("note"));
+        });
+
+    assertThat(handled).hasSize(4000);
+  }
+
+  @Test
+  @KnownBug("N71")
+  void theLastOfVeryManyMonitorsSeesACrashToo() {
+    act(
+        self -> {
+          for (int i = 0; i < 1024; i++) {
+            self.monitor(cluster.node(2).kept("room", "other" + i));
+          }
+          self.monitor(room(2));
+          room.send("crash");
+        });
+
+    assertThat(downs).singleElement().isInstanceOf(Reason.Crashed.class);
   }
 
   private void act(Consumer<Context<String>> action) {
