@@ -33,3 +33,5 @@ Nor is a place kept by a node that takes over 500 ms to read of it, or that was 
 For each name that is still down after that, every node gets two small notes, and the move takes one more round trip, or 500 ms if a node is silent. The wire's version is raised.
 While a member is away, that is one more round trip to four nodes. When a node with such sends is lost, each other node asks all the rest once or twice, and successors keep its places until all have answered or lost their streams.
 The names have three more questions and one more answer, within version 5 of the wire. Not measured.
+
+**Review.** On three separate nodes, 30 users moved while their rooms were down, and the link between the old node and the new one was then cut. All 30 rooms got `leave` before `join`, and 28 before the third fix. With the old node killed instead, all 30 got their `join`. Each was run once, and the passing on was not tried.

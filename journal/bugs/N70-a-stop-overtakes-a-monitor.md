@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Such a stop takes longer by that search, whoever on its node made the monitor. In a cut it fails after 20 s and not 10. A process that was down is started for the monitor, and then stopped. A stop does not wait for an open `start()` or `reach()`: those have results, for which their caller can wait.
+
+**Review.** The first tester's run was repeated on real nodes, with the fixes of N71 and N80. All 1,320 stops were confirmed, no process ran afterwards, and every monitor fired.
