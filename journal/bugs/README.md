@@ -149,6 +149,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N73](N73-a-long-onidle-drops-messages.md). An `onIdle` of over 10 s drops messages by name
 - [N76](N76-a-first-publish-is-overtaken.md). A node's first publish to a group is overtaken by its sender's later messages and its end (*open*)
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
+- [N80](N80-many-monitors-hold-up-sends-by-pid.md). Thousands of waiting monitors hold up their maker's sends by pid for many seconds
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 
