@@ -33,3 +33,7 @@ While a node is away, a user may be refused as many places as its earlier run ha
 - All three disks of its reservation are out of reach. A successor reads the same whether or not joins wait there, so it would have to refuse all joins during such a cut. To put each reservation on two homes comes to the same, and was not built.
 
 The last two are known by reasoning only. The user is then in a few rooms too many, and loses nothing.
+
+**Review.** On five real nodes a user's node was paused, or killed for good, during 30 or 40 joins near the limit. Both users ended in exactly 1,000 rooms, and every `done` stood. With two nodes dead, 16 users in 505 rooms got all their 96 joins.
+The cost showed. After one or two lasting deaths, users in 969 and 990 rooms were refused every join until 72 and 75 s after the kill, and then got all their places. Rooms that they had joined and left just before counted too. The end after five minutes was never reached, and is untested.
+The three stories of earlier runs in `LateJoinTest` fail without reservations.

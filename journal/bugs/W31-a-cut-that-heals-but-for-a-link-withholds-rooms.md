@@ -25,3 +25,5 @@ So a session that withholds a room now asks its user to read the homes, at first
 `WithheldRoomTest#alsoIfHerUserRunsOnThePhonesNode` is expected to fail. To trust the two homes would bring W5 back, which gives posts twice without a word. To ask the third home by way of another node would cure it if only a link is down. That was not built.
 
 A cure that trusted any two homes was built and undone. The page of [W5](W5-left-is-told-for-an-unconfirmed-leave.md) tells of that, and shows why a client that brings no `left` cannot be spared both bugs.
+
+**Review of `left`.** A tester found nothing broken by it on real nodes; see [W5](W5-left-is-told-for-an-unconfirmed-leave.md). This bug's own story was not repeated there.

@@ -60,3 +60,6 @@ The demo's page brings `left`. The benchmark's clients do not.
 In one story the client read the room and left it. In another it never knew the room, which its user joined on another device. It brings the same in both, and the homes show the same. The reads of the first story may have been served beyond the cut.
 So to serve the room from the join repeats posts in the first, and anything else withholds or loses posts in the second. The only way out is to tell `left` once all three homes have the leave, and then a plain death stops leaves.
 One could still choose the other evil more often, by asking the homes whether they have been away. That would widen W31, and was not built.
+
+**Review of `left`.** On five real nodes 24 devices of eight users joined, left and signed in again under posts, through a kill, a cut, a pause and a restart. Sixteen brought `left`. In two runs no device got a post twice or out of order, and all ended in their user's rooms. The earlier build passed too, so this shows only that nothing broke.
+The demo's `link.js` signed in with 999 positions and 1,000 left rooms of long names, joined one of those again, and got no old post. The story with seven nodes was not repeated on real ones.
