@@ -83,6 +83,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S46](S46-a-page-lacks-what-lies-behind-a-new-constant.md). A page lacks elements under another version's key, if the first there has a new constant
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
 - [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
+- [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

@@ -35,8 +35,7 @@ By the code, the searches also still end with their node in these cases:
 
 - The element or key may hold any record, as in a field of type `Object`, or a class file cannot be read. Then there is no fingerprint.
 - The node stops before the reminder is stored. A write waits half a second for that, and is then acknowledged anyway.
-
-A fingerprint does not show what a constructor takes from its surroundings, such as a setting or a class that it finds by reflection. It must give the same value on each node, as keys always had to.
+- Its code may take something from its surroundings, such as a setting or a class that it finds by reflection. Then there is no fingerprint either ([S49](S49-a-reminder-removes-what-a-setting-told-apart.md)).
 
 **What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
 

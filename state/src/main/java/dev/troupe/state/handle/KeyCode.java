@@ -105,7 +105,8 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
   }
 
   /**
-   * Empty if no constructor changes a value, or if it cannot be told what code would. It blocks.
+   * Empty if no constructor changes a value, or if it cannot be told what code would, or if that
+   * may depend on its {@link Surroundings}. It blocks.
    */
   Optional<Bytes> fingerprint() {
     try {
@@ -129,10 +130,14 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
       Source source = sources.get(next);
       if (next == MOST_CLASSES) {
         return Optional.empty();
-      } else if (ClassLoader.getPlatformClassLoader().getResource(source.name + ".class") == null) {
+      } else if (!Surroundings.isOfThePlatform(source.name)) {
         byte[] file = read(source);
+        ClassModel model = ClassFile.of().parse(file);
+        if (Surroundings.mayAffect(model)) {
+          return Optional.empty();
+        }
         digest.update(file);
-        namedBy(ClassFile.of().parse(file)).stream()
+        namedBy(model).stream()
             .map(name -> new Source(source.loader, name))
             .filter(listed::add)
             .forEach(sources::add);

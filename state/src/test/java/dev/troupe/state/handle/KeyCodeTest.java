@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.Kind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +46,66 @@ class KeyCodeTest {
   record Nested(Optional<List<Stripped>> words) {}
 
   record Open(Stripped word, Object any) {}
+
+  enum Tone {
+    PLAIN,
+    LOUD
+  }
+
+  record WithConstants(String text, Tone tone) {
+    static final Pattern BLANKS = Pattern.compile(" +");
+    static final WithConstants NONE = new WithConstants("", Tone.PLAIN);
+
+    WithConstants {
+      text = BLANKS.matcher(tone == Tone.LOUD ? text + "!" : text).replaceAll(_ -> " ");
+    }
+  }
+
+  record ByProperty(String text) {
+    ByProperty {
+      text = Boolean.getBoolean("strips") ? text.strip() : text;
+    }
+  }
+
+  record ByEnvironment(String text) {
+    static final boolean STRIPS = System.getenv("STRIPS") != null;
+
+    ByEnvironment {
+      text = STRIPS ? text.strip() : text;
+    }
+  }
+
+  static final class Switches {
+    static boolean strips;
+
+    private Switches() {}
+  }
+
+  record BySwitch(String text) {
+    BySwitch {
+      text = Switches.strips ? text.strip() : text;
+    }
+  }
+
+  record ByTable(String text) {
+    static final Map<String, String> ALIASES = new HashMap<>();
+
+    ByTable {
+      text = ALIASES.getOrDefault(text, text);
+    }
+  }
+
+  /** S49. Another node would remove what the remover, with its own setting, has told apart. */
+  @ParameterizedTest
+  @ValueSource(classes = {ByProperty.class, ByEnvironment.class, BySwitch.class, ByTable.class})
+  void codeThatMayDependOnASettingHasNone(Class<?> type) {
+    assertThat(fingerprint(Kind.set(type))).isEmpty();
+  }
+
+  @Test
+  void constantsAreNoSettings() {
+    assertThat(fingerprint(Kind.set(WithConstants.class))).isPresent();
+  }
 
   @ParameterizedTest
   @ValueSource(classes = {Stripped.class, Filled.class, Shown.class, Nested.class})
