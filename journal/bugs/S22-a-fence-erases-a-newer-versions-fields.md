@@ -64,3 +64,7 @@ A tester saw that with one running version, 100 kept processes and a field that 
 A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.
 While a node is away or has just come back, a removal writes one fence more for each other entity's record that it takes away, and a kept process's `set` of a record in an empty register asks one more round of questions. Where a clearing leaves two values, an older version's `set` is refused until the newer one has written.
+
+**Review.** A tester ran the clearings on real nodes with one version, in cuts and beside frozen and killed nodes. No `set` or `clear` was refused, and no row was left 25 s after the heal.
+In a cut, another writer's `clear` of a map took twice as long as before: 0.75 s for 10,000 entries, and 6.8 s for 2,500 with keys of 8 KB.
+A run with two versions gave the same values with the clearings as without, so only the simulator has shown what they mend. The constants in `Object` fields were only read.

@@ -48,3 +48,8 @@ While a collection holds a kept process's rows with a field that the remover lac
 After a change of who is in reach, a node searches seven times more for each of up to 10,000 writes under records, 64 at a time, also with one version. Speed was not measured.
 While a node is away or has just come back, a kept process's remove or `set` under a record whose constructor changes values waits for one more write. Each node that uses such a kind reads its reminders five times after a change of who is in reach, and searches for each whose owner is gone.
 There is one reminder for each process and place, like the fences. It goes 16 s after all nodes are back. If its code runs nowhere, a node with another fingerprint for that kind drops it after a calm hour. Without such a node it stays.
+
+**Review.** A tester ran the reminders on five and six real nodes. With two versions of a record and a restart of the remover's node, the late add stayed in 0 of 10 sets, and in 10 of 10 before.
+A constructor that reads a setting lost an acknowledged add, which is [S49](S49-a-reminder-removes-what-a-setting-told-apart.md) and is fixed.
+With one version, 100 kept processes wrote while nodes were frozen, killed and drained. No write was refused, and all 500 sets were right.
+The 9,000 reminders of a killed node were gone about 45 s after all nodes were back. Until then each node spent about half a core on them, since each searches for all.
