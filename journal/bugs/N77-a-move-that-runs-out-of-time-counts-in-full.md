@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** If such a process crashes in its last 5 s, that too counts as a loss for its links.
+
+**Review.** A tester reran the case once on three real nodes. The move ended as `UNFINISHED` on the children's node, the node stayed up, and each child was restarted once, as in the two controls. The older cases of `LinkedToAMoverTest` now have a stop timeout of 2 s, but their room is idle and their assertions are unchanged.

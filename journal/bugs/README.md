@@ -238,6 +238,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D46](D46-status-is-well-before-a-fifth-node-has-seats.md). `status` is well before a fifth node has seats, so two stops halt the chat
 - [D47](D47-an-unreadable-pulse-passes-for-the-first-lineage.md). A folder whose pulse cannot be read passes for its earlier self
 - [D48](D48-status-misses-a-backlog-in-many-shards.md). `status` misses a backlog that lies in many shards
+- [D49](D49-down-gives-up-an-earlier-start-unsaid.md). `down` of a member gives up its earlier starts without saying so
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire

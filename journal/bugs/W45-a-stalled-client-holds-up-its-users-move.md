@@ -14,3 +14,5 @@
 
 **Cost.** A client that is over 1,500 messages behind still holds up the move, until its user has found that the client is to blame, which takes about 10 s, and the mark that it has renewed by then has timed out too.
 A successor does not know how far a session is behind, as after a crash. Speed was not measured.
+
+**Review.** A tester reran the case once on five real nodes, with a move towards the user's sessions. All 104 joins and leaves were done within 0.5 s, and the latest post took 0.18 s. The case with SIGTERM was not rerun. The two changed stand-ins only pass the new message on, and no assertion has changed.

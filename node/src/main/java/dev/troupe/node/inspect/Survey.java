@@ -100,6 +100,15 @@ public final class Survey {
                 last == 0
                     ? "Each of those has another home in reach, which has caught up."
                     : last + " of those have no current copy in reach: THEIR DATA MAY BE LOST."));
+    List<NodeId> earlier =
+        membership.removed().stream()
+            .filter(node -> names.contains(node.name()) && view.members().containsKey(node.name()))
+            .toList();
+    if (!earlier.isEmpty()) {
+      warnings.add(
+          "This also gives up the earlier starts %s, which have not handed over."
+              .formatted(earlier));
+    }
     List<String> away = disksOutOfReach();
     List<String> inDoubt = disksInDoubt();
     if (away.size() >= Group.HOMES) {
