@@ -41,7 +41,10 @@ Someone who had written none of the code ran these, with no rule excused. Other 
 | | The chat's checker | 14211, 14212, 14213 | Passed |
 | | `bin/verify faults --nodes 5`, on eight cores | 14115, 14116, 14117 | Passed |
 
-The one failure looks like [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md), but its record cannot tell shards that are stuck from new ones, and there was no control.
+The one failure looks like [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md), but its record cannot tell shards that are stuck from new ones. Its seed passed at `29005049` with half the load and for 30 s, which is a weak control.
+
+After those three changes, at `1c540c1c`, the outside checker passed 15101 (default), 15103 (light and planned), 15104 (planned) and 15105 (light), and `bin/verify faults --nodes 5` passed 15102 and 15106.
+The chat's checker passed 15201 and 15203, and **failed** `close` with 15202. [The fifth testers](the-fifth-testers.md) traced that to a rule that is out of date.
 
 **The simulator** made 6,188 fresh runs at `29005049`, with seeds from 95000000, and none failed. That is far short of the 20,000 that were planned.
 
@@ -58,7 +61,8 @@ Someone else judged each.
 - The client of L14's two tests now blocks for 1.25 s. They also pass with the old wait.
 - The stops in `CourierTest` and `StopBesideAFullNodeTest` begin the hand-over themselves, so no test showed that a closing node does. `LastSendsOfAClosingNodeTest` now does.
 
-## Leads that nobody has followed
+## Leads
+[The fifth testers](the-fifth-testers.md) followed the first, which became N65, and that about a leave, which is part of N62.
 - With a slow JIT compiler and TLS, the burst of last sends in a drain ended the stream to the consumer's node in two runs, and 54 and 65 rows were lost. None was with the default options. This has since become [N65](bugs/N65-a-burst-of-waiting-messages-ends-a-slow-stream.md).
 - In two runs of quick cuts, 14 of 400 registers had a concurrent value without a newer version's field since S48's fix, and 7 before it. No register lost the field.
 - By reading: crossed foundings may still split more than five nodes; paced posts to a stalled room may hold up those to others; the lists that W43's fix holds back count towards no budget; a join may end a crashed user's rest early.
