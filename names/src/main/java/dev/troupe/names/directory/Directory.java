@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
@@ -125,25 +126,30 @@ public final class Directory {
    * offers its process meanwhile.
    */
   public void recall(Resident resident, Runnable then) {
+    recall(resident, List.of(), then);
+  }
+
+  /** The same, and as part of the same recall for the other names of the resident's process. */
+  public void recall(Resident resident, List<Resident> aliases, Runnable then) {
     NodeId[] cachers = resident.takeCachers();
-    if (cachers.length == 0 && resident.recall == null) {
+    if (cachers.length == 0 && aliases.isEmpty() && resident.recall == null) {
       then.run();
       return;
     }
     Recall recall = resident.recall != null ? resident.recall : new Recall();
     resident.recall = recall;
-    recall.add(cachers.length, then);
+    recall.add(cachers.length + aliases.size(), then);
+    Runnable onAnswer =
+        () -> {
+          if (recall.onAnswer()) {
+            resident.recall = null;
+            recall.finish();
+          }
+        };
     for (NodeId cacher : cachers) {
-      site.ask(
-          cacher,
-          new Question.Recall(resident.name()),
-          _ -> {
-            if (recall.onAnswer()) {
-              resident.recall = null;
-              recall.finish();
-            }
-          });
+      site.ask(cacher, new Question.Recall(resident.name()), _ -> onAnswer.run());
     }
+    aliases.forEach(alias -> recall(alias, onAnswer));
   }
 
   /** Looks for the holder once. If {@code caching}, its node will recall it before it lets go. */
@@ -207,6 +213,15 @@ public final class Directory {
       if (!resident.takesMessages()) {
         return Plain.BUSY;
       }
+      resident.addCacher(asker);
+    }
+    return answer;
+  }
+
+  /** Lets a node cache a holder that takes no messages just now. A recall must follow. */
+  public Answer offerWhileLeaving(NodeId asker, String name) {
+    Answer answer = confirm(asker, name, false);
+    if (answer instanceof Answer.Here && residents.get(name) instanceof Resident resident) {
       resident.addCacher(asker);
     }
     return answer;

@@ -24,6 +24,11 @@ public final class Registrar {
 
     /** It has given up the name, and lives on. */
     void onUnregistered();
+
+    /** The name under which it is kept, if it is a kept process. */
+    default @Nullable String keptName() {
+      return null;
+    }
   }
 
   private final Directory directory;
@@ -158,6 +163,17 @@ public final class Registrar {
       return state == State.HELD && applicant.isAlive()
           ? new Answer.Here(applicant.number())
           : Plain.NO;
+    }
+
+    @Override
+    public @Nullable String keptName() {
+      return applicant.keptName();
+    }
+
+    @Override
+    protected boolean takesMessages() {
+      return !(keptName() instanceof String kept && directory.get(kept) instanceof Resident ward)
+          || ward.takesMessages();
     }
 
     void unregister(Runnable then) {

@@ -46,6 +46,7 @@ public final class Keeper {
   public final Stragglers stragglers;
   public final SharedTokens tokens;
   public final Latecomers latecomers;
+  public final Aliases aliases;
   final Site site;
   final Holder holder;
   final Directory directory;
@@ -79,6 +80,7 @@ public final class Keeper {
     stragglers = new Stragglers(site);
     tokens = new SharedTokens(site);
     latecomers = new Latecomers(site::now);
+    aliases = new Aliases(site, directory);
     calm = new Calm(site, holder);
     bookkeeper = new Bookkeeper(site, directory, ledger);
     reviewer = new Reviewer(site::now, calm::prevails);
@@ -175,6 +177,8 @@ public final class Keeper {
           summon(name, new Ward.Summons(asker, purpose, live));
       case Question.Hurry(String name) -> {
         if (directory.get(name) instanceof Ward ward) {
+          ward.onNeededBy(asker.node());
+        } else if (aliases.wardOf(name) instanceof Ward ward) {
           ward.onNeededBy(asker.node());
         }
       }

@@ -23,7 +23,7 @@ final class Passivation implements Phase {
   }
 
   void start() {
-    ward.keeper.directory.recall(ward, () -> worker.afterArrivals(request::submit));
+    ward.keeper.aliases.recall(ward, () -> worker.afterArrivals(request::submit));
   }
 
   /** Returns false if the process is deciding just now, or has stopped. */

@@ -143,7 +143,7 @@ final class Shutdown {
   private void beginRound() {
     recalled = false;
     request = null;
-    ward.keeper.directory.recall(ward, this::onRecalled);
+    ward.keeper.aliases.recall(ward, this::onRecalled);
   }
 
   private void onRecalled() {
@@ -179,7 +179,7 @@ final class Shutdown {
   }
 
   private void check(Worker worker) {
-    if (!ward.hasWaitingSenders() && !turnedAway) {
+    if (!hasWaitingSenders() && !turnedAway) {
       noneWaitedAt = site.now();
     }
     if (request == null) {
@@ -218,10 +218,7 @@ final class Shutdown {
       whenWaiting.run();
     }
     boolean overdue = isOverdueAfter(betweenChecks);
-    if ((stalled || overdue)
-        && !leavesSendersToSuccessor()
-        && ward.hasWaitingSenders()
-        && withdraw()) {
+    if ((stalled || overdue) && !leavesSendersToSuccessor() && hasWaitingSenders() && withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
@@ -241,12 +238,21 @@ final class Shutdown {
     }
     boolean hasWork = request != null && request.workLeft() != StopRequest.IN_MAILBOX;
     if ((hasWork || site.now() - neededSince > FIRST_CHECK)
-        && ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
+        && isNeededByAWaitingSender()
         && withdraw()) {
       admit(false);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
+  }
+
+  private boolean hasWaitingSenders() {
+    return ward.hasWaitingSenders() || !ward.keeper.aliases.waitingFor(ward).isEmpty();
+  }
+
+  private boolean isNeededByAWaitingSender() {
+    return ward.waitingSenders().stream().anyMatch(sender -> needing.contains(sender.node()))
+        || ward.keeper.aliases.waitingFor(ward).stream().anyMatch(needing::contains);
   }
 
   /** Returns true if the process is sure to handle messages that are let in now. */
@@ -260,8 +266,9 @@ final class Shutdown {
     turnedAway = !all;
     noneWaitedAt = all ? site.now() : noneWaitedAt;
     ward.admitWaitingSenders(all);
+    ward.keeper.aliases.admit(ward);
     if (request == null) {
-      ward.keeper.directory.recall(ward, () -> {}); // The open recall waits for these too.
+      ward.keeper.aliases.recall(ward, () -> {}); // The open recall waits for these too.
     } else {
       beginRound();
     }

@@ -8,6 +8,7 @@ import dev.troupe.process.NodeId;
 import dev.troupe.process.Reason;
 import dev.troupe.process.runtime.StopRequest;
 import dev.troupe.process.supervision.RestartBudget;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public interface Worker extends Occupant {
 
     /** A worker has died, and another will take its place on this node. */
     default void onRestart(String name, Reason reason) {}
+  }
+
+  /** The names that it has registered, or is asking for. */
+  default List<String> registeredNames() {
+    return List.of();
   }
 
   /** Whether it died of an invalid hold or a closing node, and so should run elsewhere. */

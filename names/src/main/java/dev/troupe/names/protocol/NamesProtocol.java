@@ -113,7 +113,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
       case Question.ToReplica toReplica -> asker.reply(replica.answer(from, toReplica));
       case Question.ToKeeper toKeeper -> keeper.onQuestion(asker, toKeeper);
       case Question.Confirm(String name, boolean caching) ->
-          asker.reply(directory.confirm(from, name, caching));
+          keeper.aliases.confirm(asker, name, caching);
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
       case Question.Reprieve(String name, boolean inDoubt) -> cache.reprieve(name, inDoubt);

@@ -236,7 +236,7 @@ final class SendOrder {
   /** A reply to this process is waiting, perhaps behind a message by its name. */
   void hurryNamesOf(Pid<?> caller) {
     for (String name : namesThatMayBeHeldBy(caller, null)) {
-      if (byKeptName.get(name) instanceof SendQueue queue) {
+      if (queuesLike(name).get(name) instanceof SendQueue queue) {
         ((SendByName) queue.first()).route.hurry();
       }
     }

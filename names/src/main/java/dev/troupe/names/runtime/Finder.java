@@ -105,9 +105,7 @@ record Finder(
 
   @Override
   public void hurry(String name) {
-    if (Keys.isKept(name)) {
-      desk.post(() -> desk.protocol.seeker.hurry(name));
-    }
+    desk.post(() -> desk.protocol.seeker.hurry(name));
   }
 
   @Override
@@ -172,7 +170,7 @@ record Finder(
     Consumer<Answer> onAnswer =
         answer -> {
           Presence presence = presenceIn(answer);
-          if (presence == Presence.HOLDER && Keys.isKept(name)) {
+          if (presence == Presence.HOLDER) {
             site.tell(node, new Question.Hurry(name));
           }
           desk.engine.execute(() -> then.accept(presence));

@@ -165,6 +165,17 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   }
 
   @Override
+  public List<String> registeredNames() {
+    List<String> names = new ArrayList<>(0);
+    for (var attachment : desk.engine.attachmentsOf(pid())) {
+      if (attachment instanceof Registrant registrant) {
+        names.add(registrant.name);
+      }
+    }
+    return names;
+  }
+
+  @Override
   public boolean wasDisplaced() {
     return lostName || desk.isClosing();
   }

@@ -32,6 +32,16 @@ final class Registrant extends Tenure implements Registrar.Applicant {
   }
 
   @Override
+  public @Nullable String keptName() {
+    for (var attachment : desk.engine.attachmentsOf(pid)) {
+      if (attachment instanceof KeptRun run) {
+        return run.name;
+      }
+    }
+    return null;
+  }
+
+  @Override
   boolean hasWon() {
     return hold != null;
   }

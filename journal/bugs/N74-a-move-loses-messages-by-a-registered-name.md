@@ -1,0 +1,15 @@
+# N74. A move or passivation loses messages sent by a name that the kept process has registered
+
+**Found by** a tester of the core, on real nodes with no fault.
+
+**How it showed.** A kept process registered a second name, and 1,000 messages were sent by that through one `moveTo`. Up to 6 were neither handled nor came back in `onUndelivered`, and the monitor said `Kept.MOVED`, which means that all was handled.
+
+**Cause.** Only the senders by the kept name were recalled. The others went on sending behind the request to stop.
+
+**Fix.** The recall covers every name of the process, and a registered name takes messages only while the kept one does. Its senders wait on the holder's node (`Aliases`). They call a passivation off, and are let in when the work gets no further or a reply is behind them. Their messages are kept for up to 35 s meanwhile.
+
+**Test.** `AliasesTest`. Its cases of a move and of an `onIdle` that stops failed without the fix. The others guard against harm from the waiting.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A registered name still ends with its process. So messages that are waiting then are dropped, with the usual signals, and do not go to a successor that has yet to register it. Senders by such a name now wait during a move and an `onIdle`, and a monitor that is made then can run out of its 4 s. A reply that is queued behind a message for any registered name costs one more look-up.

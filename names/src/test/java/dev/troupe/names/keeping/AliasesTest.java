@@ -1,0 +1,189 @@
+package dev.troupe.names.keeping;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.troupe.names.KeepAliveOptions;
+import dev.troupe.names.Kept;
+import dev.troupe.names.Name;
+import dev.troupe.names.Placement;
+import dev.troupe.names.simulation.node.SimulatedCluster;
+import dev.troupe.names.simulation.node.WholeNode;
+import dev.troupe.process.Behavior;
+import dev.troupe.process.Context;
+import dev.troupe.process.Pid;
+import dev.troupe.process.Undelivered;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** N74. A kept process is moved or passivated while it is sent to by a name that it registered. */
+class AliasesTest {
+  private final List<String> heard = new ArrayList<>();
+  private final CompletableFuture<Boolean> released = new CompletableFuture<>();
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
+  private final Kept<String> room = cluster.node(0).kept("room", "main");
+  private int undelivered;
+
+  record Ask(Pid<Boolean> reply) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eachMessageIsHandledOrComesBackInAMove(int node) {
+    start();
+    Pid<String> sender = senderOn(node);
+    for (int i = 0; i < 1000; i++) {
+      sender.send("" + i);
+      if (i == 300) {
+        var _ = room.moveTo("n2");
+      }
+      cluster.simulation().runFor(Duration.ofNanos(100_000));
+    }
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(heard.size() + undelivered).isEqualTo(1000);
+    assertThat(heard.stream().map(Integer::valueOf).toList()).isSorted();
+  }
+
+  @Test
+  void aMessageComesBackIfItIsSentDuringAnOnIdleThatStops() {
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest, then stop");
+    cluster.simulation().runFor(ofMillis(1500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(20));
+
+    assertThat(heard).containsExactly("rest, then stop");
+    assertThat(undelivered).isOne();
+    assertThat(cluster.await(room.whereIs())).isEmpty();
+  }
+
+  @Test
+  void aMessageOutwaitsALongOnIdleThatDoesNotStop() {
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(20));
+
+    assertThat(heard).containsExactly("rest", "hello");
+  }
+
+  @Test
+  void aMessageThatTheWorkDependsOnIsLetIn() {
+    start();
+    room.send("await");
+    cluster.simulation().runFor(ofMillis(100));
+    var moved = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(100));
+    alias(0).send("release");
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(heard).containsExactly("await", "release", "released");
+    assertThat(moved).isCompleted();
+  }
+
+  @Test
+  void aMessageThatHoldsUpAReplyIsLetIn() {
+    start();
+    Pid<Ask> server =
+        cluster
+            .node(0)
+            .processes()
+            .spawn(
+                (Behavior<Ask>)
+                    (self, ask) -> {
+                      self.processes().sleep(ofMillis(200));
+                      alias(0).send("note");
+                      ask.reply().send(true);
+                    });
+    cluster.await(cluster.node(0).names().name("server", Ask.class).register(server));
+    room.send("ask");
+    cluster.simulation().runFor(ofMillis(100));
+    var moved = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(350));
+
+    assertThat(heard).containsExactly("ask", "note", "answered");
+    cluster.await(moved);
+  }
+
+  private void start() {
+    cluster.await(room.start(Placement.on("n1")));
+    cluster.simulation().runFor(ofSeconds(1));
+  }
+
+  private Name<String> alias(int node) {
+    return cluster.node(node).names().name("alias", String.class);
+  }
+
+  private Pid<String> senderOn(int node) {
+    return cluster
+        .node(node)
+        .processes()
+        .spawn(
+            new Behavior<String>() {
+              @Override
+              public void onMessage(Context<String> self, String word) {
+                alias(node).send(word);
+              }
+
+              @Override
+              public void onUndelivered(Context<String> self, Undelivered message) {
+                undelivered++;
+              }
+            });
+  }
+
+  private void declare(WholeNode node) {
+    node.cluster().register(Ask.class);
+    node.names()
+        .keepAlive("room", _ -> new Room(node), KeepAliveOptions.DEFAULT.withoutRebalancing());
+  }
+
+  private final class Room implements Behavior<String> {
+    private final WholeNode node;
+    private boolean hasRested;
+
+    Room(WholeNode node) {
+      this.node = node;
+    }
+
+    @Override
+    public void onStart(Context<String> self) {
+      var _ = node.names().name("alias", String.class).register(self.pid());
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String word) {
+      heard.add(word);
+      switch (word) {
+        case "rest", "rest, then stop" -> self.idleTimeout(ofSeconds(1));
+        case "await" -> self.onComplete(released, _ -> heard.add("released"));
+        case "release" -> released.complete(true);
+        case "ask" -> {
+          Name<Ask> server = node.names().name("server", Ask.class);
+          self.<Ask, Boolean>ask(server, Ask::new, ofSeconds(5), _ -> heard.add("answered"));
+        }
+        default -> {}
+      }
+    }
+
+    @Override
+    public void onIdle(Context<String> self) {
+      if (!hasRested) {
+        hasRested = true;
+        self.processes().sleep(ofSeconds(13));
+        if (heard.contains("rest, then stop")) {
+          self.stop();
+        }
+      }
+    }
+  }
+}
