@@ -15,3 +15,5 @@
 **Cost.** Such a stop takes longer by that search, whoever on its node made the monitor. In a cut it fails after 20 s and not 10. A process that was down is started for the monitor, and then stopped. A stop does not wait for an open `start()` or `reach()`: those have results, for which their caller can wait.
 
 **Review.** The first tester's run was repeated on real nodes, with the fixes of N71 and N80. All 1,320 stops were confirmed, no process ran afterwards, and every monitor fired.
+
+Since [N75](N75-an-unwanted-search-restarts-a-stopped-process.md), a search that nobody wants starts nothing, and the marker alone does not keep one going.

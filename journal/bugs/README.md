@@ -148,6 +148,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N71](N71-a-send-by-pid-overtakes-a-monitor-of-the-name.md). A send by pid overtakes its sender's monitor of the name, which then misses the death (*open*)
 - [N72](N72-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends are dropped although their receiver is in reach
 - [N73](N73-a-long-onidle-drops-messages.md). An `onIdle` of over 10 s drops messages by name
+- [N75](N75-an-unwanted-search-restarts-a-stopped-process.md). After a cut, a search that nobody wants any more restarts a stopped process
 - [N76](N76-a-first-publish-is-overtaken.md). A node's first publish to a group is overtaken by its sender's later messages and its end (*open*)
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
 - [N80](N80-many-monitors-hold-up-sends-by-pid.md). Thousands of waiting monitors hold up their maker's sends by pid for many seconds

@@ -58,7 +58,8 @@ public interface Kept<M> extends Named<M> {
    *
    * @return a pid to monitor, since it may have died already. Fails with {@link
    *     NameUnavailableException} if the process was given up and is resting, or after about a
-   *     minute
+   *     minute. It may also fail, and start nothing, once the calling process has ended for any
+   *     reason but {@code NORMAL}
    */
   CompletableFuture<Pid<M>> reach();
 

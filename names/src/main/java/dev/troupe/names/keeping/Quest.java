@@ -74,7 +74,7 @@ final class Quest<T> implements Backlog.Job {
     return this;
   }
 
-  /** Once this holds, it tells no node that it is still waiting, and makes no more attempts. */
+  /** While this holds, it tells no node that it is still waiting, and makes no more attempts. */
   Quest<T> unless(BooleanSupplier abandoned) {
     this.abandoned = abandoned;
     return this;

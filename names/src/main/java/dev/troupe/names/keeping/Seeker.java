@@ -98,10 +98,15 @@ public final class Seeker {
    * Like {@link #use}, for somebody who has nothing to send yet, and waits for as long as a
    * partition may last.
    */
-  public void reach(String name, Placement placement, Urgency urgency, Consumer<Sighting> then) {
+  public void reach(
+      String name,
+      Placement placement,
+      Urgency urgency,
+      BooleanSupplier abandoned,
+      Consumer<Sighting> then) {
     Consumer<Quest<Sighting>> attempt =
         quest -> lookUpPatiently(quest, name, true, found -> use(quest, name, placement, found));
-    search(urgency, reaching, UNSURE, attempt, then);
+    search(urgency, reaching, UNSURE, attempt, then).unless(abandoned).enqueue();
   }
 
   /**
@@ -131,7 +136,7 @@ public final class Seeker {
             lookUpPatiently(quest, name, false, found -> locate(quest, name, placement, found));
           }
         };
-    search(urgency, locating, Optional.empty(), attempt, then);
+    search(urgency, locating, Optional.empty(), attempt, then).enqueue();
   }
 
   /** See {@link Question.Hurry}. It is tried once, since it only saves time. */
@@ -174,21 +179,20 @@ public final class Seeker {
     commands.tick();
   }
 
-  private <T> void search(
+  private <T> Quest<T> search(
       Urgency urgency,
       Backlog recovery,
       T otherwise,
       Consumer<Quest<T>> attempt,
       Consumer<T> then) {
-    new Quest<>(
+    return new Quest<>(
             site,
             urgency == Urgency.RECOVERY ? recovery : live,
             LONG_PATIENCE,
             otherwise,
             attempt,
             then)
-        .onceBlocked(urgency == Urgency.LIVE ? live : recovery)
-        .enqueue();
+        .onceBlocked(urgency == Urgency.LIVE ? live : recovery);
   }
 
   private <T> void command(T otherwise, Consumer<Quest<T>> attempt, Consumer<T> then) {

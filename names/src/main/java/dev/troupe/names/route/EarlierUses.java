@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class EarlierUses {
   /**
    * Stands in a lobby behind the monitors, and leaves it with them. It also outwaits the search for
-   * those that have expired, which goes on for longer than they do.
+   * those that have expired, which may have asked for a start already.
    */
   private record Marker(long deadline, CompletableFuture<?> gone) implements Parcel {
+    @Override
+    public boolean isWanted() {
+      return false;
+    }
+
     @Override
     public void hand(Binding binding) {
       gone.complete(null);

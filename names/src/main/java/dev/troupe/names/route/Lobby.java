@@ -10,9 +10,7 @@ import dev.troupe.process.schedule.Wait;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -62,6 +60,7 @@ final class Lobby extends Gated implements Slot {
   private boolean searching;
   private boolean hurried;
   private boolean hasHadMessage;
+  private boolean awaitsOffer;
   private boolean closed;
 
   /** The last to have made a message wait for room. */
@@ -99,6 +98,7 @@ final class Lobby extends Gated implements Slot {
           Reason.MAILBOX_OVERFLOW);
     }
     hasHadMessage |= parcel.isMessage();
+    awaitsOffer &= !parcel.isMessage();
     messages += parcel.isMessage() ? 1 : 0;
     later.add(parcel);
     expiry.noLaterThan(parcel.deadline());
@@ -116,6 +116,7 @@ final class Lobby extends Gated implements Slot {
       return false;
     }
     hasHadMessage = true;
+    awaitsOffer = true;
     beginSearching();
     return true;
   }
@@ -187,12 +188,12 @@ final class Lobby extends Gated implements Slot {
     return earlier.size() + later.size();
   }
 
-  private LongStream deadlines() {
-    return Stream.concat(earlier.stream(), later.stream()).mapToLong(this::deadlineOf);
+  private Stream<Parcel> parcels() {
+    return Stream.concat(earlier.stream(), later.stream());
   }
 
-  private long deadlineOf(Parcel parcel) {
-    return parcel.isMessage() ? Math.max(parcel.deadline(), reprieve.until()) : parcel.deadline();
+  private LongStream deadlines() {
+    return parcels().mapToLong(reprieve::deadlineOf);
   }
 
   private void markEarlier() {
@@ -221,9 +222,14 @@ final class Lobby extends Gated implements Slot {
             router.engine.execute(() -> onNotFound(reason));
           }
         },
-        () -> search.isAbandoned);
+        this::isAbandoned);
     hurried = false;
     earlier.forEach(this::hurryFor);
+  }
+
+  /** Whether nobody wants the holder any more, so that a search must not start it. */
+  private synchronized boolean isAbandoned() {
+    return !awaitsOffer && parcels().noneMatch(Parcel::isWanted);
   }
 
   /** That node has said that it has the holder. So ask it, whatever becomes of the look-up. */
@@ -350,21 +356,8 @@ final class Lobby extends Gated implements Slot {
     return overdue;
   }
 
-  /**
-   * Hands over only the parcels of senders that may be holding the holder up. The others would give
-   * it new work, and wait for its successor. What it has no room for waits for its next offer.
-   */
   private void flushForLeavingHolder(Binding binding) {
-    Map<Sender, Boolean> chosen = new HashMap<>();
-    for (Parcel parcel : all()) {
-      if (parcel.sender() instanceof Sender sender) {
-        chosen.computeIfAbsent(sender, Sender::holdsUpOthers);
-      }
-    }
-    var ration = new Ration(routes, id, binding);
-    Predicate<SendByName> goes =
-        send -> chosen.getOrDefault(send.sender(), false) && ration.admitsInTurn(send);
-    hand(binding, parcel -> !(parcel instanceof SendByName send) || goes.test(send));
+    hand(binding, LeavingHolder.choose(all(), new Ration(routes, id, binding)));
     binding.recall(() -> onLeavingHolderServed(binding.holder));
   }
 
@@ -401,7 +394,7 @@ final class Lobby extends Gated implements Slot {
   }
 
   synchronized List<Parcel> all() {
-    return Stream.concat(earlier.stream(), later.stream()).toList();
+    return parcels().toList();
   }
 
   private synchronized List<Parcel> take(Predicate<Parcel> which) {
@@ -464,17 +457,19 @@ final class Lobby extends Gated implements Slot {
     if (reason != Reason.NO_CONNECTION) {
       takeEarlier().forEach(parcel -> parcel.fail(reason));
     }
+    takeAllIfAbandoned().forEach(parcel -> parcel.fail(Reason.KILLED));
     searchAgainOrClose();
+  }
+
+  private synchronized List<Parcel> takeAllIfAbandoned() {
+    return isAbandoned() ? take(_ -> true) : List.of();
   }
 
   private void expire() {
     long now = router.engine.nanoTime();
     List<Parcel> overdue;
     synchronized (this) {
-      overdue = take(parcel -> deadlineOf(parcel) <= now);
-      if (size() == 0 && current != null && reprieve.wasCutShort()) {
-        current.isAbandoned = true;
-      }
+      overdue = take(parcel -> reprieve.deadlineOf(parcel) <= now);
       expiry.cancel();
       deadlines().min().ifPresent(next -> expiry.noLaterThan(Math.max(next, now + Expiry.GRAIN)));
     }

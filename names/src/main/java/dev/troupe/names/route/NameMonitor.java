@@ -93,6 +93,11 @@ final class NameMonitor<M> extends SingleUse<M> implements Parcel {
   }
 
   @Override
+  public boolean isWanted() {
+    return watcher != null;
+  }
+
+  @Override
   public long deadline() {
     return deadline;
   }

@@ -15,12 +15,15 @@ interface Parcel {
     return null;
   }
 
+  /** Whether it is still a reason to start a kept process. This takes no lock. */
+  boolean isWanted();
+
   /** When it fails if no holder has been found, by the engine's clock. */
   long deadline();
 
   /** The caller has entered the binding, and leaves it afterwards. */
   void hand(Binding binding);
 
-  /** It will never reach a holder. */
+  /** It will never reach a holder. The reason is {@code KILLED} if it is no longer wanted. */
   void fail(Reason reason);
 }

@@ -48,6 +48,10 @@ final class Reprieve {
     return Math.max(grantedUntil, turnedAwayUntil);
   }
 
+  long deadlineOf(Parcel parcel) {
+    return parcel.isMessage() ? Math.max(parcel.deadline(), until()) : parcel.deadline();
+  }
+
   void grant(Duration time) {
     grantedUntil = Math.max(grantedUntil, engine.nanoTime() + time.toNanos());
   }
@@ -61,11 +65,6 @@ final class Reprieve {
       watch = new LeaverWatch(holder);
       holder.watch(watch);
     }
-  }
-
-  /** Whether it has ended sooner than was granted, so that a search may be outlasting it. */
-  boolean wasCutShort() {
-    return turnedAwayUntil != NONE && watch == null;
   }
 
   void revoke() {

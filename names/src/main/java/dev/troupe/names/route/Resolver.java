@@ -27,7 +27,7 @@ public interface Resolver {
   /**
    * Finds the holder to cache, within {@code patience}. {@code found} must run before the holder's
    * recall is passed to {@link Routes#recall}. So must {@code leaving}, which runs instead for a
-   * holder that is finishing its work. Once it is {@code abandoned}, it starts no kept process.
+   * holder that is finishing its work. While it is {@code abandoned}, it starts no kept process.
    */
   void resolve(
       String name,

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class Search {
   final long beganAt;
 
-  /** All that waited for it has failed, so it must start no process any more. */
-  volatile boolean isAbandoned;
-
   /** The node that is being asked directly. */
   @Nullable NodeId likely;
 

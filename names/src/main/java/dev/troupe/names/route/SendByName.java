@@ -89,6 +89,11 @@ final class SendByName implements Send, Parcel {
   }
 
   @Override
+  public boolean isWanted() {
+    return !sender.wasKilled();
+  }
+
+  @Override
   public long deadline() {
     return deadline;
   }

@@ -111,6 +111,10 @@ final class SendQueue {
     followers.put(follower.first().number(), follower);
   }
 
+  boolean isFirstOutOfLobby() {
+    return !isEmpty() && !first().isInLobby();
+  }
+
   boolean isEmpty() {
     return sends.isEmpty();
   }

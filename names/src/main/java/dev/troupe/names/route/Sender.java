@@ -49,7 +49,7 @@ final class Sender implements Sequencer {
   private boolean inStep;
 
   /** Its sends have been given up, and only those in lobbies are still here. */
-  private boolean abandoned;
+  private volatile boolean abandoned;
 
   /** Null unless its process has ended by itself. */
   private @Nullable DeathSignals deathSignals;
@@ -113,14 +113,10 @@ final class Sender implements Sequencer {
     }
     Runnable delivery = () -> receiver.deliverFrom(author.number(), message, bytes);
     long lateAt = lateAt(offered);
-    step(
-        () ->
-            add(
-                new Send.ToPid(
-                    sends, receiver.process(), repeated ? 0 : bytes, bytes, lateAt, delivery)));
-    boolean isReply = !receiver.equals(receiver.process());
-    if (isReply) {
-      order.hurryNamesOf(receiver.process());
+    int charge = repeated ? 0 : bytes;
+    step(() -> add(new Send.ToPid(sends, receiver.process(), charge, bytes, lateAt, delivery)));
+    if (!receiver.equals(receiver.process())) {
+      order.hurryNamesOf(receiver.process()); // It is a reply.
     }
     return true;
   }
@@ -227,6 +223,11 @@ final class Sender implements Sequencer {
     return deathSignals != null || abandoned;
   }
 
+  /** Whether its sends will all be dropped, since it was killed. It takes no lock. */
+  boolean wasKilled() {
+    return abandoned && deathSignals == null;
+  }
+
   /** Whether it is a process that is finishing its work, so as to stop. It takes no lock. */
   boolean isFinishing() {
     return author instanceof Author.AProcess(Pid<?> pid) && router.engine.isFinishing(pid);
@@ -265,8 +266,8 @@ final class Sender implements Sequencer {
           if (abandoned && !(lastSends != null && lastSends.isNotAwaited(send.name))) {
             discard(send);
           }
-          while (isFirstOutOfLobby(queue) && goes(queue, binding.holder, send)) {}
-          if (isFirstOutOfLobby(queue)) {
+          while (queue.isFirstOutOfLobby() && goes(queue, binding.holder, send)) {}
+          if (queue.isFirstOutOfLobby()) {
             queue.reserve(binding);
           }
         });
@@ -279,7 +280,10 @@ final class Sender implements Sequencer {
           if (reason == Reason.SHUTDOWN && deathSignals != null) {
             deathSignals.onDroppedByClosing();
           }
-          if (send.drop(reason)
+          if (reason == Reason.KILLED) {
+            leaveLobby(send);
+            discard(send);
+          } else if (send.drop(reason)
               && reason != Reason.NO_PROCESS
               && reason != Reason.SHUTDOWN // This node is closed, and can ask nobody.
               && author instanceof Author.AProcess(Pid<?> pid)) {
@@ -372,7 +376,7 @@ final class Sender implements Sequencer {
 
   private void advance() {
     for (SendQueue queue; (queue = order.nextDue()) != null; ) {
-      if (!isFirstOutOfLobby(queue)) {
+      if (!queue.isFirstOutOfLobby()) {
         queue.release();
         continue;
       }
@@ -490,9 +494,5 @@ final class Sender implements Sequencer {
         router.onDropped(byName.route, Reason.NO_CONNECTION);
       }
     }
-  }
-
-  private static boolean isFirstOutOfLobby(SendQueue queue) {
-    return !queue.isEmpty() && !queue.first().isInLobby();
   }
 }

@@ -14,6 +14,7 @@ import dev.troupe.process.runtime.Engine;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A kept process, running or not. */
@@ -54,10 +55,14 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
     }
     Urgency urgency = Urgency.ofCaller();
     Placement placement = finder.placementOfKind().apply(Keys.kind(name()));
+    Pid<?> caller = Engine.currentProcess();
+    BooleanSupplier hasLeft = () -> caller instanceof AnyPid<?> pid && pid.hasEndedAbnormally();
     return request(
         urgency != Urgency.RECOVERY,
-        request ->
-            finder.reaches().add(name(), placement, urgency, found -> onReached(found, request)));
+        request -> {
+          var waiter = new Reaches.Waiter(hasLeft, found -> onReached(found, hasLeft, request));
+          finder.reaches().add(name(), placement, urgency, waiter);
+        });
   }
 
   @Override
@@ -105,11 +110,13 @@ final class KeptHandle<M> extends Handle<M> implements Kept<M> {
         reason);
   }
 
-  private void onReached(Sighting sighting, Desk.Request<Pid<M>> request) {
+  private void onReached(Sighting sighting, BooleanSupplier hasLeft, Desk.Request<Pid<M>> request) {
     Reason reason = Finder.reasonOf(sighting);
     switch (sighting) {
       case Sighting.Found found -> request.succeed(finder.pid(found));
       case Sighting.Leaving(var found) -> request.succeed(finder.pid(found));
+      case Sighting.Unsure _ when hasLeft.getAsBoolean() ->
+          request.fail("The process that wanted to reach " + this + " has died; ask again", reason);
       case Sighting.Unsure _ ->
           request.fail(this + " has been out of reach for a minute; try again", reason);
       default -> request.fail(this + " is not running: " + reason, reason);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -17,42 +18,50 @@ import java.util.function.Consumer;
 final class Reaches {
   private record Search(String name, Urgency urgency) {}
 
+  /** While it {@code hasLeft}, it is no reason to start the process. */
+  record Waiter(BooleanSupplier hasLeft, Consumer<Sighting> then) {}
+
   private final Seeker seeker;
 
   /** For each search that is under way, those who have come since it was made. */
-  private final Map<Search, List<Consumer<Sighting>>> latecomers = new HashMap<>();
+  private final Map<Search, List<Waiter>> latecomers = new HashMap<>();
 
   Reaches(Seeker seeker) {
     this.seeker = seeker;
   }
 
   /** See {@link Seeker#reach}. */
-  void add(String name, Placement placement, Urgency urgency, Consumer<Sighting> then) {
+  void add(String name, Placement placement, Urgency urgency, Waiter waiter) {
     var search = new Search(name, urgency);
-    List<Consumer<Sighting>> others = latecomers.get(search);
+    List<Waiter> others = latecomers.get(search);
     if (others == null) {
-      begin(search, placement, List.of(then));
+      begin(search, placement, List.of(waiter));
     } else {
-      others.add(then);
+      others.add(waiter);
     }
   }
 
   /** A failure may be older than a latecomer's request, so those get a search of their own. */
-  private void begin(Search search, Placement placement, List<Consumer<Sighting>> waiters) {
-    List<Consumer<Sighting>> later = new ArrayList<>(0);
+  private void begin(Search search, Placement placement, List<Waiter> waiters) {
+    List<Waiter> later = new ArrayList<>(0);
     latecomers.put(search, later);
     seeker.reach(
         search.name(),
         placement,
         search.urgency(),
+        () -> haveLeft(waiters) && haveLeft(later),
         sighting -> {
           latecomers.remove(search);
-          waiters.forEach(waiter -> waiter.accept(sighting));
+          waiters.forEach(waiter -> waiter.then().accept(sighting));
           if (sighting instanceof Sighting.Found) {
-            later.forEach(waiter -> waiter.accept(sighting));
+            later.forEach(waiter -> waiter.then().accept(sighting));
           } else if (!later.isEmpty()) {
             begin(search, placement, later);
           }
         });
+  }
+
+  private static boolean haveLeft(List<Waiter> waiters) {
+    return waiters.stream().allMatch(waiter -> waiter.hasLeft().getAsBoolean());
   }
 }

@@ -49,6 +49,11 @@ public abstract class AnyPid<M> extends Destination<M> implements Pid<M> {
     linkBroken(other, reason);
   }
 
+  /** Whether it is a process of this JVM that has ended for any reason but {@code NORMAL}. */
+  public boolean hasEndedAbnormally() {
+    return false;
+  }
+
   /**
    * Notes that a local process is about to die of a move, or of something that happened on another
    * node or on the way there.

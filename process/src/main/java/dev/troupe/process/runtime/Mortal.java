@@ -100,6 +100,11 @@ abstract class Mortal<M> extends Mailbox<M> {
   }
 
   @Override
+  public final boolean hasEndedAbnormally() {
+    return fate instanceof Reason reason && reason != Reason.NORMAL;
+  }
+
+  @Override
   public final void blameAnotherNode() {
     if (fate == null) {
       victimOfAnotherNode = true;
