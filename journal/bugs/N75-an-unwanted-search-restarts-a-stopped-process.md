@@ -10,6 +10,6 @@
 
 **Test.** `UnwantedSearchTest`. Four of its tests failed without the fix, and the other three show that wanted uses go on.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** `ReachingTest` relied on the search of a monitor that had fired to cache the holder. It now makes a new monitor for that.
 
 **Cost.** The result of `reach()` may fail once its caller has died, also for somebody else to whom it was passed. A monitor that expires before a slow start has begun no longer causes that start. A message or `reach()` of a process that ends normally, and the request of a call that has timed out, are still uses.

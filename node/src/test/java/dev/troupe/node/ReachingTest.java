@@ -51,6 +51,9 @@ class ReachingTest {
     assertThat(waiting.stream().map(CompletableFuture::join).distinct())
         .hasSize(2500)
         .allMatch(stays::isAlive);
-    assertThat(kind.get("0").reach()).isCompletedWithValue(waiting.getFirst().join());
+    // Only a use that is still wanted has the holder cached, and the first monitor has fired.
+    var _ = stays.whenDown(kind.get("0"));
+    Pid<Object> first = waiting.getFirst().join();
+    await().untilAsserted(() -> assertThat(kind.get("0").reach()).isCompletedWithValue(first));
   }
 }
