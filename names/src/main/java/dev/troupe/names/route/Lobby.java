@@ -326,7 +326,7 @@ final class Lobby extends Gated implements Slot {
     reprieve(false);
     relieveSenders();
     if (!endsOverdueRecall(binding)) {
-      router.after(ration.pause(), () -> flush(ration));
+      ration.pause(() -> flush(ration));
     }
   }
 

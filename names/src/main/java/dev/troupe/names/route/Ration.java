@@ -3,6 +3,8 @@ package dev.troupe.names.route;
 import dev.troupe.process.MailboxLimit;
 import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How fast one lobby may hand its messages to the holder that it has found. Every node may have a
@@ -16,7 +18,8 @@ import java.time.Duration;
  * that is too full for it, and after the same long time it is dropped, and not forced on the node.
  *
  * <p>Whatever the room, a congested stream gets only one slice for each turn that it gives. A burst
- * that waited there for 4 s would end it.
+ * that waited there for 4 s would end it. A turn is used at once or not at all, or many lobbies
+ * could save theirs for one burst. Only light messages have a first slice without a turn.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
@@ -37,18 +40,25 @@ final class Ration {
   /** What one lobby adds to a congested stream in one turn. */
   static final long SLICE_BYTES = 256 << 10;
 
+  private static final int LIGHT_BYTES = 4 << 10;
+
   final Binding binding;
 
   private final Router router;
   private final Routes routes;
   private final String id;
+
+  /** What goes on after the present pause. Only the thread that takes it out runs it. */
+  private final AtomicReference<@Nullable Runnable> paused = new AtomicReference<>();
+
   private long messagesOnTrust;
   private long bytesOnTrust;
   private boolean hasAdmitted;
   private boolean hasRefused;
   private boolean isLifted;
   private boolean waitsForNode;
-  private long bytesInTurn;
+  private long bytesAdmitted;
+  private long leftInTurn;
   private volatile boolean awaitsTurn;
   private volatile long admittedAt;
   private volatile long refusedAt;
@@ -69,7 +79,7 @@ final class Ration {
   /** Whether a message may go now. If so, it has taken up its room. */
   boolean admits(SendByName send) {
     int bytes = send.bytes();
-    if (!linkHasRoom()) {
+    if (!linkHasRoom(bytes)) {
       waitsForNode = false;
       return false;
     }
@@ -97,13 +107,15 @@ final class Ration {
       routes.onOfferHanded(id, binding.holder);
     }
     hasAdmitted = true;
-    bytesInTurn += bytes;
+    bytesAdmitted += bytes;
+    leftInTurn -= bytes;
     admittedAt = router.engine.nanoTime();
     return true;
   }
 
   /** The same for messages that are each offered once: none may pass one that was refused. */
   boolean admitsInTurn(SendByName send) {
+    leftInTurn = SLICE_BYTES - bytesAdmitted; // They cannot wait for a turn.
     hasRefused = hasRefused || !admits(send);
     return !hasRefused;
   }
@@ -127,23 +139,41 @@ final class Ration {
     return stalledFor() > NEARLY_LONGEST_STALL;
   }
 
-  /** A message has been refused. Returns how long to wait before asking again. */
-  long pause() {
+  /** A message has been refused. Runs {@code again} after a pause, or in the stream's turn. */
+  void pause(Runnable again) {
     refusedAt = router.engine.nanoTime();
-    return Math.clamp(
-        stalledFor(), SHORTEST_PAUSE, waitsForNode ? LONGEST_PAUSE_FOR_A_NODE : LONGEST_PAUSE);
+    leftInTurn = 0;
+    long longest = waitsForNode ? LONGEST_PAUSE_FOR_A_NODE : LONGEST_PAUSE;
+    long pause = Math.clamp(stalledFor(), SHORTEST_PAUSE, longest);
+    paused.set(again);
+    router.after(
+        pause,
+        () -> {
+          if (paused.compareAndSet(again, null)) {
+            again.run();
+          }
+        });
   }
 
-  private boolean linkHasRoom() {
-    if (!binding.holder.isLinkCongested()) {
+  private boolean linkHasRoom(int bytes) {
+    boolean needsNoTurn = bytes <= LIGHT_BYTES && bytesAdmitted < SLICE_BYTES;
+    if (needsNoTurn || leftInTurn > 0 || !binding.holder.isLinkCongested()) {
       return true;
     }
-    if (bytesInTurn >= SLICE_BYTES && !awaitsTurn) {
-      bytesInTurn = 0;
+    if (!awaitsTurn) {
       awaitsTurn = true;
-      binding.holder.onLinksTurn(() -> awaitsTurn = false);
+      binding.holder.onLinksTurn(this::onTurn);
     }
-    return !awaitsTurn;
+    return false;
+  }
+
+  /** If the lobby is busy just now, it keeps its claim by asking for another turn. */
+  private void onTurn() {
+    awaitsTurn = false;
+    if (paused.getAndSet(null) instanceof Runnable again) {
+      leftInTurn = SLICE_BYTES;
+      again.run();
+    }
   }
 
   private boolean hasWaitedEnough() {

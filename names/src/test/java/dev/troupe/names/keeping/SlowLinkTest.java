@@ -78,6 +78,28 @@ class SlowLinkTest {
     assertThatAllAreHandled(480);
   }
 
+  @Test
+  void noneIsLostOfRowsThatAreSpreadOverManyNames() {
+    spreadRows();
+
+    cluster.simulation().runFor(ofSeconds(60));
+    assertThat(handled).hasSize(400).doesNotHaveDuplicates();
+    for (int name = 0; name < 100; name++) {
+      assertThat(handled).containsSubsequence(name, name + 100, name + 200, name + 300);
+    }
+  }
+
+  @Test
+  void aLightMessageDoesNotWaitForTheirTurns() {
+    cluster.await(cluster.node(0).kept("large", "idle").start(Placement.on("n0")));
+    spreadRows();
+    cluster.simulation().runFor(ofSeconds(2));
+    cluster.node(1).kept("large", "idle").send(new Row(-1, Bytes.copyOf(new byte[100])));
+
+    cluster.simulation().runFor(ofSeconds(4));
+    assertThat(handled).contains(-1).hasSizeLessThan(300);
+  }
+
   /** These wait in their sender, and not in a lobby. */
   @Test
   @KnownBug("N65")
@@ -88,6 +110,13 @@ class SlowLinkTest {
         new SendRows("large", 480, List.of(cluster.await(consumer.whereIs()).orElseThrow())));
 
     assertThatAllAreHandled(480);
+  }
+
+  private void spreadRows() {
+    for (int name = 0; name < 100; name++) {
+      cluster.await(cluster.node(0).kept("large", "c" + name).start(Placement.on("n0")));
+    }
+    start("large").send(new SendRows("spread", 400));
   }
 
   private Pid<SendRows> start(String kind) {
@@ -114,6 +143,12 @@ class SlowLinkTest {
   }
 
   private void send(WholeNode node, SendRows rows) {
+    if (rows.kind().equals("spread")) {
+      for (int row = 0; row < rows.count(); row++) {
+        node.kept("large", "c" + row % 100).send(new Row(row, Bytes.copyOf(new byte[128_000])));
+      }
+      return;
+    }
     Kept<Object> consumer = node.kept(rows.kind(), "main");
     Recipient<Object> to = consumer;
     if (!rows.pid().isEmpty()) {
