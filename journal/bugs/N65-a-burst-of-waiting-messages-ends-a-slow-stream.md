@@ -13,16 +13,24 @@ A fetch still gets its overdraft for all or for none. It then hands them over in
 
 **Test.** Three stories of `SlowLinkTest` failed without the fix: 356, 325 and 232 of 480 rows arrived. In the run on real nodes all 1,000 now arrive, in order. Each side was run once.
 
+**The second fix.** Each lobby's first 256 KiB waited for no turn, and a turn only gave leave to send later, so many lobbies had theirs together.
+Now a message of over 4 KiB always needs a turn on a congested stream, and the turn itself hands the slice over (`Ration`). Lighter ones have their first 256 KiB at once, as before.
+`SlowLinkTest#noneIsLostOfRowsThatAreSpreadOverManyNames` failed without that.
+
+**The third fix.** Sends by pid that are [queued in their sender](../../docs/names.md#order) take such turns too, after their first 256 KiB (`SendQueue`). A sender that adds to such a queue is held back until it is empty, for at most 15 s a send.
+`SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` failed without that.
+
 **What failed on the way.** Nothing.
 
-**What is left.** Three bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
-- Sends that are [queued in their sender](../../docs/names.md#order), behind a look-up or an earlier run's sends. Replies and signals are among them, for which the receiver may be waiting, and a kept process's are dropped if they stay queued for 7 s while it is wanted. No pacing was tried there.
-  `SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` is expected to fail.
+**What is left.** These bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
+- What is still queued in a sender when it ends, since the news of that cannot wait. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` is expected to fail.
+- Sends by name that are queued in their sender, as behind an earlier run's sends. No pacing was tried there.
 - The hand-over to a third node (N52), for which a closing node has only 6 s anyway.
-- The first 256 KiB of each lobby, which wait for no turn. Many lobbies that find their holders together still make a burst.
+- The first 256 KiB for each of many receivers, if those are queued sends by pid, messages of up to 4 KiB, or for a holder that is leaving.
 
 A link that carries under about 300 KB a second can end for any sender, since a stream is not congested below 1 MiB.
 
 **Cost.** Heavy last sends leave at the stream's pace, and a watcher that must wait over 4 s for them gets `NO_CONNECTION` before they follow ([N2](N2-a-normal-end-is-reported-as-no-connection.md)). A request for an overdraft of nothing now renews the earlier ones.
+A light message waits for the turn of a heavy one that is ahead of it in its lobby or queue. A sender that is killed loses what it still has queued.
 
-**Review.** On three separate nodes with a link of 3 MB a second, a process sent 400 rows of 64 KB by names that were not cached. To one name all arrived, and 236 before the fix. Spread over 100 names, 198 arrived and the stream ended, as it did before the fix with 213. Each was run once.
+**Review.** On three separate nodes with a link of 3 MB a second, a process sent 400 rows of 64 KB by names that were not cached. To one name all arrived, and 236 before the fix. Spread over 100 names, 198 arrived and the stream ended, as it did before the fix with 213. That led to the second fix. Each was run once.

@@ -337,10 +337,7 @@ final class Lobby extends Gated implements Slot {
     }
   }
 
-  /**
-   * What is left then waits for the successor. Its time begins anew, since a process that is
-   * finishing counts on that when it makes senders wait.
-   */
+  /** The rest waits for the successor. Its time begins anew, as a finishing process expects. */
   private synchronized boolean endsOverdueRecall(Binding binding) {
     boolean overdue = !recalls.isEmpty() && router.engine.nanoTime() - recalledAt > AFTER_A_RECALL;
     if (overdue) {

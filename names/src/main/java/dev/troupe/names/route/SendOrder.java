@@ -4,6 +4,7 @@ import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
 import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.Addressees;
+import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Engine;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -54,6 +55,9 @@ final class SendOrder {
   /** For the few sends whose end somebody waits for. */
   private final Map<Send, CompletableFuture<?>> awaited = new HashMap<>(0);
 
+  /** The last queue to have got a send while it waited for a stream. */
+  private @Nullable SendQueue outrun;
+
   SendOrder(Router router, Sender sender) {
     this.router = router;
     this.sender = sender;
@@ -71,7 +75,13 @@ final class SendOrder {
     if (queue.isEmpty()) {
       due.add(queue);
     }
+    outrun = queue.awaitsTurn() ? queue : outrun;
     queue.add(send);
+  }
+
+  /** Whether the sender adds to a queue that waits for a stream, which cannot hold it back. */
+  boolean outrunsLink() {
+    return outrun != null && outrun.awaitsTurn();
   }
 
   /** The send has been delivered or dropped. */
@@ -161,8 +171,9 @@ final class SendOrder {
     return waitsFor(name) || queuesLike(name).size() < most;
   }
 
-  /** The sender has ended, and neither its last sends nor that news may wait for its monitors. */
-  void freeMonitorsPlaces() {
+  /** The sender has ended, and its last sends and that news wait for no monitor and no stream. */
+  void onSenderEnded() {
+    byPid.values().stream().filter(SendQueue::awaitsTurn).forEach(due::add);
     for (Send send : all()) {
       if (send.monitorsPlace() instanceof Place place) {
         place.gone().complete(null);
@@ -216,12 +227,26 @@ final class SendOrder {
         ahead = own == null || !checks.rulesOut(receiver, other, own) ? queue : ahead;
       }
     }
+    if (ahead == null && own != null && name == null && !fitsLink(own, AnyPid.of(receiver))) {
+      return false;
+    }
     if (ahead != null && own != null) {
       ahead.addFollower(own);
     } else if (ahead == null && passing) {
       passes.putLast(receiver, number);
     }
     return ahead == null;
+  }
+
+  /** A dead sender's do not wait, since they would be dropped when the news of that is due. */
+  private boolean fitsLink(SendQueue queue, AnyPid<?> receiver) {
+    Runnable turn =
+        () -> {
+          queue.onTurn();
+          due.add(queue);
+        };
+    return sender.hasEnded()
+        || queue.fitsLink(receiver, () -> receiver.onLinksTurn(() -> sender.step(turn)));
   }
 
   /** This process has said, after the last send, which of the waiting names it holds. */

@@ -33,6 +33,11 @@ final class SendQueue {
   private @Nullable AnyPid<?> overdrawn;
   private long overdrawnAt;
 
+  /** What has gone into a congested stream since its last turn. */
+  private long bytesInTurn;
+
+  private boolean awaitsTurn;
+
   /**
    * Stays inside a binding until {@link #release}, so that its recall waits. Otherwise a holder
    * that is recalled as soon as it is found would never get a send that must wait for an older one.
@@ -61,8 +66,8 @@ final class SendQueue {
 
   /**
    * Call this before the first send leaves. What has gathered here leaves in one burst, which must
-   * not overflow a receiver that keeps up with its sender. Pacing it instead would hold up the
-   * replies and signals behind it, for which that receiver may be waiting.
+   * not overflow a receiver that keeps up with its sender. To wait for its room instead would hold
+   * up the replies and signals behind it, for which that receiver may be waiting.
    */
   void announceBurst(AnyPid<?> receiver, long now) {
     boolean isCovered =
@@ -78,6 +83,35 @@ final class SendQueue {
     overdrawnUpTo = next.getLast().number();
     overdrawn = receiver;
     overdrawnAt = now;
+  }
+
+  /**
+   * Whether the stream takes the first send now. A congested one takes a slice for each turn.
+   *
+   * @param askForTurn has {@link #onTurn} called in the next one
+   */
+  boolean fitsLink(AnyPid<?> receiver, Runnable askForTurn) {
+    if (!receiver.isLinkCongested()) {
+      return true;
+    }
+    if (bytesInTurn < Ration.SLICE_BYTES) {
+      bytesInTurn += first().weight();
+      return true;
+    }
+    if (!awaitsTurn) {
+      awaitsTurn = true;
+      askForTurn.run();
+    }
+    return false;
+  }
+
+  void onTurn() {
+    awaitsTurn = false;
+    bytesInTurn = 0;
+  }
+
+  boolean awaitsTurn() {
+    return awaitsTurn && !sends.isEmpty();
   }
 
   /** The sends behind it may have outwaited their deadlines, and their holder may have moved. */

@@ -152,7 +152,8 @@ final class Sender implements Sequencer {
 
   @Override
   public synchronized boolean holdsCallerBack() {
-    return queued() >= Lobby.HIGH_MARK || (queued() > 0 && router.isCongested());
+    boolean isBehind = router.isCongested() || order.outrunsLink();
+    return queued() >= Lobby.HIGH_MARK || (queued() > 0 && isBehind);
   }
 
   @Override
@@ -169,7 +170,7 @@ final class Sender implements Sequencer {
 
   @Override
   public synchronized boolean takesEnd() {
-    order.freeMonitorsPlaces();
+    order.onSenderEnded();
     if (!retired && author instanceof Author.AProcess(Pid<?> dead)) {
       deathSignals = new DeathSignals(router, this, order, dead);
       router.deadSenders.incrementAndGet();

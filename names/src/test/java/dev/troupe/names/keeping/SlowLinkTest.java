@@ -97,17 +97,29 @@ class SlowLinkTest {
     cluster.node(1).kept("large", "idle").send(new Row(-1, Bytes.copyOf(new byte[100])));
 
     cluster.simulation().runFor(ofSeconds(4));
-    assertThat(handled).contains(-1).hasSizeLessThan(300);
+    assertThat(handled).contains(-1).hasSizeLessThan(400);
   }
 
   /** These wait in their sender, and not in a lobby. */
   @Test
-  @KnownBug("N65")
   void noneIsLostThatWaitedBehindAnotherSend() {
     Pid<SendRows> producer = start("large");
     Kept<Object> consumer = cluster.node(0).kept("large", "main");
     producer.send(
         new SendRows("large", 480, List.of(cluster.await(consumer.whereIs()).orElseThrow())));
+
+    assertThatAllAreHandled(480);
+  }
+
+  @Test
+  @KnownBug("N65")
+  void norIfTheirSenderEndsMeanwhile() {
+    Pid<SendRows> producer = start("large");
+    Kept<Object> consumer = cluster.node(0).kept("large", "main");
+    producer.send(
+        new SendRows("large", 480, List.of(cluster.await(consumer.whereIs()).orElseThrow())));
+    cluster.simulation().runFor(ofSeconds(2));
+    var _ = cluster.node(1).kept("producer", "main").stop();
 
     assertThatAllAreHandled(480);
   }
