@@ -26,11 +26,14 @@ At first they went to the third node as soon as the close began. With slow TLS t
 Now it first does all its waiting, as before this fix, so only what it would drop goes that way. `#noneGoesThereWhileTheClosingNodeCanStillWait` failed without that. On three real nodes with slow TLS, 63 of 63 then arrived, and 90 of 90 where some were left for the third node, in one run each.
 They go sooner only if the receiver has had no room for 25 s, since after 30 s they would be forced on it. Without that exception the consumer of `LastSendsOfAClosingNodeTest` died of `MAILBOX_OVERFLOW`.
 
+**The third fix.** A close without a drain waited only a second for last sends whose receiver had been down for 2 s. It now waits until they have arrived or expired, within its 40 s for the kept processes. Their successor starts meanwhile, and keeps their place (N44).
+`StragglersTest#theyAreNotLostIfTheirNodeIsClosed` failed without that. The cost is a longer close, also if that receiver can start nowhere and the sends must expire.
+
 **What is left.** They are still dropped, with that error and `NO_CONNECTION` for a watcher, in these cases:
 - No third node hosts both kinds, or none has room: each takes them only while all that waits in its lobbies stays under 128 MiB. `CourierTest#norAreTheyLostIfTheyAreTooHeavyForIt` is expected to fail.
   Some such bound must exist, since messages are kept only in memory and a stop must end. To share one backlog among several nodes would raise it, and was not built.
 - Their order with the process's other sends could not be kept from another node: a send by pid is queued behind them, there are several names and one is a registered one, or they are themselves queued behind those of an earlier run.
-- Their receiver has been down for 2 s as their sender ends, and no drain has waited for them. The close then waits only a second more, and asks no third node. `StragglersTest#theyAreNotLostIfTheirNodeIsClosed` is expected to fail. No cure was tried.
+- Their receiver stays down for longer than the close waits, which is 47 s, and no drain has waited for them. No third node is asked for those.
 - Some are calls or tracked sends, whose outcome is on the closing node.
 
 **Cost.** A closing node can fill another to the brim, where that refuses heavy offers until its mailboxes have emptied. A tester then sent 56 MB more by plain sends, and both consumers there died of `MAILBOX_OVERFLOW`, in two runs of two; before the fix they lived, and the rows were lost instead. The rows also went in one burst, which could end a slow stream ([N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md)).

@@ -68,6 +68,11 @@ public final class Stragglers {
     return bySender.getOrDefault(name, List.of());
   }
 
+  /** Whether other nodes keep places for sends that would be lost if this one ended now. */
+  public boolean areAnyHere() {
+    return kept > 0;
+  }
+
   /**
    * A run of this node has left sends behind. Beyond the bound nobody keeps their place.
    *

@@ -367,13 +367,16 @@ public final class NamesService implements Names, Resources, AutoCloseable {
 
   /**
    * Has the kept processes finish their work and run their stop hooks, after {@link #beginClosing}.
-   * It completes when none runs here any more, and their writes have had an outcome.
+   * It completes when none runs here any more, their writes have had an outcome, and their last
+   * sends wait no more for a receiver that is down.
    */
   public CompletableFuture<Boolean> stopKept(Duration timeout) {
     return desk.request(
         request -> {
           protocol.keeper.stopAll(timeout);
-          when(protocol.keeper::hasStoppedAll, () -> request.succeed(true));
+          when(
+              () -> protocol.keeper.hasStoppedAll() && !protocol.keeper.stragglers.areAnyHere(),
+              () -> request.succeed(true));
         });
   }
 

@@ -139,7 +139,6 @@ class StragglersTest {
 
   /** These are the steps of a close that no drain has preceded. */
   @Test
-  @KnownBug("N52")
   void theyAreNotLostIfTheirNodeIsClosed() {
     crashTheRoom();
     cluster.await(cluster.node(1).stopKeptProcesses());
