@@ -14,19 +14,19 @@ A fetch still gets its overdraft for all or for none. It then hands them over in
 **Test.** Three stories of `SlowLinkTest` failed without the fix: 356, 325 and 232 of 480 rows arrived. In the run on real nodes all 1,000 now arrive, in order. Each side was run once.
 
 **The second fix.** Each lobby's first 256 KiB waited for no turn, and a turn only gave leave to send later, so many lobbies had theirs together.
-Now a message of over 4 KiB always needs a turn on a congested stream, and the turn itself hands the slice over (`Ration`). Lighter ones have their first 256 KiB at once, as before.
+Now a message of over 4 KiB always needs a turn on a congested stream, and the turn itself hands the slice over (`Ration`). Lighter ones and offers have their first 256 KiB at once, as before.
 `SlowLinkTest#noneIsLostOfRowsThatAreSpreadOverManyNames` failed without that.
 
 **The third fix.** Sends by pid that are [queued in their sender](../../docs/names.md#order) take such turns too, after their first 256 KiB (`SendQueue`). A sender that adds to such a queue is held back until it is empty, for at most 15 s a send.
 `SlowLinkTest#noneIsLostThatWaitedBehindAnotherSend` failed without that.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** At first offers waited for a turn too, and `ManySlowConsumersTest#norDoOfferedOnes` got 244 of 300 rows. They wait for the room of the holder's node already.
 
 **What is left.** These bursts are still not paced, and end a stream that cannot carry them in 4 s. That loss is signalled, as at any end of a stream.
 - What is still queued in a sender when it ends, since the news of that cannot wait. `SlowLinkTest#norIfTheirSenderEndsMeanwhile` is expected to fail.
 - Sends by name that are queued in their sender, as behind an earlier run's sends. No pacing was tried there.
 - The hand-over to a third node (N52), for which a closing node has only 6 s anyway.
-- The first 256 KiB for each of many receivers, if those are queued sends by pid, messages of up to 4 KiB, or for a holder that is leaving.
+- The first 256 KiB for each of many receivers, if those are queued sends by pid, offers, messages of up to 4 KiB, or for a holder that is leaving.
 
 A link that carries under about 300 KB a second can end for any sender, since a stream is not congested below 1 MiB.
 

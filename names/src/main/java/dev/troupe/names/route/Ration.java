@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whatever the room, a congested stream gets only one slice for each turn that it gives. A burst
  * that waited there for 4 s would end it. A turn is used at once or not at all, or many lobbies
- * could save theirs for one burst. Only light messages have a first slice without a turn.
+ * could save theirs for one burst. Only light or offered messages have a first slice free.
  */
 final class Ration {
   private static final long SHORTEST_PAUSE = Duration.ofMillis(1).toNanos();
@@ -79,7 +79,7 @@ final class Ration {
   /** Whether a message may go now. If so, it has taken up its room. */
   boolean admits(SendByName send) {
     int bytes = send.bytes();
-    if (!linkHasRoom(bytes)) {
+    if (!linkHasRoom(send)) {
       waitsForNode = false;
       return false;
     }
@@ -155,8 +155,9 @@ final class Ration {
         });
   }
 
-  private boolean linkHasRoom(int bytes) {
-    boolean needsNoTurn = bytes <= LIGHT_BYTES && bytesAdmitted < SLICE_BYTES;
+  private boolean linkHasRoom(SendByName send) {
+    boolean needsNoTurn =
+        (send.isOffered || send.bytes() <= LIGHT_BYTES) && bytesAdmitted < SLICE_BYTES;
     if (needsNoTurn || leftInTurn > 0 || !binding.holder.isLinkCongested()) {
       return true;
     }
