@@ -84,6 +84,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [S47](S47-a-late-row-hides-a-revocation.md). A kept process's late write hides another writer's revocation of a new constant
 - [S48](S48-a-cleared-field-comes-back-in-a-cut.md). In a partition, a `set` after a `clear` brings back a field that the `clear` had seen
 - [S49](S49-a-reminder-removes-what-a-setting-told-apart.md). After a restart, a reminder removes an add that a setting had told apart
+- [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). In an upgrade, a reminder removes an add that the old version had told apart
 
 **Names and kept processes**
 - [N1](N1-closing-refuses-writes-of-the-stop-hook.md). Closing a node refuses what kept processes write in `onStop`

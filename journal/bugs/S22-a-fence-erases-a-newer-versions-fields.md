@@ -63,7 +63,9 @@ Nodes that `status` lists as not handed over count as away until `down` is given
 A tester saw that with one running version, 100 kept processes and a field that was removed for good: 43 were refused for a minute after the loss of a zone, and 23 when one more node was later stopped cleanly. Before the refusal none was.
 A row that has inherited grows by about 36 bytes for each legacy, and by a stamp with a lineage if no entity wrote it. A late row that only an heir takes in keeps its fence until the next `set` or `clear`. For the legacies the wire has version 5, and the data folder format 6.
 Format: the row and the fence of a kept process's `set` of a record each grow by about 25 bytes, 8 for each type in it, and 4 for each field and each constant of its enums. Earlier builds misread them. The value is parsed once more. A spared row stays until the next `set` or `clear`. Speed was not measured.
-While a node is away or has just come back, a removal writes one fence more for each other entity's record that it takes away, and a kept process's `set` of a record in an empty register asks one more round of questions. Where a clearing leaves two values, an older version's `set` is refused until the newer one has written.
+While a node is away or has just come back, a removal writes one fence more for each other entity's record that it takes away, and a kept process's `set` of a record in an empty register asks one more round of questions.
+So in a cut another writer's `clear` of a large map takes twice as long: 6.8 s instead of 3.4 s for 2,500 keys of 8 KB. That is within the [deadline](../../docs/state.md#how-a-write-ends), which gives 5 s to each part of about 512 KB, and this one has some 40.
+Where a clearing leaves two values, an older version's `set` is refused until the newer one has written.
 
 **Review.** A tester ran the clearings on real nodes with one version, in cuts and beside frozen and killed nodes. No `set` or `clear` was refused, and no row was left 25 s after the heal.
 In a cut, another writer's `clear` of a map took twice as long as before: 0.75 s for 10,000 entries, and 6.8 s for 2,500 with keys of 8 KB.

@@ -36,6 +36,7 @@ By the code, the searches also still end with their node in these cases:
 - The element or key may hold any record, as in a field of type `Object`, or a class file cannot be read. Then there is no fingerprint.
 - The node stops before the reminder is stored. A write waits half a second for that, and is then acknowledged anyway.
 - Its code may take something from its surroundings, such as a setting or a class that it finds by reflection. Then there is no fingerprint either ([S49](S49-a-reminder-removes-what-a-setting-told-apart.md)).
+- Its class files have changed since the JVM started, or lie in no plain file ([S50](S50-a-replaced-jar-gives-a-false-fingerprint.md)).
 
 **What failed on the way.** The first form of the fix caused [S34](S34-removes-of-records-run-one-at-a-time.md).
 

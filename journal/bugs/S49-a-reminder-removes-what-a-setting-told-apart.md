@@ -14,3 +14,6 @@ After a clean restart of its node the set was empty, by all homes. Before the re
 **Limits.** By the code, it does not see a native method, or a constant of a record's own type that holds a collection which is changed later.
 
 **Cost.** For such records the searches end with their node, as they did before the reminders. That includes harmless ones, such as a record with a constant `Set`, or one that calls a large library.
+
+**Review.** A second tester found another way to a false fingerprint on real nodes, which is mended: [S50](S50-a-replaced-jar-gives-a-false-fingerprint.md). With that, the case above still keeps `Java`.
+By the code, the fingerprint also misses the default charset, a locale that is set later or only for formats, and a class that is only named, as in `EnumSet.allOf`. None of those was tried.

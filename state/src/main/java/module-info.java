@@ -2,6 +2,7 @@
 // Open, since messages are read and made by reflection, and its protocols have their own.
 open module dev.troupe.state {
   requires transitive dev.troupe.cluster;
+  requires java.management;
   requires org.slf4j;
   requires rocksdbjni;
 

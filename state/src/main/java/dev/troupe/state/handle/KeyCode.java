@@ -6,7 +6,6 @@ import dev.troupe.process.Bytes;
 import dev.troupe.process.message.Shape;
 import dev.troupe.state.Kind;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -166,12 +165,7 @@ record KeyCode(List<Class<?>> types, boolean isClosed) {
   }
 
   private static byte[] read(Source source) throws IOException {
-    try (InputStream file = source.loader.getResourceAsStream(source.name + ".class")) {
-      if (file == null) {
-        throw new IOException("There is no class file for " + source.name);
-      }
-      return file.readAllBytes();
-    }
+    return RunningCode.read(source.loader, source.name);
   }
 
   /** Whether each accessor gives just what the constructor was given, which may have checked it. */

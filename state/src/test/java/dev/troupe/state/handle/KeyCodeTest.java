@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.troupe.process.Bytes;
 import dev.troupe.state.Kind;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -100,6 +107,29 @@ class KeyCodeTest {
   @ValueSource(classes = {ByProperty.class, ByEnvironment.class, BySwitch.class, ByTable.class})
   void codeThatMayDependOnASettingHasNone(Class<?> type) {
     assertThat(fingerprint(Kind.set(type))).isEmpty();
+  }
+
+  /** S50. They may be those of the next version, which tells apart less than the one that runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatCameAfterTheStartHaveNone(boolean inAJar, @TempDir Path folder) throws Exception {
+    Path jar = folder.resolve("application.jar");
+    try (var zip = FileSystems.newFileSystem(jar, Map.of("create", "true"))) {
+      for (Class<?> type : List.of(KeyCodeTest.class, Filled.class)) {
+        String name = type.getName().replace('.', '/') + ".class";
+        Path copy = inAJar ? zip.getPath(name) : folder.resolve(name);
+        Files.createDirectories(copy.getParent());
+        try (var file = type.getResourceAsStream("/" + name)) {
+          Files.copy(file, copy);
+        }
+      }
+    }
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(0));
+    URL[] path = {(inAJar ? jar : folder).toUri().toURL()};
+
+    try (var loader = new URLClassLoader(path, ClassLoader.getPlatformClassLoader())) {
+      assertThat(fingerprint(Kind.set(loader.loadClass(Filled.class.getName())))).isEmpty();
+    }
   }
 
   @Test
