@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * until its own deadline, however many searches that takes. No parcel is called under the lock.
  *
  * <p>Messages leave only as fast as the holder takes them ({@link Ration}). They outwait their
- * deadlines while they wait for its room, and while the holder's node says that its predecessor is
- * slow to end.
+ * deadlines while they wait for its room, and while its node says its predecessor is slow to end.
  */
 final class Lobby extends Gated implements Slot {
   private static final int MOST_MESSAGES = 50_000;
