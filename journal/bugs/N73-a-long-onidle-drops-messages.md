@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** Such a message can wait about 40 s by default before it is handled or dropped.
+
+**Review.** On three real nodes, messages from living senders waited out an `onIdle` of 12 s and arrived, where they had come back before. A dead sender's were still lost now and then ([N83](N83-a-long-onidle-is-announced-too-late.md), now fixed).

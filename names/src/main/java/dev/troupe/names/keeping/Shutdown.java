@@ -201,7 +201,7 @@ final class Shutdown {
         worker.blameTheMove();
       }
       worker.stopAfterBacklog(Kept.UNFINISHED);
-      killer = site.after(FOR_STOP_HOOK, () -> evict(worker, Reason.KILLED));
+      killer = site.after(FOR_STOP_HOOK, () -> cutOff(worker));
     }
     if (killer != null || !worker.isAlive()) {
       checkEnding(worker);
@@ -278,9 +278,14 @@ final class Shutdown {
     timer = site.after(CHECKS_WHILE_ENDING, () -> checkEnding(worker));
   }
 
-  private static void evict(Worker worker, Reason reason) {
-    if (!worker.hasPacedLastSends()) {
-      worker.evict(reason);
+  /** One that has ended just in time is not killed, and its last sends have the usual chance. */
+  private void cutOff(Worker worker) {
+    if (worker.isAlive()) {
+      worker.evict(Reason.KILLED);
+    } else if (worker.hasFreshLastSends()) {
+      killer = site.after(CHECKS_WHILE_ENDING, () -> cutOff(worker));
+    } else {
+      worker.makeWay();
     }
   }
 

@@ -30,6 +30,9 @@ final class Vigil {
    */
   private static final int LOOKS_AT_IDLENESS = 7;
 
+  /** A dead sender's node must hear of it within 3.5 s, or it drops the last sends. */
+  private static final int LOOKS_AT_IDLENESS_IN_DOUBT = 5;
+
   /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
 
@@ -89,7 +92,10 @@ final class Vigil {
     boolean isFresh = ward.worker() instanceof Worker it && it.hasFreshLastSends();
     boolean hasDiedLate = isFresh && waited >= Shutdown.LONGEST_WAIT;
     boolean isEarned = awaitsRoom || ((isSlow || hasDiedLate) && hasTime);
-    boolean mayBeEarned = (isFresh || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT) && hasTime;
+    boolean mayBeSlow =
+        looksAtIdleness >= LOOKS_AT_IDLENESS_IN_DOUBT
+            || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT;
+    boolean mayBeEarned = (isFresh || mayBeSlow) && hasTime;
     if ((isEarned || mayBeEarned) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name(), !isEarned);
       senders.stream().map(Asker::node).distinct().forEach(node -> site.tell(node, reprieve));

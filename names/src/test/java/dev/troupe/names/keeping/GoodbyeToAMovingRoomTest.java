@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** N72. A user and its room are moved at once, and a message waits for the user. Nothing fails. */
 class GoodbyeToAMovingRoomTest {
@@ -57,19 +59,70 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("join", "leave", "join", "leave", "join");
   }
 
+  /** N81. The user ends by itself shortly before it would have been killed, after 35 s. */
+  @ParameterizedTest
+  @CsvSource({"34000, 2500", "34700, 9000"})
+  void alsoIfTheUserHasUsedUpItsTime(int user, int room) {
+    beginMoves(user, room, false);
+    cluster.simulation().runFor(ofMillis(user - 500));
+    var _ = kept("room").moveTo("n3");
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsExactlyInAnyOrder("join", "leave", "hello", "join");
+    assertThat(heard).containsSubsequence("join", "leave", "join");
+  }
+
+  /** N83. The user's node looks at its last sends twice a second, so several phases are tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {7000, 7100, 7200, 7300, 7400})
+  void alsoIfTheRoomIsInALongOnIdle(int user) {
+    beginMoves(user, 0, false);
+    var _ = cluster.simulation().network().delay(cluster.machine(1), ofMillis(100));
+    cluster.simulation().runFor(ofMillis(user - 1500));
+    kept("room").send("doze");
+    cluster.simulation().runFor(ofSeconds(20));
+
+    assertThat(heard).containsSubsequence("doze", "leave", "join");
+  }
+
+  /** The user is restarted where it was, and its new join waits behind the goodbye. */
+  @Test
+  @KnownBug("N82")
+  void whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler() {
+    cluster.await(kept("room").start(Placement.on("n2")));
+    cluster.await(kept("user").start(Placement.on("n1")));
+    for (int round = 1; round <= 30; round++) {
+      heard.clear();
+      kept("room").send("toil");
+      cluster.simulation().runFor(ofMillis(500));
+      var _ = kept("room").moveTo(round % 2 == 0 ? "n2" : "n3");
+      cluster.simulation().runFor(ofMillis(500));
+      kept("user").send("crash");
+      cluster.simulation().runFor(ofSeconds(30));
+
+      assertThat(heard).as("round %d", round).containsSubsequence("toil", "leave", "join");
+    }
+  }
+
   private void moveBoth(int user, int room) {
     beginMoves(user, room);
     cluster.simulation().runFor(ofSeconds(30));
   }
 
   private void beginMoves(int user, int room) {
+    beginMoves(user, room, true);
+  }
+
+  private void beginMoves(int user, int room, boolean roomToo) {
     userHookMillis = user;
     roomHookMillis = room;
     cluster.await(kept("room").start(Placement.on("n2")));
     cluster.await(kept("user").start(Placement.on("n1")));
     cluster.simulation().runFor(ofSeconds(1));
     roomPid = cluster.await(kept("room").whereIs()).orElseThrow();
-    var _ = kept("room").moveTo("n3");
+    if (roomToo) {
+      var _ = kept("room").moveTo("n3");
+    }
     cluster.simulation().runFor(ofMillis(100));
     moveUserTo("n4");
   }
@@ -94,6 +147,19 @@ class GoodbyeToAMovingRoomTest {
     @Override
     public void onMessage(Context<String> self, String word) {
       heard.add(word);
+      if (word.equals("doze")) {
+        self.idleTimeout(ofMillis(50));
+      } else if (word.equals("toil")) {
+        self.processes().sleep(ofSeconds(20));
+      } else if (word.equals("crash")) {
+        throw new IllegalStateException("It was told to crash");
+      }
+    }
+
+    @Override
+    public void onIdle(Context<String> self) {
+      self.processes().sleep(ofSeconds(12));
+      self.stop();
     }
 
     @Override
@@ -119,7 +185,6 @@ class GoodbyeToAMovingRoomTest {
       self.processes().sleep(ofMillis(userHookMillis));
       room.send("leave");
       if (alsoSendsByPid && roomPid != null) {
-
         roomPid.send("gone");
       }
     }
