@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** N71 is open beyond these bounds. To hold every send back there, without asking, would keep the order, but would stall a process for 4 s whenever some of its names cannot be looked up. That was not built.
+
+**Review.** On three real nodes, up to 5,000 monitors followed by as many sends and a call took 0.3 s at most. 100 processes that each stayed just within the bound of 16 names took 0.7 s, and four with 1,024 kept names 0.2 s. No message was lost, and no monitor fired. Each was run once.
