@@ -17,5 +17,5 @@
 **Cost.** If a process was slow to end and a last send is for a name out of reach, its successor starts up to 3.5 s later than before.
 
 **Review.** On three real nodes, users ended by a move, a passivation or a crash while their rooms were in a long stop hook, handler, callback or `onIdle`. The goodbyes arrived in order, but for [N81](N81-the-stop-timeout-drops-last-sends.md) and [N83](N83-a-long-onidle-is-announced-too-late.md), now fixed.
-What follows a goodbye can be lost ([N82](N82-a-message-behind-last-sends-expires.md)), and so can all that is sent to a room that has crashed and then spends 12 s in its stop hook, both as before. With the rooms' node cut off, every message that waited for a user arrived, up to 3 s later than before.
+What follows a goodbye could be lost ([N82](N82-a-message-behind-last-sends-expires.md), now fixed). All that is sent to a room that has crashed and then spends 12 s in its stop hook can be lost, as before. With the rooms' node cut off, every message that waited for a user arrived, up to 3 s later than before.
 The random run that first showed the bug lost 124 of 204,196 messages, against 630 of 187,721. Two were N81. The other 122 were for a receiver that was always busy, and was killed 35 s after its start, which fits the end of a stop timeout.

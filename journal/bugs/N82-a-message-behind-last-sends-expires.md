@@ -8,8 +8,13 @@ The goodbye arrived, but the new run's first message came back with `NO_CONNECTI
 **Cause.** By reading: a process that is finishing lets its waiting senders in every 4 to 7 s. The goodbye goes in at one such time. The message behind it only then enters the lobby,
 with what is left of its own 10 s or with 3 s (`SendQueue.AFTER_A_PLACE`), and can expire before the next.
 
-**Fix.** None was built, for lack of time. To give it 10 s anew would break the bound of 15 s if the older sends were dropped in a fault, so a place would have to tell whether its sends arrived.
+**Fix.** `Vigil` also grants a reprieve once senders have waited 2 s for a living process that is being moved or stopped and has not yet worked off its mailbox.
+It has the same bound as the others, and the process is still killed 5 s after its stop timeout. The 2 s do not run while a recall is open, which a fault can delay.
 
-**Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler` is expected to fail.
+**Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler`, which failed without the fix. It has not been run on real nodes.
 
-**Cost.** The message is lost, and its sender is told.
+**What failed on the way.** Nothing. The message was not given 10 s anew, since that would break the bound of 15 s if the older sends were dropped in a fault.
+
+**What is left.** By reading, a message by a name that the receiver has registered gets no reprieve. Nor does one whose 3 s run out while a recall waits for a slow node. Its sender is told.
+
+**Cost.** While such a process is behind, each node with a waiting sender gets a small note twice a second. If the process is lost then, their messages can wait 5 s more.

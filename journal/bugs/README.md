@@ -155,7 +155,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N77](N77-a-move-that-runs-out-of-time-counts-in-full.md). A move that runs out of time counts in full for each linked child on its node
 - [N80](N80-many-monitors-hold-up-sends-by-pid.md). Thousands of waiting monitors hold up their maker's sends by pid for many seconds
 - [N81](N81-the-stop-timeout-drops-last-sends.md). The end of the stop timeout drops last sends for a receiver in reach
-- [N82](N82-a-message-behind-last-sends-expires.md). A message behind an earlier run's last sends expires while its receiver finishes a long handler (*open*)
+- [N82](N82-a-message-behind-last-sends-expires.md). A message behind an earlier run's last sends expires while its receiver finishes a long handler
 - [N83](N83-a-long-onidle-is-announced-too-late.md). A dead sender's node hears of a long `onIdle` too late
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error

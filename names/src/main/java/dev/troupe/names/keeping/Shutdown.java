@@ -119,6 +119,11 @@ final class Shutdown {
     return passivating;
   }
 
+  /** Whether its senders have been recalled, and it has yet to work off its mailbox. */
+  boolean awaitsBacklog() {
+    return request != null && request.workLeft() == StopRequest.IN_MAILBOX;
+  }
+
   void onDeath() {
     cancelTimers();
     if (recalled) {

@@ -33,6 +33,9 @@ final class Vigil {
   /** A dead sender's node must hear of it within 3.5 s, or it drops the last sends. */
   private static final int LOOKS_AT_IDLENESS_IN_DOUBT = 5;
 
+  /** Senders are let in within 7 s, but a message behind an earlier run's may have only 3 s. */
+  private static final int LOOKS_AT_A_BACKLOG = 4;
+
   /** No fault holds a write or a message up for over 5 s, so after that it is slow to decode. */
   private static final int LOOKS_AT_TRANSIT = 11;
 
@@ -49,6 +52,7 @@ final class Vigil {
   private boolean wasDead;
   private int looksAtHook;
   private int looksAtIdleness;
+  private int looksAtBacklog;
   private int looksAtTransit;
 
   Vigil(Ward ward) {
@@ -80,12 +84,14 @@ final class Vigil {
     long waited = site.now() - since;
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
     looksAtIdleness = isActingOnIdleness() ? looksAtIdleness + 1 : 0;
+    looksAtBacklog = isWorkingOffBacklog() ? looksAtBacklog + 1 : 0;
     looksAtTransit = awaitsTransit() ? looksAtTransit + 1 : 0;
     boolean isPaced = ward.worker() instanceof Worker it && it.hasPacedLastSends();
     boolean awaitsRoom = isPaced || (awaitsTransit() && hasPacedPredecessor());
     boolean isSlow =
         looksAtHook >= LOOKS_AT_A_HOOK
             || looksAtIdleness >= LOOKS_AT_IDLENESS
+            || looksAtBacklog >= LOOKS_AT_A_BACKLOG
             || looksAtTransit >= LOOKS_AT_TRANSIT;
     boolean hasTime =
         waited - Shutdown.FOR_STOP_HOOK.toNanos() < Clock.nanos(ward.kind.options.stopTimeout());
@@ -114,6 +120,13 @@ final class Vigil {
         ward.phase instanceof Passivation
             || (ward.phase instanceof Departure departure && departure.shutdown().isPassivating());
     return isPassivating && ward.worker() instanceof Worker it && it.isAlive();
+  }
+
+  private boolean isWorkingOffBacklog() {
+    return ward.phase instanceof Departure departure
+        && departure.shutdown().awaitsBacklog()
+        && ward.worker() instanceof Worker it
+        && it.isAlive();
   }
 
   private boolean hasPacedPredecessor() {

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
@@ -85,9 +84,8 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("doze", "leave", "join");
   }
 
-  /** The user is restarted where it was, and its new join waits behind the goodbye. */
+  /** N82. The user is restarted where it was, and its new join waits behind the goodbye. */
   @Test
-  @KnownBug("N82")
   void whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler() {
     cluster.await(kept("room").start(Placement.on("n2")));
     cluster.await(kept("user").start(Placement.on("n1")));
