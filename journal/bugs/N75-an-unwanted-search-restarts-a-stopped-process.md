@@ -13,3 +13,5 @@
 **What failed on the way.** `ReachingTest` relied on the search of a monitor that had fired to cache the holder. It now makes a new monitor for that.
 
 **Cost.** The result of `reach()` may fail once its caller has died, also for somebody else to whom it was passed. A monitor that expires before a slow start has begun no longer causes that start. A message or `reach()` of a process that ends normally, and the request of a call that has timed out, are still uses.
+
+**Review.** A tester reran the first case on five real nodes: no stopped process ran again, in 60 tries each with a monitor and a killed sender, and 40 with `reach()`. On three nodes a wanted use followed one whose maker was killed, within 4 ms with no fault and within 3 s during a cut. It was a send of a process that lived on or ended, or of a thread, an offer or a `reach()`. All 1,980 messages were handled, as before the fix.

@@ -13,4 +13,6 @@ With a stop timeout of 2 s, stop hooks of 4.5 to 6.7 s and a room that was movin
 
 **What failed on the way.** Nothing.
 
-**Cost.** Such a move or stop takes up to 4 s longer. Nobody but its author has checked this fix.
+**Cost.** Such a move or stop takes up to 4 s longer.
+
+**Review.** Another tester read the change and found no fault in it, but did not run it.

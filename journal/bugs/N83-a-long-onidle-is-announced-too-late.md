@@ -12,4 +12,6 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A message can wait 1 s longer for a passivation that a fault has delayed. Nobody but its author has checked this fix.
+**Cost.** A message can wait 1 s longer for a passivation that a fault has delayed.
+
+**Review.** Another tester read the change and found no fault in it, but did not run it.

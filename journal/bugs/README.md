@@ -157,6 +157,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N81](N81-the-stop-timeout-drops-last-sends.md). The end of the stop timeout drops last sends for a receiver in reach
 - [N82](N82-a-message-behind-last-sends-expires.md). A message behind an earlier run's last sends expires while its receiver finishes a long handler (*open*)
 - [N83](N83-a-long-onidle-is-announced-too-late.md). A dead sender's node hears of a long `onIdle` too late
+- [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
 

@@ -114,6 +114,9 @@ public final class Aliases {
         reprievedAt = now;
         waiters.forEach(it -> site.tell(it.asker.node(), new Question.Reprieve(it.name, false)));
       }
+      if (ward.phase instanceof Departure departure && departure.shutdown().awaitsMail()) {
+        waitingFor(ward).forEach(ward::onNeededBy); // Its receive may be for one of theirs.
+      }
       site.after(BETWEEN_LOOKS, this::look);
     }
 

@@ -119,6 +119,10 @@ final class Shutdown {
     return passivating;
   }
 
+  boolean awaitsMail() {
+    return request != null && request.awaitsMail();
+  }
+
   void onDeath() {
     cancelTimers();
     if (recalled) {

@@ -90,6 +90,21 @@ class AliasesTest {
     assertThat(moved).isCompleted();
   }
 
+  /** N87. */
+  @Test
+  void aMessageThatAReceiveWaitsForIsLetIn() {
+    start();
+    room.send("receive");
+    cluster.simulation().runFor(ofMillis(100));
+    var moved = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(1500));
+    alias(0).send("release");
+    cluster.simulation().runFor(ofSeconds(2));
+
+    assertThat(heard).containsExactly("receive", "release");
+    assertThat(moved).isCompleted();
+  }
+
   @Test
   void aMessageThatHoldsUpAReplyIsLetIn() {
     start();
@@ -166,6 +181,7 @@ class AliasesTest {
       switch (word) {
         case "rest", "rest, then stop" -> self.idleTimeout(ofSeconds(1));
         case "await" -> self.onComplete(released, _ -> heard.add("released"));
+        case "receive" -> heard.add(self.receive(ofSeconds(2)).orElse("nothing"));
         case "release" -> released.complete(true);
         case "ask" -> {
           Name<Ask> server = node.names().name("server", Ask.class);

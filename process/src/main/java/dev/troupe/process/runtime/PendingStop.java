@@ -41,6 +41,11 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
     return workLeft;
   }
 
+  @Override
+  public final boolean awaitsMail() {
+    return process.turn() instanceof Turn running && running.receiving;
+  }
+
   /** Returns false if a {@link Stay} forbids the process to stop. Otherwise none can begin now. */
   final boolean excludeStays() {
     synchronized (process) {

@@ -42,4 +42,9 @@ public interface StopRequest {
 
   /** How many callbacks and postponed messages the process is waiting for. */
   int workLeft();
+
+  /** Whether a handler of the process is blocked in a receive. It may be stale. */
+  default boolean awaitsMail() {
+    return false;
+  }
 }
