@@ -29,6 +29,11 @@ public interface StopRequest {
         public int workLeft() {
           return 0;
         }
+
+        @Override
+        public boolean awaitsMail() {
+          return false;
+        }
       };
 
   /** Puts the request behind what is in the mailbox now. Call it once, even after a withdrawal. */
@@ -44,7 +49,5 @@ public interface StopRequest {
   int workLeft();
 
   /** Whether a handler of the process is blocked in a receive. It may be stale. */
-  default boolean awaitsMail() {
-    return false;
-  }
+  boolean awaitsMail();
 }
