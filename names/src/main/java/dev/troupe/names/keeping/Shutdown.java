@@ -124,6 +124,10 @@ final class Shutdown {
     return request != null && request.workLeft() == StopRequest.IN_MAILBOX;
   }
 
+  boolean awaitsMail() {
+    return request != null && request.awaitsMail();
+  }
+
   void onDeath() {
     cancelTimers();
     if (recalled) {
