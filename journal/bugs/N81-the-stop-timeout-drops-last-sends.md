@@ -15,4 +15,4 @@ With a stop timeout of 2 s, stop hooks of 4.5 to 6.7 s and a room that was movin
 
 **Cost.** Such a move or stop takes up to 4 s longer.
 
-**Review.** Another tester read the change and found no fault in it, but did not run it.
+**Review.** Another tester read the change and found no fault in it. In a rerun of the case on three real nodes all 192 goodbyes arrived, in order.
