@@ -34,3 +34,6 @@ A link that carries under about 300 KB a second can end for any sender, since a 
 A light message waits for the turn of a heavy one that is ahead of it in its lobby or queue. A sender that is killed loses what it still has queued.
 
 **Review.** On three separate nodes with a link of 3 MB a second, a process sent 400 rows of 64 KB by names that were not cached. To one name all arrived, and 236 before the fix. Spread over 100 names, 198 arrived and the stream ended, as it did before the fix with 213. That led to the second fix. Each was run once.
+
+**Review of the second and third fix.** On that link, 400 rows of 64 KB by pid behind a send by name all arrived in order, where 326 did before. In a cut their sender was held for 3.9 s and its monitor fired after 4 s, both as before. Beside a bulk sender, calls of 8 KB starved ([N89](N89-calls-by-name-starve-beside-a-bulk-sender.md)). Each was run once.
+By the code, a sender that is held back for such a queue stays so until all its queues are empty, also one that waits for a look-up.

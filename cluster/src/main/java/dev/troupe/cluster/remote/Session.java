@@ -93,6 +93,7 @@ final class Session implements Receiver, HeldFrames.Owner {
   void transmitMessage(Output frame) {
     transmit(frame);
     throttle.count(frame.size());
+    turns.count(frame.size());
   }
 
   @Override

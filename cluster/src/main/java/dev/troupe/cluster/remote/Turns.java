@@ -6,21 +6,30 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets backlogs that no thread is sending, so that the {@link Throttle} cannot hold them back, into
  * a stream one slice at a time. Each has one entry here at most. Thread-safe.
  *
- * <p>Invariant: the stream has been clear between any two turns. A turn is not taken back if others
- * have filled the stream again meanwhile, so they cannot starve it.
+ * <p>Invariant: the stream has been clear between any two rounds of turns. A round is not taken
+ * back if others have filled the stream again meanwhile, so they cannot starve it. It goes on until
+ * it has added its share, since a busy stream clears too seldom for each small backlog to have one.
  */
 final class Turns {
+  private static final long ROUND_BYTES = 512 << 10;
+
   private final Stream stream;
   private final Executor workers;
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
 
-  /** Those that wait, and the one that runs. */
+  /** Those that wait, and those of the present round. */
   private final AtomicInteger open = new AtomicInteger();
+
+  /** The thread of the present round, which alone touches {@link #bytesInRound}. */
+  private volatile @Nullable Thread runner;
+
+  private long bytesInRound;
 
   Turns(Stream stream, Executor workers) {
     this.stream = stream;
@@ -34,15 +43,31 @@ final class Turns {
     }
   }
 
-  private void awaitNext() {
-    stream.whenClear(Lane.LIVE, () -> workers.execute(this::runNext));
+  /** The calling thread has sent a frame. */
+  void count(int bytes) {
+    if (Thread.currentThread().equals(runner)) {
+      bytesInRound += bytes;
+    }
   }
 
-  private void runNext() {
+  private void awaitNext() {
+    stream.whenClear(Lane.LIVE, () -> workers.execute(this::runRound));
+  }
+
+  /** A task that is added meanwhile waits for the next round. */
+  private void runRound() {
+    int due = open.get();
+    int taken = 0;
+    runner = Thread.currentThread();
+    bytesInRound = 0;
     try {
-      waiting.remove().run();
+      while (taken < due && bytesInRound < ROUND_BYTES) {
+        taken++;
+        waiting.remove().run();
+      }
     } finally {
-      if (open.decrementAndGet() > 0) {
+      runner = null;
+      if (open.addAndGet(-taken) > 0) {
         awaitNext();
       }
     }

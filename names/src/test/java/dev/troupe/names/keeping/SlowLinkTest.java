@@ -100,6 +100,27 @@ class SlowLinkTest {
     assertThat(handled).contains(-1).hasSizeLessThan(400);
   }
 
+  /** N89. The producer has found its consumer, and fills the stream whenever that has cleared. */
+  @Test
+  void manySmallBacklogsGetThroughBesideABulkSender() {
+    perRow = ofMillis(1);
+    List<Integer> small = IntStream.range(-200, 0).boxed().toList();
+    for (int row : small) {
+      cluster.await(cluster.node(0).kept("large", "c" + row).start(Placement.on("n0")));
+    }
+    Pid<SendRows> producer = start("large");
+    producer.send(new SendRows("large", 1));
+    cluster.simulation().runFor(ofSeconds(2));
+    producer.send(new SendRows("large", 480));
+    cluster.simulation().runFor(ofSeconds(1));
+    for (int row : small) {
+      cluster.node(1).kept("large", "c" + row).send(new Row(row, Bytes.copyOf(new byte[8000])));
+    }
+
+    cluster.simulation().runFor(ofSeconds(5));
+    assertThat(handled).containsAll(small).doesNotContain(480);
+  }
+
   /** These wait in their sender, and not in a lobby. */
   @Test
   void noneIsLostThatWaitedBehindAnotherSend() {
