@@ -44,3 +44,5 @@ The names have one more question on the wire.
 `LastSendsOfAClosingNodeTest#alsoIfTheConsumerTakesSomeAllTheTime` shows that `Departure.finishLastSends` begins the hand-over, and fails if it does not. The simulated tests begin it themselves.
 
 **Review of the test.** The new set-up of `LastSendsOfAClosingNodeTest` was read. It keeps the consumer down while the rows are sent, and still demands every row, once and in order, within the same time. In the first story the consumer still takes nothing until the node has closed, so that is as strict as before.
+
+**Review of the third fix.** Three real nodes had kept processes whose stop hooks sent to other kept names and to a vacant one. Closed one after another they took 0.7, 3.1 and 3.1 s, as before. With SIGTERM for all at once, when no receiver can start, they took 11 s instead of 4.4 s. Each was run once.
