@@ -54,6 +54,8 @@ class ReachingTest {
     // Only a use that is still wanted has the holder cached, and the first monitor has fired.
     var _ = stays.whenDown(kind.get("0"));
     Pid<Object> first = waiting.getFirst().join();
-    await().untilAsserted(() -> assertThat(kind.get("0").reach()).isCompletedWithValue(first));
+    // A look-up may win a race with one assertion, but only the cache wins them all.
+    await().until(() -> IntStream.range(0, 1000).allMatch(_ -> kind.get("0").reach().isDone()));
+    assertThat(kind.get("0").reach()).isCompletedWithValue(first);
   }
 }
