@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -74,6 +75,18 @@ class AliasesTest {
     cluster.simulation().runFor(ofSeconds(20));
 
     assertThat(heard).containsExactly("rest", "hello");
+  }
+
+  @Test
+  @KnownBug("N88")
+  void soDoesAMonitor() {
+    start();
+    senderOn(0).send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    var down = cluster.node(0).processes().whenDown(alias(0));
+    cluster.simulation().runFor(ofSeconds(20));
+
+    assertThat(down).isNotDone();
   }
 
   @Test
