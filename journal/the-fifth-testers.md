@@ -8,13 +8,13 @@ A fifth group of testers took the core, the chat and the operator's tools at `1c
 | The chat | W45 | A client that had stopped reading held up its user's other clients for 30 s |
 | The operator's tools | D49, by reading. That tester had only 20 minutes, and 2 cores for each run | `down` gave up an earlier start without saying so |
 | The leads | N65, N66, W44 | A burst of messages that had waited ended a slow stream (N65) |
-| Testers of the fixes | N80 to N83, N87 to N89, S49, S50 | S25's cure removed an acknowledged add (S49) |
+| Testers of the fixes | N80 to N83, N87 to N90, S49, S50 | S25's cure removed an acknowledged add (S49) |
 
 **Seven of the core's eight finds needed no fault, and the outside checker caught none of them.** So expect more, above all where names, moves and the order of sends meet.
 That tester also showed five known bugs on real nodes, once each with a control: N44, N11, S25, N2 and D5.
 
 ## What the fixes broke
-Someone who had not written it attacked each fix on real nodes, but for N62, N66, N83, W44 and the mend S50, which were only read. The stories of W5, W31 and S22 were not shown on real nodes, only that their fixes broke nothing there.
+Someone who had not written it attacked each fix on real nodes, but for N62, N66, N83, N89, N90, D49, W44 and S50, which were only read. The stories of W5, W31 and S22 were not shown on real nodes, only that their fixes broke nothing there.
 
 | Fix | What it broke | Then |
 | --- | --- | --- |
@@ -22,6 +22,7 @@ Someone who had not written it attacked each fix on real nodes, but for N62, N66
 | N71 | Thousands of monitors held up their maker's sends for 37 s (N80) | Mended, which leaves a part of N71 open |
 | N65 | Beside a bulk sender, calls to uncached names timed out (N89) | Mended |
 | N74 | A `receive` missed its message (N87). A monitor fires during a long `onIdle` (N88) | The first is mended. The second is **open** |
+| N87 | Callers kept a process from moving (N90) | Mended |
 
 ## The runs
 People who had written none of the code ran these. Other work ran on the machine's other cores.
@@ -51,7 +52,7 @@ Someone else read each, and found it as strict as before.
 - `UnconfirmedLeaveTest` and `WithheldRoomTest` can use a client that brings `left`.
 
 `ReachingTest` relied on the bug N75 to fill a cache. Its first replacement passed even without that cache, so the person who found that wrote the present one.
-`BusyNodeTest` failed once at `4e0d8dc2`, with all three nodes on the same 4 cores, as [it did before](bugs/R11-a-busy-crowd-holds-up-idle-processes.md) on those. It was not changed.
+`BusyNodeTest` failed once at `fa150cbb`, with all three nodes on the same 4 cores, as [it did before](bugs/R11-a-busy-crowd-holds-up-idle-processes.md) on those. It was not changed.
 
 ## Leads that nobody has followed
 - The random run that led to N72 still lost 93 of 215,779 messages after the fixes of N72, N81 and N83. All were sent in the last 5 s of receivers that ended as `UNFINISHED`, so this is probably the stop timeout.

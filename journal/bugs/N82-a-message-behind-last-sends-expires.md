@@ -11,7 +11,7 @@ with what is left of its own 10 s or with 3 s (`SendQueue.AFTER_A_PLACE`), and c
 **Fix.** `Vigil` also grants a reprieve once senders have waited 2 s for a living process that is being moved or stopped and has not yet worked off its mailbox.
 It has the same bound as the others, and the process is still killed 5 s after its stop timeout. The 2 s do not run while a recall is open, which a fault can delay.
 
-**Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler`, which failed without the fix. It has not been run on real nodes.
+**Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler`, which failed without the fix. A tester then got 248 of 248 cases in order on real nodes, twice, where 4 of 80 had failed.
 
 **What failed on the way.** Nothing. The message was not given 10 s anew, since that would break the bound of 15 s if the older sends were dropped in a fault.
 

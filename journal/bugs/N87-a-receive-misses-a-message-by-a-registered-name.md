@@ -12,4 +12,4 @@
 
 **What failed on the way.** Nothing.
 
-**Cost.** A handler that goes on receiving for as long as such messages come holds the move up, as it did before N74. Nobody but its author has checked this fix. A message by the kept name still waits for the successor, as it always did. By reading, a `receive` in `onIdle` gets nothing new by either name.
+**Cost.** A tester of this fix found [N90](N90-senders-keep-a-receiving-process-from-moving.md). A message by the kept name still waits for the successor, as it always did. By reading, a `receive` in `onIdle` gets nothing new by either name.

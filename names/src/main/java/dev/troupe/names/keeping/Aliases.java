@@ -114,7 +114,7 @@ public final class Aliases {
         reprievedAt = now;
         waiters.forEach(it -> site.tell(it.asker.node(), new Question.Reprieve(it.name, false)));
       }
-      if (ward.phase instanceof Departure departure && departure.shutdown().awaitsMail()) {
+      if (ward.phase instanceof Departure departure && departure.shutdown().takeTurnForMail()) {
         waitingFor(ward).forEach(ward::onNeededBy); // Its receive may be for one of theirs.
       }
       site.after(BETWEEN_LOOKS, this::look);

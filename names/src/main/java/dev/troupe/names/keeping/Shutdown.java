@@ -66,6 +66,10 @@ final class Shutdown {
   private final Set<NodeId> needing = new HashSet<>(0);
 
   private long neededSince;
+  private long pauseForMail = FIRST_CHECK;
+
+  /** Counted from {@link #began}. */
+  private long nextTurnForMail;
 
   /** Null while the senders are being recalled. */
   private @Nullable StopRequest request;
@@ -124,8 +128,17 @@ final class Shutdown {
     return request != null && request.workLeft() == StopRequest.IN_MAILBOX;
   }
 
-  boolean awaitsMail() {
-    return request != null && request.awaitsMail();
+  /**
+   * Whether to let senders in because a handler is in a receive. They may bring more such work, so
+   * the pauses double until the process can work off its mailbox in one.
+   */
+  boolean takeTurnForMail() {
+    if (request == null || !request.awaitsMail() || site.now() - began < nextTurnForMail) {
+      return false;
+    }
+    nextTurnForMail = site.now() - began + pauseForMail;
+    pauseForMail *= 2;
+    return true;
   }
 
   void onDeath() {

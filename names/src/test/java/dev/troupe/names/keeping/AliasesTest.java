@@ -29,6 +29,7 @@ class AliasesTest {
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, this::declare);
   private final Kept<String> room = cluster.node(0).kept("room", "main");
+  private final List<Pid<String>> pollers = new ArrayList<>();
   private int undelivered;
 
   record Ask(Pid<Boolean> reply) {}
@@ -118,6 +119,21 @@ class AliasesTest {
     assertThat(moved).isCompleted();
   }
 
+  /** N90. Each poll that is handled brings another. */
+  @Test
+  void sendersThatKeepItInAReceiveDoNotHoldUpItsMove() {
+    start();
+    pollers.add(senderOn(0));
+    for (int i = 0; i < 4; i++) {
+      alias(0).send("poll");
+    }
+    cluster.simulation().runFor(ofSeconds(1));
+    var moved = room.moveTo("n2");
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(moved).isCompletedWithValue(true);
+  }
+
   @Test
   void aMessageThatHoldsUpAReplyIsLetIn() {
     start();
@@ -195,6 +211,10 @@ class AliasesTest {
         case "rest", "rest, then stop" -> self.idleTimeout(ofSeconds(1));
         case "await" -> self.onComplete(released, _ -> heard.add("released"));
         case "receive" -> heard.add(self.receive(ofSeconds(2)).orElse("nothing"));
+        case "poll" -> {
+          var _ = self.receive("never"::equals, ofMillis(100));
+          pollers.getFirst().send("poll");
+        }
         case "release" -> released.complete(true);
         case "ask" -> {
           Name<Ask> server = node.names().name("server", Ask.class);
