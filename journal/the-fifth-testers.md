@@ -36,12 +36,24 @@ People who had written none of the code ran these. Other work ran on the machine
 | | The testers' own checkers | 16151, 16152, 16161, 16163, 16202 | Passed |
 | | | 16162 | No verdict: its load overflowed its own mailboxes |
 | | | 16164 | **Failed**: 630 of 187,721 messages were lost, which led to N72 |
-@@RUNS
+| `fa150cbb` | The outside checker: light and planned; light | 17101; 17102 | Passed |
+| | The chat's checker | 17201 | Passed |
+| `8a87a4b4` | The outside checker: light; default; each of them planned | 17111; 17112; 17113, 17114 | Passed |
+| | The chat's checker | 17211, 17212, 17213 | Passed |
+| | `bin/verify faults --nodes 5`, on eight cores | 17311 | **Failed** `Write deadline`: 2 of 45,469 writes took 5.03 and 5.12 s |
+| | The same, on seven cores | 17312, 17313 | **Failed** `Progress`: shards were still being handed over 120 s after the start, so no fault was tried |
+| | Only `NAMESAKE`, with a quarter of the load | 17314 | Passed |
+
+**Only the fix of N90 came after those.** None of them on the last two commits showed lost data or a wrong answer. In the three that failed, nodes were starved of cores for 98% of their time or more, which is [O4](bugs/O4-deadlines-are-missed-on-saturated-cores.md).
+As controls, 17312 failed in the same way at `1c540c1c` on seven cores, and passed at `8a87a4b4` on ten. The late writes of 17311 had no control with the older code.
 
 The chat's checker allows a close only by a node that is down. [The protocol](../docs/protocol.md) promises 1013 after 6 to 8 s to a sign-in on a node that is cut off from half of the cluster. All 12 closes of 15202 and all four of 16207 were such, after 6.00 to 6.04 s.
 In 16206 a client was cut off while another device left and joined again. It got each post once and in order, with `left` among them, and the rule wanted it to begin again at the join.
 
-@@SIM
+**The simulator made only 1,295 fresh runs, and not the 20,000 that were planned.** They were at `df5e6c93`, with seeds from 97000000, in seven scenarios without names. At `8a87a4b4` it ran the first 120 seeds of nine scenarios with names. None failed.
+
+**Of the 86 planted bugs, 81 were run, before the last fixes.** The simulator caught all 64 that it had to, at `1c540c1c` or `df5e6c93`. Real nodes at `1c540c1c` caught 37 of 38, on six cores. They **missed** `late-add`, in a run whose nodes were starved for 83% of their time.
+The five that need six nodes or more were not run.
 
 The [workloads](../docs/performance.md#the-fifth-testers-fixes) have their own table.
 
