@@ -57,6 +57,12 @@ The five that need six nodes or more were not run.
 
 The [workloads](../docs/performance.md#the-fifth-testers-fixes) have their own table.
 
+### After the last fix
+At `54d807c8` the outside checker passed 17121 (light and planned) and 17122 (default), and the chat's checker 17221. Real nodes caught the planted `counted-namesake`, and missed `agreed-without-stand-ins` on saturated cores.
+The tests ran there in parts, without `SimulateTest`, and **two failed**. Neither was changed, and neither has been fixed.
+- `FaultRunTest`, on eight cores: one of 44,522 writes had its outcome after 5.014 s. As a control it passed on 14.
+- `RestartDrillTest`, on ten cores: a node that joined took only 96 of 400 rooms, where 97 are demanded. It passed in one more run, on four. The cause is not known, and may be one of the last fixes.
+
 ## Tests that were changed
 Someone else read each, and found it as strict as before.
 - `LastSendsOfAClosingNodeTest` had a race in its set-up, which could overflow the consumer before the close.
