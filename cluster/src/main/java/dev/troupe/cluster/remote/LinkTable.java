@@ -40,6 +40,12 @@ final class LinkTable {
       return new End(local, remote, unlink, madeAt, madeHere);
     }
 
+    void breakIfActive() {
+      if (unlinkId == ACTIVE) {
+        signal(remote, Reason.NO_CONNECTION);
+      }
+    }
+
     void signal(AnyPid<?> dead, Reason reason) {
       if (madeHere) {
         local.ownLinkBroken(dead, reason);
@@ -149,10 +155,18 @@ final class LinkTable {
 
   /** The signals of a detached session. */
   Iterator<Runnable> breakAll() {
-    return ends.values().stream()
-        .filter(end -> end.unlinkId == ACTIVE)
-        .<Runnable>map(end -> () -> end.signal(end.remote, Reason.NO_CONNECTION))
-        .iterator();
+    Iterator<End> rest = ends.values().iterator();
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return rest.hasNext();
+      }
+
+      @Override
+      public Runnable next() {
+        return rest.next()::breakIfActive;
+      }
+    };
   }
 
   private @Nullable End active(long local, long remote) {

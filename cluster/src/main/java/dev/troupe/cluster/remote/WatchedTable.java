@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * is all that {@link #join}, {@link #leave} and {@link #lingerIfUnused} need, so calls to different
  * processes do not meet. That lock has no queue in which the network's thread could stand behind a
  * crowd.
+ *
+ * <p>The entries are also listed by age, and a lost stream's signals are made in that order. It is
+ * the order in which they and their watchers lie in memory. In the map's order nearly every step
+ * would miss the processor's cache, and a crowd's signals would be late.
  */
 final class WatchedTable {
   private static final long LINGER_NANOS = 1_000_000_000;
@@ -44,6 +48,11 @@ final class WatchedTable {
     @Nullable Watch first;
     boolean lingering;
     boolean closed;
+
+    /** Its neighbours by age, which are guarded by the peer's lock. */
+    @Nullable Entry older;
+
+    @Nullable Entry newer;
 
     Entry(Pid<?> pid, long madeAt) {
       this.pid = pid;
@@ -128,6 +137,8 @@ final class WatchedTable {
   private final Map<Pid<?>, Entry> entries = new ConcurrentHashMap<>();
   private final Queue<Entry> lingering = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDropDue = new AtomicBoolean();
+  private @Nullable Entry oldest;
+  private @Nullable Entry newest;
 
   WatchedTable(Consumer<Control> out, Later later, LongSupplier clock) {
     this.clock = clock;
@@ -154,6 +165,7 @@ final class WatchedTable {
       // First the frame: whoever joins will send next, and the target must be watched by then.
       out.accept(new Control.Watch(target.number()));
       entries.put(target, entry);
+      enlist(entry);
     }
   }
 
@@ -171,6 +183,9 @@ final class WatchedTable {
   List<Runnable> onDown(Pid<?> target, Reason reason, Holding holding) {
     List<Runnable> signals = new ArrayList<>();
     Entry entry = entries.remove(target);
+    if (entry != null) {
+      delist(entry);
+    }
     while (entry != null && entry.take() instanceof Watch watch) {
       if (!holding.holdsBack(watch, entry.madeAt)) {
         signals.add(() -> watch.fire(entry.pid, reason));
@@ -199,9 +214,8 @@ final class WatchedTable {
 
   /** The signals of a detached session, made one by one as they are asked for. */
   Iterator<Runnable> fireAll() {
-    Iterator<Entry> rest = entries.values().iterator();
     return new Iterator<>() {
-      private @Nullable Entry entry = rest.hasNext() ? rest.next() : null;
+      private @Nullable Entry entry = oldest;
       private @Nullable Runnable signal;
 
       @Override
@@ -209,7 +223,7 @@ final class WatchedTable {
         while (signal == null && entry != null) {
           signal = entry.takeSignal(Reason.NO_CONNECTION);
           if (signal == null) {
-            entry = rest.hasNext() ? rest.next() : null;
+            entry = entry.newer;
           }
         }
         return signal != null;
@@ -227,12 +241,39 @@ final class WatchedTable {
     };
   }
 
+  private void enlist(Entry entry) {
+    entry.older = newest;
+    if (newest == null) {
+      oldest = entry;
+    } else {
+      newest.newer = entry;
+    }
+    newest = entry;
+  }
+
+  private void delist(Entry entry) {
+    if (entry.older == null) {
+      oldest = entry.newer;
+    } else {
+      entry.older.newer = entry.newer;
+    }
+    if (entry.newer == null) {
+      newest = entry.older;
+    } else {
+      entry.newer.older = entry.older;
+    }
+    entry.older = null;
+    entry.newer = null;
+  }
+
   private void dropUnused() {
     isDropDue.set(false);
     for (int left = lingering.size(); left > 0; left--) {
       Entry entry = lingering.remove();
       if (entry.endLingering()) {
-        entries.remove(entry.pid, entry);
+        if (entries.remove(entry.pid, entry)) {
+          delist(entry);
+        }
         out.accept(new Control.Unwatch(entry.pid.number()));
       }
     }

@@ -13,6 +13,7 @@ import dev.troupe.process.WorkClass;
 import dev.troupe.process.runtime.AnyPid;
 import dev.troupe.process.runtime.Watch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -62,6 +63,28 @@ class RemoteSignalsTest extends TwoNodes {
     goOn.complete(null);
     assertThat(opening.join(FakeNetwork.PATIENCE)).isTrue();
     assertThat(openedEarly).isFalse();
+  }
+
+  /** R18. Some entries have gone by then: the oldest, the newest and others between. */
+  @Test
+  void theMonitorsOfALostStreamFireInTheOrderOfTheirMaking() {
+    List<Puppet> targets = Stream.generate(() -> new Puppet(b)).limit(100).toList();
+    targets.forEach(target -> ann.submit(self -> self.monitor(ann.see(target))).join());
+    network.settle();
+    List<Object> expected = new ArrayList<>();
+    for (int i = 0; i < targets.size(); i++) {
+      if (i % 3 == 0) {
+        b.engine.kill(targets.get(i).pid);
+      } else {
+        expected.add(targets.get(i).down(NO_CONNECTION));
+      }
+    }
+    assertThat(arrivals(ann)).hasSize(targets.size() - expected.size());
+    ann.run(self -> self.monitor(ann.see(bob)));
+    expected.add(bob.down(NO_CONNECTION));
+    network.settle();
+    wire.cut();
+    assertThat(arrivals(ann)).isEqualTo(expected);
   }
 
   @Test

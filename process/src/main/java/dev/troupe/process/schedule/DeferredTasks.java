@@ -21,6 +21,8 @@ final class DeferredTasks {
   /** A signal that finds none waiting, and none added or taken for so long, begins a new wave. */
   private static final long BETWEEN_WAVES_NANOS = 50_000_000;
 
+  private static final long PRECISION_NANOS = 1_000_000;
+
   private final Queue<Task> signals = new ConcurrentLinkedQueue<>();
   private final Queue<Task> recovery = new ConcurrentLinkedQueue<>();
   private final int firstSeat;
@@ -37,7 +39,7 @@ final class DeferredTasks {
     if (now - lastSignal > BETWEEN_WAVES_NANOS && signals.isEmpty()) {
       waveBegan = now;
     }
-    lastSignal = now;
+    noteSignalAt(now);
     signals.add(task);
   }
 
@@ -65,9 +67,16 @@ final class DeferredTasks {
   @Nullable Task poll(int seat) {
     Task signal = hasTaskFor(seat) ? signals.poll() : null;
     if (signal != null) {
-      lastSignal = System.nanoTime();
+      noteSignalAt(System.nanoTime());
       return signal;
     }
     return seat >= firstSeat ? recovery.poll() : null;
+  }
+
+  /** Every seat reads this object between tasks, so it is written only now and then. */
+  private void noteSignalAt(long now) {
+    if (now - lastSignal > PRECISION_NANOS) {
+      lastSignal = now;
+    }
   }
 }

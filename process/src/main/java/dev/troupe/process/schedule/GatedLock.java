@@ -52,7 +52,14 @@ public final class GatedLock {
     if (!Thread.currentThread().isVirtual() || owner == Thread.currentThread()) {
       return get(section);
     }
+    Worker worker = Worker.current();
+    if (worker != null) {
+      worker.onGateReached();
+    }
     synchronized (gate) {
+      if (worker != null) {
+        worker.onGatePassed();
+      }
       return get(section);
     }
   }

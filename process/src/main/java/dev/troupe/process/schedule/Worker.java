@@ -49,6 +49,15 @@ public final class Worker extends TaskThread {
   /** Whether the task in hand is a batch whose turns are left with the {@link FanOuts}. */
   private boolean inBatch;
 
+  /** Whether the task in hand lost its seat while it queued at a {@link GatedLock}. */
+  private boolean detachedAtGate;
+
+  private boolean reachedGateDetached;
+  private long reachedGateAt;
+
+  /** Since when it has run without a seat, moved on by the time that it has queued at gates. */
+  private long aloneSince;
+
   /** The first worker of a seat. */
   Worker(Scheduler scheduler, int seat) {
     this.scheduler = scheduler;
@@ -191,6 +200,26 @@ public final class Worker extends TaskThread {
     }
   }
 
+  /**
+   * The task in hand is about to queue at a {@link GatedLock}. That wait does not make it slow, or
+   * each of a crowd that had once met there would need a thread of its own for its next turn.
+   */
+  void onGateReached() {
+    reachedGateDetached = step == DETACHED;
+    if (reachedGateDetached) {
+      reachedGateAt = System.nanoTime();
+    }
+  }
+
+  void onGatePassed() {
+    if (reachedGateDetached) {
+      aloneSince += System.nanoTime() - reachedGateAt;
+    } else if (step == DETACHED) {
+      detachedAtGate = true;
+      aloneSince = System.nanoTime();
+    }
+  }
+
   /** Wakes this worker, and says whether it was asleep. */
   boolean wake() {
     boolean woken = asleep && endSleep();
@@ -284,6 +313,9 @@ public final class Worker extends TaskThread {
         STEP.setRelease(this, between + 1);
         run(next);
         if (!STEP.compareAndSet(this, between + 1, between + 2)) {
+          if (detachedAtGate) {
+            next.setSlow(wasLongAlone());
+          }
           BusyCarriers.onTaskChange(next);
           scheduler.onDetachedRests();
           return;
@@ -303,14 +335,19 @@ public final class Worker extends TaskThread {
     carrier = BusyCarriers.carrierOfCaller();
     long cpuAtStart = carrier == 0 ? 0 : LinuxThreads.cpuNanosOf(carrier);
     only.setSlow(true);
+    aloneSince = System.nanoTime();
     run(only);
     long took = System.nanoTime() - start;
-    only.setSlow(took > SLOW_NANOS && !hasComputedBriefly(cpuAtStart));
+    only.setSlow(wasLongAlone() && !hasComputedBriefly(cpuAtStart));
     BusyCarriers.onTaskChange(only);
     scheduler.suspects.onEnded(kind, took);
     done = true;
     scheduler.slowTasks.startMore();
     scheduler.onDetachedRests();
+  }
+
+  private boolean wasLongAlone() {
+    return System.nanoTime() - aloneSince > SLOW_NANOS;
   }
 
   /**
