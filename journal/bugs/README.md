@@ -21,6 +21,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [R15](R15-a-quick-root-is-reported-as-failed.md). A root that finishes its job quickly is reported as failed
 - [R16](R16-a-sublist-keeps-its-list-uncounted.md). A `subList` in a message keeps its whole list, uncounted
 - [R17](R17-a-sender-stays-held-back-for-stuck-receivers.md). A sender stays held back although its receivers are stuck
+- [R18](R18-a-crowds-signals-are-late.md). The signals of a quarter of a million watchers are late
 
 **Between nodes**
 - [C1](C1-a-move-loses-messages-that-are-being-decoded.md). A move loses messages that a worker is still decoding
