@@ -8,6 +8,7 @@ import dev.troupe.names.wire.Answer;
 import dev.troupe.names.wire.Answer.Plain;
 import dev.troupe.names.wire.Question;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +25,10 @@ public final class Aliases {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(5);
   private static final long BETWEEN_REPRIEVES = Duration.ofSeconds(1).toNanos();
 
-  /** A handler that never returns must not keep messages waiting for ever. */
+  /**
+   * A handler that never returns must not keep messages waiting for ever. A stop timeout may be
+   * longer.
+   */
   private static final long LAST_REPRIEVE = Duration.ofSeconds(35).toNanos();
 
   private record Waiter(Asker asker, String name, long since) {}
@@ -110,7 +114,7 @@ public final class Aliases {
         return;
       }
       long now = site.now();
-      if (now - reprievedAt >= BETWEEN_REPRIEVES && now - since < LAST_REPRIEVE) {
+      if (now - reprievedAt >= BETWEEN_REPRIEVES && hasTime(now - since)) {
         reprievedAt = now;
         waiters.forEach(it -> site.tell(it.asker.node(), new Question.Reprieve(it.name, false)));
       }
@@ -118,6 +122,12 @@ public final class Aliases {
         waitingFor(ward).forEach(ward::onNeededBy); // Its receive may be for one of theirs.
       }
       site.after(BETWEEN_LOOKS, this::look);
+    }
+
+    private boolean hasTime(long waited) {
+      return waited < LAST_REPRIEVE
+          || waited - Shutdown.FOR_STOP_HOOK.toNanos()
+              < Clock.nanos(ward.kind.options.stopTimeout());
     }
 
     /** One whose search has run out is answered too. Its node has asked anew if it still waits. */

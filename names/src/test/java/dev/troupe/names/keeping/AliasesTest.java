@@ -14,6 +14,7 @@ import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
 import dev.troupe.process.Undelivered;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ class AliasesTest {
   private final Kept<String> room = cluster.node(0).kept("room", "main");
   private final List<Pid<String>> pollers = new ArrayList<>();
   private int undelivered;
+  private int restSeconds = 13;
 
   record Ask(Pid<Boolean> reply) {}
 
@@ -76,6 +78,37 @@ class AliasesTest {
     cluster.simulation().runFor(ofSeconds(20));
 
     assertThat(heard).containsExactly("rest", "hello");
+  }
+
+  /** N93. The kind's stop timeout is 60 s. */
+  @Test
+  void itDoesSoForAsLongAsTheProcessMayTakeToStop() {
+    restSeconds = 50;
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(60));
+
+    assertThat(heard).containsExactly("rest", "hello");
+  }
+
+  /** N93. The second waits behind the goodbye of the sender's earlier run. */
+  @Test
+  void messagesOfTwoRunsOutwaitALongHandlerInAMove() {
+    start();
+    Kept<String> user = cluster.node(0).kept("user", "main");
+    cluster.await(user.start(Placement.on("n0")));
+    room.send("toil");
+    room.send("toil");
+    cluster.simulation().runFor(ofMillis(500));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(500));
+    user.send("crash");
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsSubsequence("toil", "leave", "join");
   }
 
   @Test
@@ -187,8 +220,27 @@ class AliasesTest {
 
   private void declare(WholeNode node) {
     node.cluster().register(Ask.class);
+    var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
+    node.names().keepAlive("room", _ -> new Room(node), options.withStopTimeout(ofSeconds(60)));
     node.names()
-        .keepAlive("room", _ -> new Room(node), KeepAliveOptions.DEFAULT.withoutRebalancing());
+        .keepAlive("user", _ -> new User(node.names().name("alias", String.class)), options);
+  }
+
+  private record User(Name<String> room) implements Behavior<String> {
+    @Override
+    public void onStart(Context<String> self) {
+      room.send("join");
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String word) {
+      throw new IllegalStateException("It was told to crash");
+    }
+
+    @Override
+    public void onStop(Context<String> self, Reason reason) {
+      room.send("leave");
+    }
   }
 
   private final class Room implements Behavior<String> {
@@ -215,6 +267,7 @@ class AliasesTest {
           var _ = self.receive("never"::equals, ofMillis(100));
           pollers.getFirst().send("poll");
         }
+        case "toil" -> self.processes().sleep(ofSeconds(12));
         case "release" -> released.complete(true);
         case "ask" -> {
           Name<Ask> server = node.names().name("server", Ask.class);
@@ -228,7 +281,7 @@ class AliasesTest {
     public void onIdle(Context<String> self) {
       if (!hasRested) {
         hasRested = true;
-        self.processes().sleep(ofSeconds(13));
+        self.processes().sleep(ofSeconds(restSeconds));
         if (heard.contains("rest, then stop")) {
           self.stop();
         }

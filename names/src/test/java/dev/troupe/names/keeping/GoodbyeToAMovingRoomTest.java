@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
+import dev.troupe.names.protocol.NamesProtocol;
 import dev.troupe.names.simulation.node.SimulatedCluster;
 import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
@@ -100,6 +101,33 @@ class GoodbyeToAMovingRoomTest {
 
       assertThat(heard).as("round %d", round).containsSubsequence("toil", "leave", "join");
     }
+  }
+
+  /** N93. Another node that sends to the room is slow to answer when it is recalled. */
+  @ParameterizedTest
+  @CsvSource({"0, 12000", "2500, 11000", "4000, 9000", "4000, 5000"})
+  void whatFollowsTheGoodbyeArrivesWhileARecallWaits(int slowFrom, int slowFor) {
+    cluster.await(kept("room").start(Placement.on("n2")));
+    cluster.await(kept("user").start(Placement.on("n1")));
+    Kept<String> fromAfar = cluster.node(4).kept("room", "main");
+    fromAfar.send("toil");
+    cluster.simulation().runFor(ofMillis(500));
+    Runnable slowDown =
+        () -> cluster.machine(4).node().holdUp(NamesProtocol.NAME, ofMillis(slowFor));
+    if (slowFrom == 0) {
+      slowDown.run();
+    }
+    var _ = kept("room").moveTo("n3");
+    cluster.simulation().runFor(ofMillis(500));
+    kept("user").send("crash");
+    if (slowFrom > 0) {
+      fromAfar.send("ping");
+      cluster.simulation().runFor(ofMillis(slowFrom - 500));
+      slowDown.run();
+    }
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsSubsequence("toil", "leave", "join");
   }
 
   private void moveBoth(int user, int room) {

@@ -1,0 +1,18 @@
+# N93. A message expires while a recall waits for a slow node
+
+**Found by** reading, as what was left of [N82](N82-a-message-behind-last-sends-expires.md). The simulator then showed it.
+
+**How it showed.** A room was moved during a long handler, and a node that sent to it was slow to answer the recall. A user crashed meanwhile, and its next run's join was dropped although the room lived and was in reach.
+And a message by a registered name was dropped during an `onIdle` of 50 s, although the kind's stop timeout was 60 s.
+
+**Cause.** The 2 s after which a backlog earns a reprieve did not run while a recall was open. A registered name has had reprieves since [N74](N74-a-move-loses-messages-by-a-registered-name.md), but only for 35 s.
+
+**Fix.** Once senders have waited 2 s for a process that is ending and still lives, `Vigil` grants at least the reprieve that lasts a second, whatever that process waits for. The stop timeout bounds it, as it does the others.
+`Aliases` grants its reprieves until 5 s after the stop timeout, if that is later than 35 s.
+
+**Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesWhileARecallWaits`, of whose four cases three failed without the fix, and `AliasesTest#itDoesSoForAsLongAsTheProcessMayTakeToStop`, which failed too.
+`AliasesTest#messagesOfTwoRunsOutwaitALongHandlerInAMove` is N82's case with a registered name, and passed already. None of this was run on real nodes.
+
+**What failed on the way.** Nothing.
+
+**Cost.** A small note twice a second to each node with a waiting sender, from 2 s into a slow move. While a slow node holds a recall up, a message can wait for over 15 s where it would have been dropped. If the holder is lost, it waits a second more at most.
