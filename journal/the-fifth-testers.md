@@ -21,7 +21,7 @@ Someone who had not written it attacked each fix on real nodes, but for N62, N66
 | S25 | An acknowledged add was removed, if a constructor read a setting (S49) or a jar was replaced early (S50) | Both mended, which leaves S25 open for such code |
 | N71 | Thousands of monitors held up their maker's sends for 37 s (N80) | Mended, which leaves a part of N71 open |
 | N65 | Beside a bulk sender, calls to uncached names timed out (N89) | Mended |
-| N74 | A `receive` missed its message (N87). A monitor fires during a long `onIdle` (N88) | The first is mended. The second is **open** |
+| N74 | A `receive` missed its message (N87). A monitor fires during a long `onIdle` (N88) | The first is mended. The second was mended later |
 | N87 | Callers kept a process from moving (N90) | Mended |
 
 ## The runs

@@ -1,13 +1,18 @@
 # N88. A monitor of a registered name runs out during a long `onIdle` or move
 
-**Found by** a tester of the fix of N74, on real nodes. That fix caused it, and it is open.
+**Found by** a tester of the fix of N74, on real nodes. That fix caused it.
 
 **How it showed.** A kept process had registered a name. A monitor of that name was made during an `onIdle` of 12 s, or during a move with a handler of 12 s. It fired `NO_CONNECTION`, although the process lived and was in reach.
+So did a monitor of the kept name itself in a slow move.
 
-**Cause.** Since [N74](N74-a-move-loses-messages-by-a-registered-name.md) such a name is not given out while its process may stop. A monitor waits with the messages, and fires after [4 s](../../docs/names.md#sending) without a holder.
+**Cause.** Since [N74](N74-a-move-loses-messages-by-a-registered-name.md) such a name is not given out while its process may stop, as a kept name never was. A monitor waits with the messages, and fires after [4 s](../../docs/names.md#sending) without a holder. A reprieve was only for messages.
 
-**Fix.** None was built, for lack of time. N74's fix stays, since it ended a loss that was not signalled at all.
+**Fix.** A node that gets a reprieve for a name, and has monitors waiting for it, asks the reprieve's sender for the holder without caching it. If that process lives, those monitors watch it, and the messages wait on.
+A reprieve comes after 1 s for a registered name, and since [N93](N93-a-message-expires-while-a-recall-waits.md) after 2 s for a kept one, whatever the process waits for.
 
-**Test.** `AliasesTest#soDoesAMonitor` is expected to fail.
+**Test.** In `AliasesTest`, `#soDoesAMonitor`, the eight cases of `#aMonitorThatIsMadeInASlowMoveTellsOfThatMove` and `#suchAMonitorFiresInTimeIfTheNodeIsLost` all failed without the fix. It was not run on real nodes.
 
-**Cost.** A needless signal.
+**What failed on the way.** Nothing. The monitor was not given more time instead, since its maker's later sends to the holder's pid wait behind it.
+
+**Cost.** One more question for each reprieve that finds a monitor waiting. A monitor of a kept name that is made in a move of over 2 s fires with that move's reason, where it could have waited for the successor.
+It still fires after 4 s if the process is dead by then and has no successor yet.

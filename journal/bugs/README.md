@@ -158,7 +158,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N82](N82-a-message-behind-last-sends-expires.md). A message behind an earlier run's last sends expires while its receiver finishes a long handler
 - [N83](N83-a-long-onidle-is-announced-too-late.md). A dead sender's node hears of a long `onIdle` too late
 - [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
-- [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move (*open*)
+- [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
 - [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)

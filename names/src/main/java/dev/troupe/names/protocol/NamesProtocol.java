@@ -31,7 +31,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
     void recall(NodeId holder, String name, Runnable then);
 
     /** See {@link Question.Reprieve}. */
-    default void reprieve(String name, boolean inDoubt) {}
+    default void reprieve(NodeId holder, String name, boolean inDoubt) {}
 
     /** See {@link Question.Carry}. */
     default void carry(Asker asker, Question.Carry carry) {
@@ -116,7 +116,7 @@ public final class NamesProtocol implements Protocol<NamesMessage> {
           keeper.aliases.confirm(asker, name, caching);
       case Question.Recall(String name) ->
           cache.recall(from, name, () -> asker.reply(Answer.Plain.YES));
-      case Question.Reprieve(String name, boolean inDoubt) -> cache.reprieve(name, inDoubt);
+      case Question.Reprieve(String name, boolean inDoubt) -> cache.reprieve(from, name, inDoubt);
       case Question.Carry carry -> cache.carry(asker, carry);
       case Question.StillWanted _ -> throw new IllegalStateException("a conversation answers this");
     }

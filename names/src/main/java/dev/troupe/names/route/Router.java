@@ -60,10 +60,12 @@ public final class Router {
     routes(Keys.kind(name)).recall(node, Keys.id(name), then);
   }
 
-  /** See {@link Lobby#reprieve}. */
-  public void reprieve(String name, boolean inDoubt) {
-    if (routes(Keys.kind(name)).slot(Keys.id(name)) instanceof Lobby lobby) {
+  /** See {@link Lobby#reprieve}, and for the monitors {@link Routes#monitorHolderOn}. */
+  public void reprieve(NodeId node, String name, boolean inDoubt) {
+    Routes routes = routes(Keys.kind(name));
+    if (routes.slot(Keys.id(name)) instanceof Lobby lobby) {
       lobby.reprieve(inDoubt);
+      engine.execute(() -> routes.monitorHolderOn(node, Keys.id(name), lobby));
     }
   }
 

@@ -2,9 +2,12 @@ package dev.troupe.names.route;
 
 import dev.troupe.names.wire.Keys;
 import dev.troupe.process.NodeId;
+import dev.troupe.process.Pid;
 import dev.troupe.process.runtime.AnyPid;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The slots of one kind, by id. There is one for each living holder that this node has used. */
@@ -82,6 +85,27 @@ public final class Routes {
             reviewOfferedLater(id);
           }
         });
+  }
+
+  /**
+   * That node keeps the lobby's messages waiting. Its monitors give the holder no work, so they go
+   * to it if it still lives. Only those that are older than the question do, since the maker of a
+   * later one may have heard of that holder's death.
+   */
+  @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
+  void monitorHolderOn(NodeId node, String id, Lobby lobby) {
+    Set<Parcel> waiting =
+        lobby.all().stream().filter(NameMonitor.class::isInstance).collect(Collectors.toSet());
+    if (waiting.isEmpty()) {
+      return;
+    }
+    router.resolver.findHolderOn(
+        node,
+        name(id),
+        found ->
+            found
+                .map(holder -> new Binding(this, id, AnyPid.of((Pid<Object>) holder)))
+                .ifPresent(uncached -> lobby.hand(uncached, waiting::contains)));
   }
 
   void bind(String id, Binding binding) {

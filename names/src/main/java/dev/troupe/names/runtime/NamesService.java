@@ -456,8 +456,8 @@ public final class NamesService implements Names, Resources, AutoCloseable {
     }
 
     @Override
-    public void reprieve(String name, boolean inDoubt) {
-      router.reprieve(name, inDoubt);
+    public void reprieve(NodeId holder, String name, boolean inDoubt) {
+      router.reprieve(holder, name, inDoubt);
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -15,6 +14,7 @@ import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
 import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
 import dev.troupe.process.Undelivered;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N74. A kept process is moved or passivated while it is sent to by a name that it registered. */
@@ -111,8 +112,8 @@ class AliasesTest {
     assertThat(heard).containsSubsequence("toil", "leave", "join");
   }
 
+  /** N88. */
   @Test
-  @KnownBug("N88")
   void soDoesAMonitor() {
     start();
     senderOn(0).send("rest");
@@ -121,6 +122,40 @@ class AliasesTest {
     cluster.simulation().runFor(ofSeconds(20));
 
     assertThat(down).isNotDone();
+  }
+
+  /** N88. The process is in a handler, waits for callbacks, or is in its stop hook. */
+  @ParameterizedTest
+  @CsvSource({
+    "toil, 0, true", "toil, 1, true", "toil, 0, false", "toil, 1, false",
+    "plod, 0, true", "plod, 0, false", "linger, 0, true", "linger, 0, false"
+  })
+  void aMonitorThatIsMadeInASlowMoveTellsOfThatMove(String work, int node, boolean byAlias) {
+    start();
+    room.send(work);
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(300));
+    Recipient<String> name = byAlias ? alias(node) : cluster.node(node).kept("room", "main");
+    var down = cluster.node(node).processes().whenDown(name);
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(down).isNotDone();
+
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+  }
+
+  @Test
+  void suchAMonitorFiresInTimeIfTheNodeIsLost() {
+    start();
+    senderOn(0).send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    var down = cluster.node(0).processes().whenDown(alias(0));
+    cluster.simulation().runFor(ofSeconds(6));
+    assertThat(down).isNotDone();
+    var _ = cluster.simulation().network().isolate(cluster.machine(1));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(down).isCompletedWithValue(Reason.NO_CONNECTION);
   }
 
   @Test
@@ -268,12 +303,24 @@ class AliasesTest {
           pollers.getFirst().send("poll");
         }
         case "toil" -> self.processes().sleep(ofSeconds(12));
+        case "plod" -> {
+          for (int i = 1; i <= 240; i++) {
+            self.onComplete(Delay.of(self, 50 * i), _ -> {});
+          }
+        }
         case "release" -> released.complete(true);
         case "ask" -> {
           Name<Ask> server = node.names().name("server", Ask.class);
           self.<Ask, Boolean>ask(server, Ask::new, ofSeconds(5), _ -> heard.add("answered"));
         }
         default -> {}
+      }
+    }
+
+    @Override
+    public void onStop(Context<String> self, Reason reason) {
+      if (heard.contains("linger")) {
+        self.processes().sleep(ofSeconds(12));
       }
     }
 
