@@ -12,7 +12,7 @@
 
 **What failed on the way.** Nothing. The successor does not wait for the receiver's whole hook, since that hook may be calling it.
 
-**What is left.** By reading, a run whose sends have been queued behind one another ever since its death, outside any lobby, still drops them at the limit. Three tries to show that for a receiver in reach lost nothing.
+**What was left.** A run whose sends had been queued behind one another ever since its death still dropped them at the limit. That is fixed as [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md).
 
 **Cost.** If a process was slow to end and a last send is for a name out of reach, its successor starts up to 3.5 s later than before.
 

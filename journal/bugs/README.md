@@ -160,6 +160,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
 - [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
+- [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends that are queued in their sender are dropped although their receiver is in reach
 - [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,10 @@ final class LastSends {
   /** By name, those that a successor has asked for. */
   private final Map<String, Place> followed = new LinkedHashMap<>(0);
 
-  /** The names that may have a running holder. Null until the first call of advance. */
+  /** The names that may have a running holder. Null until the first look or call of advance. */
+  private @Nullable Set<String> mayBeHeld;
+
+  /** The same set, but null until the first call of advance. Empty once queued sends make way. */
   private @Nullable Set<String> awaited;
 
   /** Since when each name has had no running holder at every answer. */
@@ -108,6 +112,10 @@ final class LastSends {
   /**
    * The successor can wait no longer, so it keeps the places of those whose receiver is in reach,
    * but is slow to end or between two runs. Returns true if it then waits for none.
+   *
+   * <p>Sends that are queued in the sender could only be dropped all together. So if there are any,
+   * and one receiver is in reach, it keeps all places. That of a name also holds back what is sent
+   * to its holder's pid, and those for a name out of reach end when their messages expire.
    */
   boolean makeWay() {
     List<Route<?>> routes;
@@ -117,12 +125,24 @@ final class LastSends {
     List<String> reprieved =
         routes.stream().filter(LastSends::isReprieved).map(Route::name).toList();
     synchronized (sender) {
-      if (!over && awaited instanceof Set<String> names) {
+      Predicate<String> inReach = name -> reprieved.contains(name) || downSince.containsKey(name);
+      if (!over && hasQueuedSendsAnd(inReach.or(order::isInNoLobby))) {
         sender.step(
-            () -> names.removeIf(name -> reprieved.contains(name) || downSince.containsKey(name)));
+            () -> {
+              awaited = Set.of();
+              end();
+            });
+      } else if (!over && awaited instanceof Set<String> names) {
+        sender.step(() -> names.removeIf(inReach));
       }
       return over;
     }
+  }
+
+  private boolean hasQueuedSendsAnd(Predicate<String> receiver) {
+    return sender.goesOn()
+        && !order.all().stream().allMatch(Send::isInLobby)
+        && order.names().stream().filter(name -> !name.equals(ownName)).anyMatch(receiver);
   }
 
   /** This takes the lobby's lock, so do not hold the sender's. */
@@ -174,10 +194,7 @@ final class LastSends {
   /** Call this after every change, whenever all that waits is in lobbies. */
   void advance() {
     if (awaited == null) {
-      Set<String> names = new LinkedHashSet<>(order.names());
-      names.remove(ownName);
-      awaited = names;
-      List.copyOf(names).forEach(name -> ask(name, names));
+      awaited = beginAsking();
     }
     releaseFollowers();
     for (var names = awaited.iterator(); names.hasNext(); names.remove()) {
@@ -186,6 +203,17 @@ final class LastSends {
       }
     }
     end();
+  }
+
+  private Set<String> beginAsking() {
+    if (mayBeHeld == null) {
+      Set<String> names = new LinkedHashSet<>(order.names());
+      names.remove(ownName);
+      mayBeHeld = names;
+      List.copyOf(names).forEach(name -> ask(name, names));
+      return names;
+    }
+    return mayBeHeld;
   }
 
   /** Waits no longer. */
@@ -231,6 +259,7 @@ final class LastSends {
     sender.step(
         () -> {
           if (!over) {
+            beginAsking();
             order.names().stream().map(order::routeOf).forEach(routes::add);
             router.after(BETWEEN_FETCHES, this::look);
             lastLeftAt = order.size() == left ? lastLeftAt : router.engine.nanoTime();

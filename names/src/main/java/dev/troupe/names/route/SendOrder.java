@@ -148,6 +148,12 @@ final class SendOrder {
     return queuesLike(name).containsKey(name);
   }
 
+  /** Whether the holder of a name that sends wait for has been found for each of them. */
+  boolean isInNoLobby(String name) {
+    return queueOf(firstFor(name)).all().stream()
+        .allMatch(send -> !send.isInLobby() || ((SendByName) send).isPlace());
+  }
+
   List<Pid<?>> pids() {
     return List.copyOf(byPid.keySet());
   }

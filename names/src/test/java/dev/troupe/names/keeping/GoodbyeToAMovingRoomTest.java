@@ -29,6 +29,7 @@ class GoodbyeToAMovingRoomTest {
   private int userHookMillis;
   private int roomHookMillis;
   private boolean alsoSendsByPid;
+  private boolean roomCallsUser;
   private @Nullable Pid<String> roomPid;
 
   @ParameterizedTest
@@ -46,6 +47,27 @@ class GoodbyeToAMovingRoomTest {
     moveBoth(0, 14_000);
 
     assertThat(heard).contains("leave");
+  }
+
+  /** N92. The send by pid is queued in the dead user for as long as the room's hook runs. */
+  @ParameterizedTest
+  @CsvSource({"0, 9000", "0, 14000", "6500, 14000", "0, 28000"})
+  void alsoIfThatSendIsStillQueuedAtTheLimit(int user, int room) {
+    alsoSendsByPid = true;
+    moveBoth(user, room);
+
+    assertThat(heard).containsExactlyInAnyOrder("join", "leave", "hello", "join");
+    assertThat(heard).containsSubsequence("join", "leave", "join");
+  }
+
+  /** N92. The user must not stay down until the room's hook is over. */
+  @Test
+  void alsoIfTheRoomsHookCallsTheUser() {
+    alsoSendsByPid = true;
+    roomCallsUser = true;
+    moveBoth(0, 2_000);
+
+    assertThat(heard).containsSubsequence("join", "answered", "leave", "join");
   }
 
   /** The messages of the second run then wait behind the goodbye of the first. */
@@ -145,7 +167,7 @@ class GoodbyeToAMovingRoomTest {
     cluster.await(kept("room").start(Placement.on("n2")));
     cluster.await(kept("user").start(Placement.on("n1")));
     cluster.simulation().runFor(ofSeconds(1));
-    roomPid = cluster.await(kept("room").whereIs()).orElseThrow();
+    roomPid = cluster.await(cluster.node(1).<String>kept("room", "main").whereIs()).orElseThrow();
     if (roomToo) {
       var _ = kept("room").moveTo("n3");
     }
@@ -191,6 +213,11 @@ class GoodbyeToAMovingRoomTest {
     @Override
     public void onStop(Context<String> self, Reason reason) {
       self.processes().sleep(ofMillis(roomHookMillis));
+      if (roomCallsUser) {
+        Kept<String> user = cluster.node(2).kept("user", "main");
+        var _ = cluster.join(self, user.sendTracked("farewell"));
+        heard.add("answered");
+      }
     }
   }
 

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 class LastSendsTest {
   private final Testbed testbed = Testbed.withVirtualTime();
   private final Engine engine = (Engine) testbed.processes();
-  private final Route<String> room =
-      new Route<>(new Router(engine, resolver()).routes("room"), "main") {};
+  private final Router router = new Router(engine, resolver());
+  private final Route<String> room = new Route<>(router.routes("room"), "main") {};
   private final CompletableFuture<Consumer<Pid<?>>> search = new CompletableFuture<>();
   private final List<String> heard = new CopyOnWriteArrayList<>();
   private volatile boolean roomRuns = true;
@@ -66,11 +66,43 @@ class LastSendsTest {
     assertThat(heard).isEmpty();
   }
 
+  /** N92. The room has been found, so the goodbye is in no lobby. The hall is never found. */
+  @Test
+  void aGoodbyeThatWaitsOnlyForAnEarlierRunsMakesWay() {
+    var earlier = new Place(room.name(), new CompletableFuture<>());
+    Route<String> hall = new Route<>(router.routes("hall"), "main") {};
+    Pid<String> user =
+        endAfter(
+            word -> {
+              router.sendBehind(List.of(earlier));
+              room.send(word);
+              hall.send(word);
+            });
+    findTheRoom();
+    testbed.advance(ofSeconds(7));
+    assertThat(successorMayStart).isFalse();
+
+    assertThat(Router.lastSendsMakeWay(engine, user)).isTrue();
+    testbed.settle();
+    assertThat(successorMayStart).isTrue();
+    List<Place> places = Router.placesOf(engine, user);
+    assertThat(places).hasSize(2);
+
+    earlier.gone().complete(null);
+    testbed.advance(ofSeconds(4));
+    assertThat(heard).containsExactly("goodbye");
+    assertThat(places).allMatch(place -> place.gone().isDone());
+  }
+
   private Pid<String> sayGoodbye() {
+    return endAfter(room::send);
+  }
+
+  private Pid<String> endAfter(Consumer<String> sends) {
     Pid<String> user =
         engine.spawn(
             (self, word) -> {
-              room.send(word);
+              sends.accept(word);
               self.stop();
             },
             SpawnOptions.DEFAULT,
