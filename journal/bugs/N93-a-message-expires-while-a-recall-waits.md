@@ -7,12 +7,12 @@ And a message by a registered name was dropped during an `onIdle` of 50 s, altho
 
 **Cause.** The 2 s after which a backlog earns a reprieve did not run while a recall was open. A registered name has had reprieves since [N74](N74-a-move-loses-messages-by-a-registered-name.md), but only for 35 s.
 
-**Fix.** Once senders have waited 2 s for a process that is ending and still lives, `Vigil` grants at least the reprieve that lasts a second, whatever that process waits for. The stop timeout bounds it, as it does the others.
+**Fix.** Once senders have waited 2 s for a process that is ending and still lives, `Vigil` grants at least the reprieve that lasts a second, whatever that process waits for. A message gains at most 4.5 s by such reprieves, since a fault may be the cause.
 `Aliases` grants its reprieves until 5 s after the stop timeout, if that is later than 35 s.
 
 **Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesWhileARecallWaits`, of whose four cases three failed without the fix, and `AliasesTest#itDoesSoForAsLongAsTheProcessMayTakeToStop`, which failed too.
 `AliasesTest#messagesOfTwoRunsOutwaitALongHandlerInAMove` is N82's case with a registered name, and passed already. None of this was run on real nodes.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** At first only the stop timeout bounded that gain, which brought [N23](N23-a-fault-during-a-move-breaks-the-15-s.md) back: behind a node that stalled for 25 s, a message had no fate after 15 s. So a node that stalls for that long still costs the message, and its sender is told.
 
-**Cost.** A small note twice a second to each node with a waiting sender, from 2 s into a slow move. While a slow node holds a recall up, a message can wait for over 15 s where it would have been dropped. If the holder is lost, it waits a second more at most.
+**Cost.** A small note twice a second to each node with a waiting sender, from 2 s into a slow move. While a slow node holds a recall up, a message is dropped up to 4.5 s later than before. If the holder is lost, it waits a second more at most.

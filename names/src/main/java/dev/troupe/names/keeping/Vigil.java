@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * a crash. If the application makes that slow, their messages would expire. So their nodes are told
  * at each look to keep them, for as long as the process may take to stop. The delays of a fault
  * earn no such reprieve, since a message must then still have its fate within 15 s. While the
- * process lives and the cause is in doubt, as when a recall is open, they wait from look to look.
+ * process lives and the cause is in doubt, as when a recall is open, they wait from look to look,
+ * but gain under 5 s by that.
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
  * name that is out of reach. Those are then dropped, as in a {@link Shutdown}. Last sends that wait
