@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -14,6 +13,8 @@ import dev.troupe.names.simulation.node.WholeNode;
 import dev.troupe.process.Behavior;
 import dev.troupe.process.Context;
 import dev.troupe.process.Pid;
+import dev.troupe.process.Reason;
+import dev.troupe.process.Recipient;
 import dev.troupe.process.Undelivered;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** N74. A kept process is moved or passivated while it is sent to by a name that it registered. */
@@ -31,6 +33,7 @@ class AliasesTest {
   private final Kept<String> room = cluster.node(0).kept("room", "main");
   private final List<Pid<String>> pollers = new ArrayList<>();
   private int undelivered;
+  private int restSeconds = 13;
 
   record Ask(Pid<Boolean> reply) {}
 
@@ -78,8 +81,39 @@ class AliasesTest {
     assertThat(heard).containsExactly("rest", "hello");
   }
 
+  /** N93. The kind's stop timeout is 60 s. */
   @Test
-  @KnownBug("N88")
+  void itDoesSoForAsLongAsTheProcessMayTakeToStop() {
+    restSeconds = 50;
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(60));
+
+    assertThat(heard).containsExactly("rest", "hello");
+  }
+
+  /** N93. The second waits behind the goodbye of the sender's earlier run. */
+  @Test
+  void messagesOfTwoRunsOutwaitALongHandlerInAMove() {
+    start();
+    Kept<String> user = cluster.node(0).kept("user", "main");
+    cluster.await(user.start(Placement.on("n0")));
+    room.send("toil");
+    room.send("toil");
+    cluster.simulation().runFor(ofMillis(500));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(500));
+    user.send("crash");
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsSubsequence("toil", "leave", "join");
+  }
+
+  /** N88. */
+  @Test
   void soDoesAMonitor() {
     start();
     senderOn(0).send("rest");
@@ -88,6 +122,40 @@ class AliasesTest {
     cluster.simulation().runFor(ofSeconds(20));
 
     assertThat(down).isNotDone();
+  }
+
+  /** N88. The process is in a handler, waits for callbacks, or is in its stop hook. */
+  @ParameterizedTest
+  @CsvSource({
+    "toil, 0, true", "toil, 1, true", "toil, 0, false", "toil, 1, false",
+    "plod, 0, true", "plod, 0, false", "linger, 0, true", "linger, 0, false"
+  })
+  void aMonitorThatIsMadeInASlowMoveTellsOfThatMove(String work, int node, boolean byAlias) {
+    start();
+    room.send(work);
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(300));
+    Recipient<String> name = byAlias ? alias(node) : cluster.node(node).kept("room", "main");
+    var down = cluster.node(node).processes().whenDown(name);
+    cluster.simulation().runFor(ofSeconds(10));
+    assertThat(down).isNotDone();
+
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+  }
+
+  @Test
+  void suchAMonitorFiresInTimeIfTheNodeIsLost() {
+    start();
+    senderOn(0).send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    var down = cluster.node(0).processes().whenDown(alias(0));
+    cluster.simulation().runFor(ofSeconds(6));
+    assertThat(down).isNotDone();
+    var _ = cluster.simulation().network().isolate(cluster.machine(1));
+    cluster.simulation().runFor(ofSeconds(5));
+
+    assertThat(down).isCompletedWithValue(Reason.NO_CONNECTION);
   }
 
   @Test
@@ -187,8 +255,27 @@ class AliasesTest {
 
   private void declare(WholeNode node) {
     node.cluster().register(Ask.class);
+    var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
+    node.names().keepAlive("room", _ -> new Room(node), options.withStopTimeout(ofSeconds(60)));
     node.names()
-        .keepAlive("room", _ -> new Room(node), KeepAliveOptions.DEFAULT.withoutRebalancing());
+        .keepAlive("user", _ -> new User(node.names().name("alias", String.class)), options);
+  }
+
+  private record User(Name<String> room) implements Behavior<String> {
+    @Override
+    public void onStart(Context<String> self) {
+      room.send("join");
+    }
+
+    @Override
+    public void onMessage(Context<String> self, String word) {
+      throw new IllegalStateException("It was told to crash");
+    }
+
+    @Override
+    public void onStop(Context<String> self, Reason reason) {
+      room.send("leave");
+    }
   }
 
   private final class Room implements Behavior<String> {
@@ -215,6 +302,12 @@ class AliasesTest {
           var _ = self.receive("never"::equals, ofMillis(100));
           pollers.getFirst().send("poll");
         }
+        case "toil" -> self.processes().sleep(ofSeconds(12));
+        case "plod" -> {
+          for (int i = 1; i <= 240; i++) {
+            self.onComplete(Delay.of(self, 50 * i), _ -> {});
+          }
+        }
         case "release" -> released.complete(true);
         case "ask" -> {
           Name<Ask> server = node.names().name("server", Ask.class);
@@ -225,10 +318,17 @@ class AliasesTest {
     }
 
     @Override
+    public void onStop(Context<String> self, Reason reason) {
+      if (heard.contains("linger")) {
+        self.processes().sleep(ofSeconds(12));
+      }
+    }
+
+    @Override
     public void onIdle(Context<String> self) {
       if (!hasRested) {
         hasRested = true;
-        self.processes().sleep(ofSeconds(13));
+        self.processes().sleep(ofSeconds(restSeconds));
         if (heard.contains("rest, then stop")) {
           self.stop();
         }
