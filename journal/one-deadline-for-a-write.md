@@ -15,6 +15,7 @@ At first a delivery went on for its own 5 s after the caller had been told `Unkn
 a cut as soon as it hears `Unknown` found the write completed. Deliveries now end at the deadline too.
 
 **The price.** A burst that needs more than 4 s to start is now partly refused as `OVERLOADED`, where it used to wait for up to 20 s. `retrying` takes care of that.
+Since [O7](bugs/O7-a-short-stall-makes-a-write-late.md), a write must start within 3.5 s, and gives up after 4.25 s.
 
 **The simulator's first check of the deadline could not fail.** It excused a node that had been paused, and its test for that was true of every node once any time had passed.
 We noticed only because the planted bug survived 100 seeds. The check is mended, and every write of the `state` scenarios now has it too.

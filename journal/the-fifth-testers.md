@@ -59,9 +59,9 @@ The [workloads](../docs/performance.md#the-fifth-testers-fixes) have their own t
 
 ### After the last fix
 At `54d807c8` the outside checker passed 17121 (light and planned) and 17122 (default), and the chat's checker 17221. Real nodes caught the planted `counted-namesake`, and missed `agreed-without-stand-ins` on saturated cores.
-The tests ran there in parts, without `SimulateTest`, and **two failed**. Neither was changed, and neither has been fixed.
+The tests ran there in parts, without `SimulateTest`, and **two failed**. Neither was changed. Their causes were fixed later, as [O7](bugs/O7-a-short-stall-makes-a-write-late.md) and [N91](bugs/N91-a-joiner-gets-less-than-its-share.md).
 - `FaultRunTest`, on eight cores: one of 44,522 writes had its outcome after 5.014 s. As a control it passed on 14.
-- `RestartDrillTest`, on ten cores: a node that joined took only 96 of 400 rooms, where 97 are demanded. It passed in one more run, on four. The cause is not known, and may be one of the last fixes.
+- `RestartDrillTest`, on ten cores: a node that joined took only 96 of 400 rooms, where 97 are demanded. It passed in one more run, on four.
 
 ## Tests that were changed
 Someone else read each, and found it as strict as before.

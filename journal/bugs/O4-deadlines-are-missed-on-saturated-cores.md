@@ -12,7 +12,7 @@
 | --- | --- | --- |
 | The outside checker, seed 5105: 5 nodes on 4 cores, 92% busy | Two kept processes ran nowhere for 5.9 and 6.1 s, where 5 s are allowed | They were stopped for a move just as a new node became ready and was given its share. Its code was cold, and its own writes took up to 4.6 s. One started there, and the other on its old node again |
 | `bin/verify faults --nodes 7 --seed 3205` on 8 cores | Subscribers were suspended for up to 13.5 s | Probably [O5](O5-a-relay-chases-a-topic-that-keeps-moving.md) |
-| The same | Two of 93,896 writes were refused only after 5.09 and 5.14 s | The node had just restarted, and waited for a core for over 80% of its time. `Attempt` gives up after 4.75 s, so the rest had 250 ms and took more |
+| The same | Two of 93,896 writes were refused only after 5.09 and 5.14 s | The node had just restarted, and waited for a core for over 80% of its time. `Attempt` gave up after 4.75 s, so the rest had 250 ms and took more. Since [O7](O7-a-short-stall-makes-a-write-late.md) it has 750 ms |
 | The same | One node was given no name from 11 to 18 s after the first start | All nodes got mostly `NoMajority` then. This one got its first name at 24 s |
 | The same, in the logs | One stream ended with no fault, 19 s after the first start | "An answer would take over 4.5 s". The check does not count that on starved nodes |
 

@@ -160,6 +160,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
 - [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move (*open*)
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
+- [N91](N91-a-joiner-gets-less-than-its-share.md). A node that joins gets less than its share
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error
@@ -324,3 +325,4 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [O4](O4-deadlines-are-missed-on-saturated-cores.md). On saturated cores, streams end with no fault, and deadlines are missed (*open*)
 - [O5](O5-a-relay-chases-a-topic-that-keeps-moving.md). A relay chases a topic that keeps moving
 - [O6](O6-retried-orders-crowd-out-questions.md). Orders that are retried crowd out `status` and `/metrics`
+- [O7](O7-a-short-stall-makes-a-write-late.md). A short stall makes the outcome of a write late

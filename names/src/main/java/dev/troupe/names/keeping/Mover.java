@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,8 @@ final class Mover {
   private static final long TO_ARRIVE = Duration.ofSeconds(5).toNanos();
   private static final long AFTER_A_LOSS = Duration.ofSeconds(15).toNanos();
 
-  /** A new node can be so slow that the wardens start some of its share elsewhere. */
-  private static final int ROUNDS_PER_SHARE = 4;
+  /** Moves can be called off, and a new node so slow that some of its share starts elsewhere. */
+  private static final int ROUNDS_PER_SHARE = 8;
 
   /** Time for the moves to end, and for the new member to say what it has. */
   private static final long BETWEEN_ROUNDS = Duration.ofSeconds(5).toNanos();
@@ -52,10 +53,20 @@ final class Mover {
    *
    * @param fair how many it should have in all
    * @param ours the part of that which this node gives
+   * @param tried the names that its rounds have picked so far
    */
-  private record Share(String member, Kind kind, double fair, double ours, int round, long due) {
+  private record Share(
+      String member, Kind kind, double fair, double ours, int round, long due, Set<String> tried) {
+    Share(String member, Kind kind, double fair, double ours, long due) {
+      this(member, kind, fair, ours, 1, due, new HashSet<>());
+    }
+
+    Share anew(long later) {
+      return new Share(member, kind, fair, ours, later);
+    }
+
     Share inRound(int next, long later) {
-      return new Share(member, kind, fair, ours, next, later);
+      return new Share(member, kind, fair, ours, next, later, tried);
     }
   }
 
@@ -126,7 +137,7 @@ final class Mover {
   void onPeerDown() {
     restUntil = keeper.site.now() + AFTER_A_LOSS;
     planned.removeIf(move -> move.heir() != null);
-    owed.replaceAll(share -> share.inRound(1, restUntil));
+    owed.replaceAll(share -> share.anew(restUntil));
   }
 
   /** A node that restarts is not new, and gets back nothing: its processes have a home already. */
@@ -139,7 +150,7 @@ final class Mover {
           double own = kind.running();
           double all =
               own + keeper.market.load(kind.name, node -> !node.equals(keeper.site.self()));
-          owed.add(new Share(member, kind, all / next.size(), own / all, 1, restUntil));
+          owed.add(new Share(member, kind, all / next.size(), own / all, restUntil));
         }
       }
     }
@@ -177,11 +188,19 @@ final class Mover {
     if (share.round() < ROUNDS_PER_SHARE && missing >= 1) {
       owed.add(share.inRound(share.round() + 1, keeper.site.now() + BETWEEN_ROUNDS));
     }
-    keeper
+    // One that was picked before and is still here may well stay again, so it comes last.
+    for (Ward ward :
+        Stream.concat(movable(share, false), movable(share, true)).limit(count).toList()) {
+      share.tried().add(ward.name());
+      planned.add(new Move(ward, heir));
+    }
+  }
+
+  private Stream<Ward> movable(Share share, boolean tried) {
+    return keeper
         .wards(share.kind())
         .filter(ward -> ward.isRunning() && ward.mayMove())
-        .limit(count)
-        .forEach(ward -> planned.add(new Move(ward, heir)));
+        .filter(ward -> share.tried().contains(ward.name()) == tried);
   }
 
   /**

@@ -38,7 +38,7 @@ public final class Admission {
   private static final Duration BETWEEN_CHECKS = Duration.ofMillis(50);
 
   /** One that started any later would probably end as unknown, and a refusal is more useful. */
-  private static final Duration TO_START = State.WRITE_DEADLINE.minusSeconds(1);
+  private static final Duration TO_START = State.WRITE_DEADLINE.minusMillis(1_500);
 
   private final Host<?> host;
   private final Mutator mutator;
@@ -200,7 +200,7 @@ public final class Admission {
           "the replicas of its entity's name gave no fencing token in time. Try again";
       case RUNNING ->
           attempt.isSent()
-              ? "too few nodes confirmed it within %d s".formatted(State.WRITE_DEADLINE.toSeconds())
+              ? "too few nodes confirmed it in time"
               : "the homes of its key did not say in time what it replaces. Try again";
     };
   }

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * that entity on another node.
  */
 final class Attempt {
-  /** A little early, since the outcome has yet to reach its caller. */
-  private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(250);
+  /** Early, since each thread that passes the outcome on may have to wait for a core. */
+  private static final Duration TO_END = State.WRITE_DEADLINE.minusMillis(750);
 
   /** How far it has come. */
   enum Stage {

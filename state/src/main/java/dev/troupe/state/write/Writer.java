@@ -339,11 +339,9 @@ public final class Writer {
     long now = host.nanoTime();
     for (Delivery delivery : List.copyOf(deliveries)) {
       if (now - delivery.deadline > 0) {
-        String detail = "only %d of %d nodes confirmed it within %d s";
+        String detail = "only %d of %d nodes confirmed it in time";
         int stored = delivery.count(Status.STORED);
-        end(
-            delivery,
-            new WriteOutcome.Unknown(detail.formatted(stored, copies, TIMEOUT.toSeconds())));
+        end(delivery, new WriteOutcome.Unknown(detail.formatted(stored, copies)));
       } else {
         delivery.copies.forEach(copy -> checkPace(copy, now));
         advance(delivery);

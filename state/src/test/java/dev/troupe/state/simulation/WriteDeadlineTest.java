@@ -11,6 +11,7 @@ import dev.troupe.state.Write;
 import dev.troupe.state.WriteOutcome;
 import dev.troupe.state.WriteOutcome.Refused;
 import dev.troupe.state.WriteOutcome.Why;
+import dev.troupe.state.protocol.StateProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,25 @@ class WriteDeadlineTest {
     assertThat(writes.getLast().join().outcome)
         .isInstanceOfSatisfying(
             Refused.class, refused -> assertThat(refused.why()).isEqualTo(Why.OVERLOADED));
+  }
+
+  /** O7. A thread that is held up stands in for one that waits for a core. */
+  @Test
+  void aStallJustBeforeTheDeadlineDoesNotMakeTheOutcomeLate() {
+    SharedCounter counter = story.on(0).counter(KEY);
+    for (int stallAt = 4_000; stallAt < 5_000; stallAt += 50) {
+      story.simulation.machine(1).hangDisk(ofSeconds(6));
+      var increment = timed(counter.increment());
+
+      story.pass(stallAt);
+      story.simulation.machine(0).node().holdUp(StateProtocol.NAME, Duration.ofMillis(650));
+
+      Timed ended = story.await(increment);
+      assertThat(ended.took).as("with a stall at %d ms", stallAt).isLessThanOrEqualTo(ofSeconds(5));
+      assertThat(ended.outcome).isInstanceOf(WriteOutcome.Unknown.class);
+      story.pass(2_000);
+      story.awaitRest();
+    }
   }
 
   private CompletableFuture<Timed> timed(Write write) {

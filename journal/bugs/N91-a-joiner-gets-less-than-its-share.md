@@ -1,0 +1,16 @@
+# N91. A node that joins gets less than its share
+
+**Found by** `RestartDrillTest`, which [failed once](../the-fifth-testers.md#after-the-last-fix) at `54d807c8`, on ten cores.
+
+**How it showed.** A node that joined took 96 of 400 kept processes, where 97 are demanded, and got no more in the minute that the test waits. Nothing was lost.
+
+**Cause.** A share was given in four rounds at most, and each round picked the first processes of the node's table. Those are the very ones that the rounds before had picked, and that had stayed or come back.
+So a few whose moves kept failing used up all the rounds. A new node that was slow for a while used them up too. Why the moves failed in that run of the drill is not known.
+
+**Fix.** A round prefers processes that no earlier round of that share has picked, and there are up to eight rounds (`Mover.planShare`).
+
+**Test.** `ShareOfAJoinerTest`, in the simulator, where the share is 50. Without the fix, the new node got 37 or 38 in all of 12 seeds if the moves of a quarter of the processes were called off. If it was starved for its first 30 s, it got none in 6 seeds of 12. With the fix all 24 passed. The test keeps four seeds of each.
+
+**What failed on the way.** Nothing.
+
+**Cost.** If moves keep failing, a join tries up to twice as many, and its last round begins 35 s or more after the first, where that was 15 s. A node that is too slow for all eight rounds still gets less than its share, which is [O4](O4-deadlines-are-missed-on-saturated-cores.md).
