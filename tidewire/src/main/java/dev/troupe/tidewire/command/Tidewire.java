@@ -40,6 +40,7 @@ public final class Tidewire {
 
   static CommandLine commandLine() {
     return new CommandLine(new Tidewire())
+        .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
             (failure, command, _) -> {
               if (failure.getCause() != null || failure.getMessage() == null) {

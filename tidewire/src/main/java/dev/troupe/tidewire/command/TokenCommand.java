@@ -25,6 +25,12 @@ final class TokenCommand implements Runnable {
     if (hours < 1) {
       throw new IllegalArgumentException("--hours must be at least 1");
     }
+    // The JVM puts this in place of each byte that the locale cannot decode.
+    if (user.indexOf('\uFFFD') >= 0) {
+      throw new IllegalArgumentException(
+          "USER has characters that could not be decoded. Give it in UTF-8, and in a locale such as"
+              + " LC_ALL=C.UTF-8");
+    }
     console.result(secret.tokens().sign(user, Duration.ofHours(hours)));
   }
 }
