@@ -300,6 +300,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md). The leave of a withheld room is `done` while the user is still in it
 - [W45](W45-a-stalled-client-holds-up-its-users-move.md). A client that has stopped reading holds up its user's move, and so its other clients
 - [W46](W46-a-token-is-made-for-another-user.md). `bin/tidewire token` makes a token for another user than the one named
+- [W47](W47-the-demo-page-shuffles-posts.md). In an outage the demo page shuffles its user's posts
 - [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
 
 **Under the benchmark's load**

@@ -142,8 +142,50 @@ class DemoTest {
     }
   }
 
+  /** W47. The link's answers are staged, so no node takes part in the posts. */
   @Test
   @Order(4)
+  void aRoomsPostsGoOneAfterAnotherAndOnlySoManyWait(@TempDir Path profile) throws IOException {
+    try (var browser = new Browser(profile)) {
+      browser.newTab();
+      browser.open(page);
+
+      var seen =
+          browser.evaluate(
+              """
+              import('/link.js').then(async ({Link}) => {
+                const link = new Link('eli', () => {});
+                const setbacks = {
+                  one: [{type: 'refused', reason: 'unavailable'}, {type: 'unconfirmed'}],
+                  two: [{type: 'refused', reason: 'too_long'}],
+                };
+                const asked = [];
+                link.ask = async ({type, text}) => {
+                  if (type === 'post') asked.push(text);
+                  return setbacks[text]?.shift() ?? {type: 'accepted'};
+                };
+                const posts = ['one', 'two', 'three'].map(text => link.post('attic', text));
+                const answers = await Promise.all([...posts, link.post('cellar', 'elsewhere')]);
+                const order = asked.join(' ');
+                const flood = await Promise.all(Array.from({length: 101}, () => link.post('attic', 'more')));
+                const later = await link.post('attic', 'later');
+                return {
+                  order,
+                  answers: [...answers, later].map(answer => answer.type).join(' '),
+                  refused: flood.filter(answer => answer.reason === 'too_fast').length,
+                };
+              })\
+              """);
+
+      assertThat(seen.path("order").asString()).isEqualTo("one elsewhere one one two three");
+      assertThat(seen.path("answers").asString())
+          .isEqualTo("accepted refused accepted accepted accepted");
+      assertThat(seen.path("refused").asInt()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  @Order(5)
   void aKilledNodesRoomComesBackElsewhereAndThePageReconnects(@TempDir Path profile)
       throws IOException {
     try (var browser = new Browser(profile)) {
@@ -173,7 +215,7 @@ class DemoTest {
 
   /** W26. A paused node closes no connection, and sends nothing. */
   @Test
-  @Order(5)
+  @Order(6)
   void thePageLeavesANodeThatHasFallenSilent(@TempDir Path profile) throws Exception {
     try (var browser = new Browser(profile)) {
       browser.newTab();
@@ -195,7 +237,7 @@ class DemoTest {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void stoppingItLeavesNoProcessAndNoFile() {
     List<ProcessHandle> nodes = ProcessHandle.of(demo.pid()).orElseThrow().descendants().toList();
     assertThat(nodes).hasSizeGreaterThanOrEqualTo(3);

@@ -3,6 +3,7 @@
 
 const RETRY_MILLIS = 300;
 const POST_PATIENCE_MILLIS = 20_000;
+const POSTS_WAITING = 100;
 const BEAT_MILLIS = 3000;
 const SILENT_BEATS_UNTIL_LOST = 4;
 const POSITIONS_A_MESSAGE = 40;
@@ -32,6 +33,9 @@ export class Link {
   #left = new Map();
   /** Who has posted where with which key, oldest first. */
   #keys = new Set();
+  /** The last post that has no answer yet, for each room that has one. */
+  #lastPosts = new Map();
+  #postsWaiting = 0;
 
   /** Notices are the protocol's, and {type: "closed"}. */
   constructor(user, onNotice) {
@@ -59,10 +63,25 @@ export class Link {
       this.send({...request, id}) ? this.#waiting.set(id, resolve) : resolve({type: "refused", reason: "unavailable"}));
   }
 
-  /** Tries again with the same key until the post is accepted, cannot be, or patience runs out. */
+  /** A room's posts go one after another, or their retries would shuffle them. Resolves to the answer. */
   async post(room, text) {
-    const key = crypto.randomUUID();
+    if (this.#postsWaiting >= POSTS_WAITING) return {type: "refused", reason: "too_fast"};
     const deadline = performance.now() + POST_PATIENCE_MILLIS;
+    const deliver = () => this.#deliver(room, text, deadline);
+    const answer = this.#lastPosts.get(room)?.then(deliver, deliver) ?? deliver();
+    this.#lastPosts.set(room, answer);
+    this.#postsWaiting++;
+    try {
+      return await answer;
+    } finally {
+      this.#postsWaiting--;
+      if (this.#lastPosts.get(room) === answer) this.#lastPosts.delete(room);
+    }
+  }
+
+  /** Tries again with the same key until the post is accepted, cannot be, or patience runs out. */
+  async #deliver(room, text, deadline) {
+    const key = crypto.randomUUID();
     let doubt = null;
     for (;;) {
       const answer = await this.ask({type: "post", room, text, key});
