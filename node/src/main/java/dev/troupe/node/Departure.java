@@ -115,7 +115,7 @@ final class Departure {
     if (looks == 0) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "this node cannot vouch for its disk after a crash or damage, and nodes that are away may have the only other copies of its writes. Bring them back, or give them up with 'down'"));
+              "this node cannot vouch for its disk after a crash, damage or a 'down', and nodes that are away may have the only other copies of its writes. Bring them back, or give them up with 'down'"));
     }
     return CompletableFuture.supplyAsync(() -> looks - 1, BEFORE_NEXT_LOOK)
         .thenCompose(this::whenFreeOfDoubt);

@@ -124,11 +124,11 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
   /**
    * Drains, hands over its seats and data too, and leaves for good. Close it afterwards. It begins
    * once the cluster has agreed, and fails, having done nothing, if fewer than 3 nodes in reach
-   * would stay, or if it cannot vouch for its disk after a crash or damage while other nodes are
-   * away. Like the other orders, it also fails if the node stops first. So it does if the node is
-   * removed meanwhile and cannot hand over. Keep its data folder unless this has succeeded. If it
-   * fails and stays a member, its drain is taken back: it takes kept processes again, undoes the
-   * tasks of {@link #onDrain(Supplier, Runnable)}, and is ready again.
+   * would stay, or if it cannot vouch for its disk after a crash, damage or {@link #declareDown}
+   * while other nodes are away. Like the other orders, it also fails if the node stops first. So it
+   * does if the node is removed meanwhile and cannot hand over. Keep its data folder unless this
+   * has succeeded. If it fails and stays a member, its drain is taken back: it takes kept processes
+   * again, undoes the tasks of {@link #onDrain(Supplier, Runnable)}, and is ready again.
    */
   CompletableFuture<Void> leave();
 

@@ -10,6 +10,7 @@ import dev.troupe.node.admin.Endpoint;
 import dev.troupe.node.admin.Json;
 import dev.troupe.node.inspect.Risk;
 import dev.troupe.node.inspect.Status;
+import dev.troupe.node.inspect.Vitals;
 import dev.troupe.state.SharedFlag;
 import dev.troupe.state.State;
 import java.io.IOException;
@@ -91,6 +92,42 @@ class RestartInDoubtTest {
     assertThat(nodes.get(damaged).leave()).succeedsWithin(PATIENCE);
   }
 
+  /** D50. While a member is away, the old start is not excused. */
+  @Test
+  void theRiskOfDownCountsADiskThatWasGivenUpBefore() {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    ClusterFolder.init(folder, IntStream.range(0, 7).mapToObj(i -> plan(i, port)).toList());
+    IntStream.range(0, 7).forEach(i -> nodes.add(start(i)));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    List<Integer> bystanders = members(false);
+    List<Integer> voters = members(true);
+    int replaced = voters.getFirst();
+    int witness = voters.getLast();
+    String earlier = nodes.get(replaced).cluster().self().id().toString();
+    nodes.get(bystanders.getFirst()).close();
+    nodes.get(replaced).close();
+    nodes.set(replaced, start(replaced, folder.resolve("empty")));
+    nodes.get(replaced).awaitReady(PATIENCE);
+    await().atMost(PATIENCE).until(() -> listsOneAndSixVouch(ask(witness, "status", Status.class)));
+    nodes.get(bystanders.getLast()).close();
+
+    assertThat(nodes.get(witness).declareDown(earlier)).succeedsWithin(PATIENCE);
+
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(riskOfDown(bystanders, witness)).contains("SUCH WRITES MAY BE LOST"));
+  }
+
+  private static boolean listsOneAndSixVouch(Status status) {
+    return status.removed().size() == 1
+        && status.members().stream()
+                .filter(row -> row.vitals() instanceof Vitals vitals && !vitals.diskInDoubt())
+                .count()
+            == 6;
+  }
+
   private static boolean isSure(SharedFlag flag) {
     return flag.readAgreed().thenApply(read -> read.byAllHomes()).exceptionally(_ -> false).join();
   }
@@ -131,8 +168,12 @@ class RestartInDoubtTest {
   }
 
   private Node start(int i) {
+    return start(i, dataOf(i));
+  }
+
+  private Node start(int i, Path data) {
     return Node.fromFile(ClusterFolder.open(folder).configuration("n" + i))
-        .dataFolder(dataOf(i))
+        .dataFolder(data)
         .set("shards", "64")
         .onFailure(_ -> {})
         .start();

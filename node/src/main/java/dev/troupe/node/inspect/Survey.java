@@ -118,8 +118,8 @@ public final class Survey {
               .formatted(away));
     } else if (away.size() + inDoubt.size() >= Group.HOMES) {
       warnings.add(
-          ("%s may lack writes after a crash or damage, and the other copies may be on %s:"
-                  + " SUCH WRITES MAY BE LOST. Keep those disks, and start them if you can.")
+          ("%s may lack writes after a crash, damage or an earlier 'down', and the other copies"
+                  + " may be on %s: SUCH WRITES MAY BE LOST. Keep those disks, and start them if you can.")
               .formatted(inDoubt, away));
     }
     if (2 * answers.size() <= view.members().size()) {

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param awaited nodes that do not answer, and may have the only current copy of such a shard
  * @param handingOver shards of which it has data that their homes may lack
  * @param diskHealthy whether it can store both shared state and the view
- * @param diskInDoubt whether a crash or damage may have cost it a write that no home has
+ * @param diskInDoubt whether a crash, damage or a node that was given up may have cost it a write
+ *     that no home has
  * @param rollback null unless it has started on an old or empty data folder, or has set a store
  *     aside
  * @param givenUp its kept processes that are down after too many restarts, by kind

@@ -95,6 +95,7 @@ public final class Holders {
   private final Deque<Call> announcements = new ArrayDeque<>();
   private final FormerMembers former = new FormerMembers();
   private final InheritedDoubts inherited;
+  private final Departures departures;
   private final Alarm nextReview;
   private final Alarm nextInquiry;
 
@@ -116,6 +117,7 @@ public final class Holders {
     this.peers = peers;
     this.copies = copies;
     inherited = new InheritedDoubts(copies);
+    departures = new Departures(peers, former, host::nanoTime);
     lastMadeAt = host.nanoTime() - BETWEEN_REFRESHES;
     nextReview = new Alarm(host, BETWEEN_REVIEWS, this::callReview);
     nextInquiry = new Alarm(host, Duration.ofNanos(BETWEEN_REFRESHES), this::inquire);
@@ -154,6 +156,7 @@ public final class Holders {
   /** The copies of a write are under distinct names, so none is counted twice. */
   private int disksInDoubt(int shard) {
     var doubted = new HashSet<>(inherited.names());
+    doubted.addAll(departures.undecided());
     for (Member member : peers.membersInReach()) {
       if (!vouches(member.id(), shard)) {
         doubted.add(member.name());
@@ -184,7 +187,7 @@ public final class Holders {
     List<String> doubts = doubts();
     Set<String> leaving = peers.view().leaving();
     long heirs =
-        othersInReach().stream()
+        peers.othersInReach().stream()
             .filter(node -> !leaving.contains(node.name()))
             .map(words::get)
             .filter(word -> word != null && word.view == peers.view().number())
@@ -292,6 +295,7 @@ public final class Holders {
 
   /** These former members have not handed over, and some of them may still run. */
   public void onFormerMembers(List<NodeId> all, List<NodeId> running) {
+    departures.beforeListing(all);
     former.onListed(all, running);
     planReview();
   }
@@ -329,7 +333,7 @@ public final class Holders {
     if (calm != null && calm.equals(lastReview)) {
       former.excuse(calm.counted);
       var excused = new Excused(former.excused());
-      othersInReach().forEach(member -> host.send(member, Lane.LIVE, excused));
+      peers.othersInReach().forEach(member -> host.send(member, Lane.LIVE, excused));
     }
     lastReview = calm;
     planReview();
@@ -339,7 +343,7 @@ public final class Holders {
     View view = peers.view();
     return peers.hasJoined()
         && peers.membersInReach().size() == view.members().size()
-        && othersInReach().stream()
+        && peers.othersInReach().stream()
             .map(words::get)
             .allMatch(word -> word != null && word.view == view.number())
         && IntStream.range(0, view.groups().size())
@@ -349,13 +353,6 @@ public final class Holders {
   /** Whether a member would have a copy of a former member's write, whatever is in doubt. */
   private boolean hasWitness(int shard) {
     return former.counted().size() + disksInDoubt(shard) < copies;
-  }
-
-  private List<NodeId> othersInReach() {
-    return peers.membersInReach().stream()
-        .map(Member::id)
-        .filter(node -> !node.equals(peers.self()))
-        .toList();
   }
 
   /** The view has changed from {@code last}. A new start of a home may have lost its disk. */
@@ -370,8 +367,9 @@ public final class Holders {
     }
     if (last.groups().isEmpty()) {
       vouched.set(0, homesSince.length, startedWhole && !wasSetAside);
-      planInquiry();
     }
+    inherited.inherit(departures.givenUpSince(last));
+    planInquiry();
     byShard.clear();
     announcedBy = nextCall().number;
   }
@@ -387,6 +385,7 @@ public final class Holders {
 
   /** What it has said no longer holds, and it will not answer. */
   public void onPeerDown(NodeId peer) {
+    departures.onPeerDown(peer);
     words.remove(peer);
     byShard.clear();
     endAnsweredCalls();
@@ -463,7 +462,7 @@ public final class Holders {
     List<String> bequest = peers.isAboutToGo() ? doubts() : List.of();
     inherited.onCall(call.number, bequest);
     var message = new RollCall(call.number, ownWord(), bequest);
-    othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
+    peers.othersInReach().forEach(member -> host.send(member, Lane.LIVE, message));
     host.schedule(PATIENCE, () -> endUpTo(open, call.number));
     endAnsweredCalls();
   }

@@ -6,8 +6,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The names of nodes that went while they could not vouch for their disks. Such a node is neither a
- * member nor listed any more, but a write that it has lost may still lie with two that are away.
+ * The names of nodes that went while they could not vouch for their disks, or that were {@linkplain
+ * Departures given up}. Such a node is neither a member nor listed any more, but a write that it
+ * has lost may still lie with two that are away.
  *
  * <p>Invariant: a node goes only once as many staying members as a write has copies know of its
  * doubts, inherited ones included. Each such <em>heir</em> keeps them until a conclusive roll call

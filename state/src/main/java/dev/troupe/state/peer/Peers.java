@@ -121,6 +121,11 @@ public final class Peers {
     return membersInReach;
   }
 
+  /** The same, less this node. */
+  List<NodeId> othersInReach() {
+    return membersInReach.stream().map(Member::id).filter(node -> !node.equals(self())).toList();
+  }
+
   /** A number that changes whenever the view does, or who is in reach. */
   public long epoch() {
     return epoch;
