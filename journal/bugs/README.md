@@ -258,6 +258,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D47](D47-an-unreadable-pulse-passes-for-the-first-lineage.md). A folder whose pulse cannot be read passes for its earlier self
 - [D48](D48-status-misses-a-backlog-in-many-shards.md). `status` misses a backlog that lies in many shards
 - [D49](D49-down-gives-up-an-earlier-start-unsaid.md). `down` of a member gives up its earlier starts without saying so
+- [D50](D50-a-given-up-node-no-longer-counts.md). A node that was given up no longer counts as a missing disk, so an agreed read is wrongly `byAllHomes`
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
@@ -303,6 +304,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W43](W43-lists-of-rooms-overflow-a-session.md). Leaves on one device overflow the session of another that reads slowly
 - [W44](W44-the-leave-of-a-withheld-room-is-done-too-soon.md). The leave of a withheld room is `done` while the user is still in it
 - [W45](W45-a-stalled-client-holds-up-its-users-move.md). A client that has stopped reading holds up its user's move, and so its other clients
+- [W46](W46-a-token-is-made-for-another-user.md). `bin/tidewire token` makes a token for another user than the one named
+- [W47](W47-the-demo-page-shuffles-posts.md). In an outage the demo page shuffles its user's posts
 - [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
 
 **Under the benchmark's load**
