@@ -1,0 +1,11 @@
+# N98. In a move, work whose callee asks back, offers or tracks its answer is dropped
+
+**Found by** a tester, on real nodes with no fault. The figures here are from the test, on three simulated nodes.
+
+**How it showed.** As in [N97](N97-work-that-needs-answers-by-name-is-cut-off.md), but the callee asked the process by name before it replied, or answered with `offer` or `sendTracked`. Each time 12 of 100 jobs were done.
+
+**Cause.** That of N97. The cases with callbacks or a stop hook of 8 s are on the pages of [N94](N94-a-long-backlog-is-cut-off.md), [N95](N95-senders-keep-a-busy-process-from-catching-up.md) and [N96](N96-postponed-work-is-cut-off.md).
+
+**Fix.** None yet. It is open.
+
+**Test.** `FinishingWorkTest#soIsWorkWhoseCalleeAsksBackOrOffersOrTracks` is expected to fail.
