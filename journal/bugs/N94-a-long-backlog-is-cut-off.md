@@ -6,6 +6,13 @@
 
 **Cause.** The stop timeout ran from the beginning of the move, however well the process got on.
 
-**Fix.** None yet. It is open.
+**Fix.** The stop timeout now begins anew with each step that the process is seen to make (`Headway`): a message that was ahead of the request to stop, or a piece of its remaining work.
+It has ten stop timeouts in all. Steps earn nothing once its node is closing, so a close takes no longer than it could before. A move that only gives a new node its share is called off as before.
 
-**Test.** `FinishingWorkTest#aLongBacklogIsWorkedOff` is expected to fail.
+**Test.** `FinishingWorkTest#aLongBacklogIsWorkedOff`, whose three cases failed without the fix. `#workThatGoesOnForEverEndsAfterTenStopTimeouts` and `#stepsEarnNothingOnceTheNodeIsClosing` check the bounds. The fix has not been run on real nodes.
+
+**What failed on the way.** An earlier and larger attempt was given up, since it could not be verified in time.
+
+**What is left.** Work is still lost, and a watcher told, if one step takes a whole stop timeout, or all take ten. A SIGTERM leaves it about 90 s, and a close without a drain 5 s.
+
+**Cost.** A move, a stop or a drain can take five minutes instead of 35 s, also for a process that only loops in `continueWith` or `receive`. New messages by name wait for as long, and at their bounds `send` throws.

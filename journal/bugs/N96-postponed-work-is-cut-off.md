@@ -6,6 +6,13 @@
 
 **Cause.** As for [N94](N94-a-long-backlog-is-cut-off.md), the stop timeout ran however well the process got on.
 
-**Fix.** None yet. It is open.
+**Fix.** That of N94. A handler that leaves fewer postponed messages and callbacks than there were is a step. A callback that never ends must not live on the steps of other work, so the process has only one and a half stop timeouts with its least work left.
 
-**Test.** `FinishingWorkTest#postponedWorkIsFinishedHoweverSlowly` is expected to fail.
+**Test.** `FinishingWorkTest#postponedWorkIsFinishedHoweverSlowly`, whose three cases failed without the fix, and `#otherWorkDoesNotEarnMuchForACallbackThatNeverEnds`.
+`MovingTest#workThatOutlastsTheLimitIsSignalledAndTheProcessStillMoves` had expected the loss of the second of two jobs of 25 s. That job now takes 35 s there, and the old case is one of the three.
+
+**What failed on the way.** Nothing.
+
+**What is left.** A callback that only starts the next is no step, since a long poll looks the same. So one such chain still has one stop timeout.
+
+**Cost.** That of N94. A process that is in a long poll and has other work beside it is moved later, after 45 s or more instead of 30 s.

@@ -160,9 +160,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N87](N87-a-receive-misses-a-message-by-a-registered-name.md). In a move, a `receive` misses a message by a name that the process has registered
 - [N88](N88-a-monitor-runs-out-during-a-long-onidle.md). A monitor of a registered name runs out during a long `onIdle` or move (*open*)
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
-- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog (*open*)
-- [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes (*open*)
-- [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on (*open*)
+- [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog
+- [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes
+- [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
 - [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped (*open*)
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)

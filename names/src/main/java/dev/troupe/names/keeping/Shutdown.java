@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * wait for its successor, and it stops once it has finished its work.
  *
  * <p>Invariant: the process stops for the given reason only if it has handled every message that
- * was sent to it by name, and has run every callback. If its time runs out first, it stops with
- * {@link Kept#UNFINISHED}, or is killed.
+ * was sent to it by name, and has run every callback. If {@linkplain Headway its time} runs out
+ * first, it stops with {@link Kept#UNFINISHED}, or is killed.
  *
  * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
  * each other are moved at once. So if the process gets no further, waiting messages are let in, and
@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * senders that are finishing too, or have a reply stuck behind their messages. All are also let in
  * before they would have waited too long. Such a sender need not wait for the process to get stuck:
  * its node asks for a hurry, and it is let in at once.
+ *
+ * <p>A process that is behind would never catch up that way. So while it works off its mailbox, or
+ * is getting on in overtime, the other senders are turned away, which gives them their time anew.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
  * out of reach. The process then {@linkplain Worker#makeWay makes way}.
@@ -54,10 +57,14 @@ final class Shutdown {
 
   private long began;
   private long allowance;
+  private Headway headway = new Headway(0, 0);
   private long betweenChecks = FIRST_CHECK;
 
   /** No sender that is waiting now was waiting then. */
   private long noneWaitedAt;
+
+  /** When the waiting senders were last let in or turned away. */
+  private long answeredAt;
 
   /** Whether senders that were not let in may be on their way to ask again. */
   private boolean turnedAway;
@@ -102,7 +109,9 @@ final class Shutdown {
     this.whenWaiting = whenWaiting;
     began = site.now();
     noneWaitedAt = began;
+    answeredAt = began;
     allowance = Clock.nanos(timeout);
+    headway = new Headway(began, allowance);
     beginRound();
   }
 
@@ -196,7 +205,7 @@ final class Shutdown {
   private void checkLater(Worker worker) {
     long longest = request == null ? FIRST_CHECK : betweenChecks;
     long delay = site.random().nextLong(longest / 2, longest);
-    long left = Math.max(FIRST_CHECK, allowance - (site.now() - began));
+    long left = Math.max(FIRST_CHECK, headway.timeLeft(site.now()));
     timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker));
   }
 
@@ -208,9 +217,11 @@ final class Shutdown {
       checkLater(worker);
       return;
     }
-    boolean isOutOfTime = site.now() - began >= allowance;
+    if (!ward.keeper.isClosing()) { // A node that closes does not wait for more.
+      headway.look(request, site.now());
+    }
     if (onCalledOff != null
-        && (isOutOfTime || isOverdueAfter(SLOWEST_CHECKS))
+        && (headway.isInOvertime(site.now()) || isOverdueAfter(SLOWEST_CHECKS))
         && !ward.keeper.isClosing()
         && withdraw()) {
       request.callOff();
@@ -218,7 +229,7 @@ final class Shutdown {
       onCalledOff.run();
       return;
     }
-    if (isOutOfTime) {
+    if (headway.timeLeft(site.now()) <= 0) {
       if (reason.equals(Kept.MOVED)) {
         worker.blameTheMove();
       }
@@ -239,11 +250,15 @@ final class Shutdown {
     if (waiting) {
       whenWaiting.run();
     }
-    boolean overdue = isOverdueAfter(betweenChecks);
+    boolean isBehind = (!waiting && !request.awaitsMail()) || isCatchingUp();
+    boolean overdue =
+        isOverdueAfter(betweenChecks)
+            && (!isBehind || site.now() + betweenChecks - answeredAt > LONGEST_WAIT);
     if ((stalled || overdue) && !leavesSendersToSuccessor() && hasWaitingSenders() && withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
-      admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
+      answeredAt = site.now();
+      admit(!isBehind && (++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue), !isCatchingUp());
     } else {
       checkLater(worker);
     }
@@ -262,7 +277,7 @@ final class Shutdown {
     if ((hasWork || site.now() - neededSince > FIRST_CHECK)
         && isNeededByAWaitingSender()
         && withdraw()) {
-      admit(false);
+      admit(false, true);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
@@ -283,12 +298,18 @@ final class Shutdown {
     return !passivating && (request == null || request.withdraw());
   }
 
-  private void admit(boolean all) {
+  private boolean isCatchingUp() {
+    return headway.isInOvertime(site.now()) && headway.isGettingOn(site.now());
+  }
+
+  private void admit(boolean all, boolean byAliases) {
     needing.clear();
     turnedAway = !all;
     noneWaitedAt = all ? site.now() : noneWaitedAt;
     ward.admitWaitingSenders(all);
-    ward.keeper.aliases.admit(ward);
+    if (byAliases) {
+      ward.keeper.aliases.admit(ward);
+    }
     if (request == null) {
       ward.keeper.aliases.recall(ward, () -> {}); // The open recall waits for these too.
     } else {
@@ -320,7 +341,7 @@ final class Shutdown {
 
   /** Whether its time is nearly up, and the senders can wait until it is. */
   private boolean leavesSendersToSuccessor() {
-    long left = allowance - (site.now() - began);
+    long left = headway.timeLeft(site.now());
     return left < Math.min(LAST_STRETCH, allowance / 10) && !isOverdueAfter(left + FIRST_CHECK);
   }
 

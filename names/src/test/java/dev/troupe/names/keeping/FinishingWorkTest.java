@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +45,7 @@ class FinishingWorkTest {
 
   record Order(Job job, Optional<Pid<Boolean>> reply) {}
 
+  private final List<Integer> begun = new ArrayList<>();
   private final List<Integer> done = new ArrayList<>();
   private final SimulatedCluster cluster =
       SimulatedCluster.start(
@@ -61,7 +63,6 @@ class FinishingWorkTest {
 
   @ParameterizedTest
   @CsvSource({"600, 100, 0", "8, 8000, 0", "290, 100, 8000"})
-  @KnownBug("N94")
   void aLongBacklogIsWorkedOff(int jobs, long millis, long hook) {
     hookMillis = hook;
     send(jobs, Way.IN_THE_HANDLER, millis, 0);
@@ -76,7 +77,6 @@ class FinishingWorkTest {
     "IN_TURN, 2, 8000, 6000",
     "IN_PARALLEL, 1, 8000, 500"
   })
-  @KnownBug("N95")
   void sendersDoNotKeepABusyProcessFromCatchingUp(Way way, int jobs, long millis, long gap) {
     send(jobs, way, millis, 0);
     send((int) (100_000 / gap), way, millis, gap);
@@ -86,7 +86,6 @@ class FinishingWorkTest {
 
   @ParameterizedTest
   @CsvSource({"600, 100", "8, 8000", "2, 25000"})
-  @KnownBug("N96")
   void postponedWorkIsFinishedHoweverSlowly(int jobs, long millis) {
     send(jobs, Way.IN_TURN, millis, 0);
 
@@ -112,6 +111,46 @@ class FinishingWorkTest {
     drainAndExpectAllDone();
   }
 
+  @Test
+  void workThatGoesOnForEverEndsAfterTenStopTimeouts() {
+    send(1000, Way.IN_TURN, 1000, 0);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+
+    cluster.simulation().runFor(ofSeconds(299));
+    assertThat(down).isNotDone();
+    cluster.simulation().runFor(ofSeconds(2));
+    assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
+  }
+
+  @Test
+  void otherWorkDoesNotEarnMuchForACallbackThatNeverEnds() {
+    send(1, Way.IN_PARALLEL, 3_600_000, 0);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+    for (int second = 0; second < 55; second++) {
+      first.send(new Job(-1, Way.IN_PARALLEL, 1));
+      cluster.simulation().runFor(ofSeconds(1));
+    }
+
+    assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
+  }
+
+  @Test
+  void stepsEarnNothingOnceTheNodeIsClosing() {
+    send(600, Way.IN_TURN, 1000, 0);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(60));
+    assertThat(down).isNotDone();
+
+    var stopped = cluster.node(1).stopKeptProcesses();
+    cluster.simulation().runFor(ofSeconds(31));
+
+    assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
+    cluster.await(stopped);
+  }
+
   private void drainAndExpectAllDone() {
     cluster.simulation().runFor(ofMillis(50));
     var drained = cluster.node(1).drain();
@@ -121,7 +160,8 @@ class FinishingWorkTest {
         .isEqualTo(Kept.MOVED);
     cluster.await(drained);
     cluster.simulation().runUntil(ofMinutes(3), () -> done.size() >= sent);
-    assertThat(done).isEqualTo(IntStream.range(0, sent).boxed().toList());
+    assertThat(begun).isEqualTo(IntStream.range(0, sent).boxed().toList());
+    assertThat(done).containsExactlyInAnyOrderElementsOf(begun);
   }
 
   private void send(int jobs, Way way, long millis, long gap) {
@@ -185,6 +225,7 @@ class FinishingWorkTest {
     }
 
     private void begin(Context<Mail> self, Job job) {
+      begun.add(job.number());
       busy = job.way() != Way.IN_PARALLEL;
       switch (job.way()) {
         case IN_THE_HANDLER -> {

@@ -161,7 +161,8 @@ class MovingTest {
   @Test
   void workThatOutlastsTheLimitIsSignalledAndTheProcessStillMoves() {
     CompletableFuture<Reason> down = startAndWatch("a");
-    var _ = send(serial("a"), 2, Duration.ZERO, 25_000);
+    serial("a").send(new Job(0, 25_000));
+    serial("a").send(new Job(1, 35_000));
     cluster.simulation().runFor(ofMillis(50));
 
     cluster.await(cluster.node(1).drain());

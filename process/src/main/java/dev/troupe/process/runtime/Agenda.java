@@ -93,6 +93,11 @@ final class Agenda {
     return remainingWork != null;
   }
 
+  /** From any thread. See {@link StopRequest#workDone}. */
+  int workDone() {
+    return remainingWork instanceof RemainingWork work ? work.done() : 0;
+  }
+
   /** See {@link RemainingWork#holdsBack}. */
   boolean holdsBack(Letter letter) {
     return remainingWork != null && remainingWork.holdsBack(letter);

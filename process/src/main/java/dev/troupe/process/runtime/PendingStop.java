@@ -46,6 +46,16 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
     return process.turn() instanceof Turn running && running.receiving;
   }
 
+  @Override
+  public final int handled() {
+    return process.handled();
+  }
+
+  @Override
+  public final int workDone() {
+    return process.workDone();
+  }
+
   /** Returns false if a {@link Stay} forbids the process to stop. Otherwise none can begin now. */
   final boolean excludeStays() {
     synchronized (process) {

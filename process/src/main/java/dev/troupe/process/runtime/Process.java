@@ -134,6 +134,11 @@ final class Process<M> extends Mortal<M> {
     return agenda instanceof Agenda held && held.isFinishing();
   }
 
+  /** From any thread, which may get an old value. */
+  int workDone() {
+    return agenda instanceof Agenda held ? held.workDone() : 0;
+  }
+
   /** From any thread. */
   @Override
   public boolean isInStopHook() {

@@ -34,6 +34,16 @@ public interface StopRequest {
         public boolean awaitsMail() {
           return false;
         }
+
+        @Override
+        public int handled() {
+          return 0;
+        }
+
+        @Override
+        public int workDone() {
+          return 0;
+        }
       };
 
   /** Puts the request behind what is in the mailbox now. Call it once, even after a withdrawal. */
@@ -50,4 +60,13 @@ public interface StopRequest {
 
   /** Whether a handler of the process is blocked in a receive. It may be stale. */
   boolean awaitsMail();
+
+  /** Changes whenever the process takes something from its mailbox. It may be stale. */
+  int handled();
+
+  /**
+   * Changes whenever a handler leaves the process with less {@linkplain #workLeft work} than it had
+   * before. It goes on from one request to the next, and may be stale.
+   */
+  int workDone();
 }

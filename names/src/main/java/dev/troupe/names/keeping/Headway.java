@@ -1,0 +1,79 @@
+package dev.troupe.names.keeping;
+
+import dev.troupe.process.runtime.StopRequest;
+
+/**
+ * The time that a process has in a {@link Shutdown}. Its stop timeout begins anew with each step
+ * that it is seen to make, so that work which is going on is not cut short.
+ *
+ * <p>Invariant: the time ends no sooner than one stop timeout after the beginning, and no later
+ * than {@link #MOST_TIMEOUTS} of them.
+ */
+final class Headway {
+  private static final int MOST_TIMEOUTS = 10;
+
+  private final long began;
+  private final long timeout;
+  private long lookedAt;
+  private long steppedAt;
+  private int handled;
+  private int workDone;
+  private boolean wasInMailbox;
+  private int leastWorkLeft = StopRequest.IN_MAILBOX;
+
+  /**
+   * For how long it has had just that least work. Other work may come and go beside a callback that
+   * never ends, and such steps must not earn it much.
+   */
+  private long timeAtLeast;
+
+  Headway(long now, long timeout) {
+    began = now;
+    lookedAt = now;
+    steppedAt = now;
+    this.timeout = Math.min(timeout, Long.MAX_VALUE / MOST_TIMEOUTS);
+  }
+
+  /**
+   * A step is a message that was ahead of the request, or a piece of the remaining work. The first
+   * look, which comes at once, may see one that is older.
+   */
+  void look(StopRequest request, long now) {
+    int workLeft = request.workLeft();
+    boolean inMailbox = workLeft == StopRequest.IN_MAILBOX;
+    int handledNow = request.handled();
+    int doneNow = request.workDone();
+    if (doneNow != workDone
+        || workLeft < leastWorkLeft
+        || ((inMailbox || wasInMailbox) && handledNow != handled)) {
+      steppedAt = now;
+    }
+    if (workLeft < leastWorkLeft) {
+      leastWorkLeft = workLeft;
+      timeAtLeast = 0;
+    } else if (workLeft == leastWorkLeft && !inMailbox) {
+      timeAtLeast += now - lookedAt;
+    }
+    handled = handledNow;
+    workDone = doneNow;
+    wasInMailbox = inMailbox;
+    lookedAt = now;
+  }
+
+  /** How long it has if it gets no further. Its time is up unless this is positive. */
+  long timeLeft(long now) {
+    long forAStep = timeout - (now - steppedAt);
+    long inAll = MOST_TIMEOUTS * timeout - (now - began);
+    return Math.min(Math.min(forAStep, inAll), timeout + timeout / 2 - timeAtLeast);
+  }
+
+  /** Whether a whole stop timeout has passed since the beginning. */
+  boolean isInOvertime(long now) {
+    return now - began >= timeout;
+  }
+
+  /** Whether it has made a step within half its stop timeout. */
+  boolean isGettingOn(long now) {
+    return now - steppedAt < timeout / 2;
+  }
+}
