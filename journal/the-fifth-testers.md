@@ -73,7 +73,7 @@ Someone else read each, and found it as strict as before.
 `BusyNodeTest` failed once at `fa150cbb`, with all three nodes on the same 4 cores, as [it did before](bugs/R11-a-busy-crowd-holds-up-idle-processes.md) on those. It was not changed.
 
 ## Leads that nobody has followed
-- The random run that led to N72 still lost 93 of 215,779 messages after the fixes of N72, N81 and N83. All were sent in the last 5 s of receivers that ended as `UNFINISHED`, so this is probably the stop timeout.
+- The random run that led to N72 still lost 93 of 215,779 messages after the fixes of N72, N81 and N83. All were sent in the last 5 s of receivers that ended as `UNFINISHED`, so this is probably the stop timeout. It has since led to [N94](bugs/N94-a-long-backlog-is-cut-off.md) and the four bugs after it.
 - Mail for a kept process that crashes and then spends 12 s in its stop hook was lost, with and without the fixes.
 - The benchmark's client takes a withheld room for one that it has left, and brings no `left`. Its audit can so report a `left` that was never sent.
 - On the side of two in a cut of five, watchers were told until the heal that 4 of 16 users who had gone were online.

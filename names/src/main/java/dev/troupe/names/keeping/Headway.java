@@ -19,6 +19,7 @@ final class Headway {
   private int handled;
   private int workDone;
   private boolean wasInMailbox;
+  private int workLeftAtStep = StopRequest.IN_MAILBOX;
   private int leastWorkLeft = StopRequest.IN_MAILBOX;
 
   /**
@@ -37,16 +38,20 @@ final class Headway {
   /**
    * A step is a message that was ahead of the request, or a piece of the remaining work. The first
    * look, which comes at once, may see one that is older.
+   *
+   * @param takesAllMail if so, its work may grow, and more time would only add to what it loses. A
+   *     step must then leave less work than the last
    */
-  void look(StopRequest request, long now) {
+  void look(StopRequest request, long now, boolean takesAllMail) {
     int workLeft = request.workLeft();
     boolean inMailbox = workLeft == StopRequest.IN_MAILBOX;
     int handledNow = request.handled();
     int doneNow = request.workDone();
-    if (doneNow != workDone
-        || workLeft < leastWorkLeft
-        || ((inMailbox || wasInMailbox) && handledNow != handled)) {
+    boolean hasWorked =
+        doneNow != workDone || ((inMailbox || wasInMailbox) && handledNow != handled);
+    if (workLeft < leastWorkLeft || (hasWorked && (!takesAllMail || workLeft < workLeftAtStep))) {
       steppedAt = now;
+      workLeftAtStep = inMailbox ? workLeftAtStep : workLeft;
     }
     if (workLeft < leastWorkLeft) {
       leastWorkLeft = workLeft;

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A process that is behind would never catch up that way. So while it works off its mailbox, or
  * is getting on in overtime, the other senders are turned away, which gives them their time anew.
+ * But if its work {@linkplain NeedForMail needs their messages}, all are let in as soon as it is
+ * stuck again, and once that is certain, they may go on sending for a moment.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
  * out of reach. The process then {@linkplain Worker#makeWay makes way}.
@@ -40,6 +42,7 @@ final class Shutdown {
 
   private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
   private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);
+  private static final Duration OPEN_FOR_MAIL = Duration.ofMillis(300);
   private static final int STALLS_PER_FULL_ADMISSION = 3;
 
   /** With less than this left of its time, a process may well drop what it is given. */
@@ -52,6 +55,7 @@ final class Shutdown {
   private final Site site;
   private final Reason reason;
   private final Runnable then;
+  private final NeedForMail needForMail = new NeedForMail();
   private Runnable whenWaiting = () -> {};
   private @Nullable Runnable onCalledOff;
 
@@ -177,6 +181,12 @@ final class Shutdown {
     ward.keeper.aliases.recall(ward, this::onRecalled);
   }
 
+  private void beginRoundUnlessCancelled() {
+    if (!cancelled) {
+      beginRound();
+    }
+  }
+
   private void onRecalled() {
     recalled = true;
     Worker worker = ward.worker();
@@ -203,7 +213,7 @@ final class Shutdown {
 
   /** At random times, so that of two processes that wait for each other, one gives way first. */
   private void checkLater(Worker worker) {
-    long longest = request == null ? FIRST_CHECK : betweenChecks;
+    long longest = request == null || needForMail.isOnTrial() ? FIRST_CHECK : betweenChecks;
     long delay = site.random().nextLong(longest / 2, longest);
     long left = Math.max(FIRST_CHECK, headway.timeLeft(site.now()));
     timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker));
@@ -218,7 +228,7 @@ final class Shutdown {
       return;
     }
     if (!ward.keeper.isClosing()) { // A node that closes does not wait for more.
-      headway.look(request, site.now());
+      headway.look(request, site.now(), needForMail.isLikely());
     }
     if (onCalledOff != null
         && (headway.isInOvertime(site.now()) || isOverdueAfter(SLOWEST_CHECKS))
@@ -240,6 +250,13 @@ final class Shutdown {
       checkEnding(worker);
       return;
     }
+    if (needForMail.look(request.workDone())) {
+      checkLater(worker);
+      return;
+    }
+    if (needForMail.isRenewed()) {
+      betweenChecks = FIRST_CHECK;
+    }
     int workLeft = request.workLeft();
     boolean waiting = workLeft != StopRequest.IN_MAILBOX;
     boolean stalled = waiting && workLeft >= leastWorkLeft;
@@ -258,7 +275,13 @@ final class Shutdown {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
       answeredAt = site.now();
-      admit(!isBehind && (++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue), !isCatchingUp());
+      boolean all =
+          !isBehind
+              && (++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue || needForMail.isLikely());
+      if (all && stalled) {
+        needForMail.beginTrial();
+      }
+      admit(all, !isCatchingUp());
     } else {
       checkLater(worker);
     }
@@ -299,7 +322,9 @@ final class Shutdown {
   }
 
   private boolean isCatchingUp() {
-    return headway.isInOvertime(site.now()) && headway.isGettingOn(site.now());
+    return !needForMail.isLikely()
+        && headway.isInOvertime(site.now())
+        && headway.isGettingOn(site.now());
   }
 
   private void admit(boolean all, boolean byAliases) {
@@ -312,6 +337,10 @@ final class Shutdown {
     }
     if (request == null) {
       ward.keeper.aliases.recall(ward, () -> {}); // The open recall waits for these too.
+    } else if (all && needForMail.isCertain()) {
+      recalled = false;
+      request = null;
+      site.after(OPEN_FOR_MAIL, this::beginRoundUnlessCancelled);
     } else {
       beginRound();
     }

@@ -5,7 +5,6 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -93,22 +92,32 @@ class FinishingWorkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 0", "200, 0", "10, 100"})
-  @KnownBug("N97")
-  void workThatNeedsAnswersByNameIsFinished(long millis, int later) {
+  @CsvSource({"10, 0, 0", "200, 0, 0", "10, 100, 300", "10, 2000, 25"})
+  void workThatNeedsAnswersByNameIsFinished(long millis, int later, long gap) {
     send(100, Way.ANSWER_BY_NAME, millis, 0);
-    send(later, Way.ANSWER_BY_NAME, millis, 300);
+    send(later, Way.ANSWER_BY_NAME, millis, gap);
 
     drainAndExpectAllDone();
   }
 
   @ParameterizedTest
   @CsvSource({"ASKED_BACK", "ANSWER_OFFERED", "ANSWER_TRACKED"})
-  @KnownBug("N98")
   void soIsWorkWhoseCalleeAsksBackOrOffersOrTracks(Way way) {
     send(100, way, 10, 0);
+    send(2000, way, 10, 25);
 
     drainAndExpectAllDone();
+  }
+
+  @Test
+  void workThatNeedsAnswersAndOnlyGrowsEarnsNoTime() {
+    send(5, Way.ANSWER_BY_NAME, 200, 0);
+    send(400, Way.ANSWER_BY_NAME, 200, 100);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runFor(ofSeconds(35));
+
+    assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
   }
 
   @Test
@@ -117,9 +126,9 @@ class FinishingWorkTest {
     cluster.simulation().runFor(ofMillis(50));
     var _ = cluster.node(1).drain();
 
-    cluster.simulation().runFor(ofSeconds(299));
+    cluster.simulation().runFor(ofSeconds(295)); // The node's clock drifts.
     assertThat(down).isNotDone();
-    cluster.simulation().runFor(ofSeconds(2));
+    cluster.simulation().runFor(ofSeconds(10));
     assertThat(down).isCompletedWithValue(Kept.UNFINISHED);
   }
 

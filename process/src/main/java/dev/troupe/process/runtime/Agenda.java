@@ -100,7 +100,9 @@ final class Agenda {
 
   /** See {@link RemainingWork#holdsBack}. */
   boolean holdsBack(Letter letter) {
-    return remainingWork != null && remainingWork.holdsBack(letter);
+    return remainingWork != null
+        && remainingWork.holdsBack(
+            letter, pendingStop instanceof GracefulStop stop && stop.isWithdrawn());
   }
 
   /** Whether a stop now would drop something that the process has already taken on. */

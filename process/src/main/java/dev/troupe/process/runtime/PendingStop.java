@@ -56,6 +56,10 @@ abstract sealed class PendingStop implements StopRequest permits GracefulStop, I
     return process.workDone();
   }
 
+  final boolean isWithdrawn() {
+    return state.get() == State.WITHDRAWN;
+  }
+
   /** Returns false if a {@link Stay} forbids the process to stop. Otherwise none can begin now. */
   final boolean excludeStays() {
     synchronized (process) {

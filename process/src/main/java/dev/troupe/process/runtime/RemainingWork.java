@@ -75,9 +75,17 @@ final class RemainingWork {
     owed.remove(letter);
   }
 
-  /** Returns true if the letter, which was next in the mailbox, must not be handled now. */
-  boolean holdsBack(Letter letter) {
-    if (letter.isMessage() && holding && process.pendingCallbacks > 0 && !owed.contains(letter)) {
+  /**
+   * Returns true if the letter, which was next in the mailbox, must not be handled now.
+   *
+   * @param isLettingIn whether the request has been withdrawn, so that messages may come in
+   */
+  boolean holdsBack(Letter letter, boolean isLettingIn) {
+    if (!isLettingIn
+        && letter.isMessage()
+        && holding
+        && process.pendingCallbacks > 0
+        && !owed.contains(letter)) {
       Letter own = letter.copy(); // Other receivers may share the letter.
       if (process.charge(own)) {
         held.add(own);
