@@ -6,11 +6,12 @@
 
 **Cause.** That of N97. The cases with callbacks or a stop hook of 8 s are on the pages of [N94](N94-a-long-backlog-is-cut-off.md), [N95](N95-senders-keep-a-busy-process-from-catching-up.md) and [N96](N96-postponed-work-is-cut-off.md).
 
-**Fix.** That of N97. Besides, a process no longer holds new messages back while its request to stop is withdrawn (`RemainingWork.holdsBack`).
+**Fix.** That of N97. Besides, a process no longer begins to hold messages back while its request to stop is withdrawn (`RemainingWork.holdsBack`).
 
 **Test.** `FinishingWorkTest#soIsWorkWhoseCalleeAsksBackOrOffersOrTracks`, whose three cases failed without the fix. They now also have 40 new jobs a second. The fix has not been run on real nodes.
 
 **What failed on the way.** With N97's fix alone, the process itself held the callee's question back until the next request to stop, and did four jobs a second.
+A first form of the second change let a message set free those that were held already. That upset the count of the mailbox, which then dropped messages. No test of the module showed it, but 10 of 77 seeds of the simulator did. `GracefulStopTest#messagesThatAreHeldBackAtAWithdrawalAreAllHandledInOrder` has that case.
 
 **What is left.** That of N97.
 

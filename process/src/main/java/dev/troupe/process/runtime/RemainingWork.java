@@ -78,10 +78,11 @@ final class RemainingWork {
   /**
    * Returns true if the letter, which was next in the mailbox, must not be handled now.
    *
-   * @param isLettingIn whether the request has been withdrawn, so that messages may come in
+   * @param isLettingIn whether the request has been withdrawn, so that messages may come in. Only a
+   *     notice sets free those that are held already
    */
   boolean holdsBack(Letter letter, boolean isLettingIn) {
-    if (!isLettingIn
+    if ((!isLettingIn || !held.isEmpty())
         && letter.isMessage()
         && holding
         && process.pendingCallbacks > 0

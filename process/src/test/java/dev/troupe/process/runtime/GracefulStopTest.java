@@ -120,6 +120,24 @@ class GracefulStopTest {
     assertThat(engine.isFinishing(worker)).isFalse();
   }
 
+  /** N98. */
+  @Test
+  void messagesThatAreHeldBackAtAWithdrawalAreAllHandledInOrder() {
+    worker.send("save");
+    StopRequest request = requestStop();
+    testbed.advance(ofMillis(1500));
+    worker.send("held back");
+    testbed.settle();
+
+    assertThat(request.withdraw()).isTrue();
+    worker.send("let in");
+    testbed.advance(ofMillis(600));
+    worker.send("later");
+    testbed.settle();
+
+    assertThat(events).containsExactly("held back", "let in", "later");
+  }
+
   private StopRequest requestStop() {
     StopRequest request = engine.stopWhenFinished(worker, Reason.SHUTDOWN);
     request.submit();
