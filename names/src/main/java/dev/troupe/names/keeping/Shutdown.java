@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * wait for its successor, and it stops once it has finished its work.
  *
  * <p>Invariant: the process stops for the given reason only if it has handled every message that
- * was sent to it by name, and has run every callback. If its time runs out first, it stops with
- * {@link Kept#UNFINISHED}, or is killed.
+ * was sent to it by name, and has run every callback. If {@linkplain Headway its time} runs out
+ * first, it stops with {@link Kept#UNFINISHED}, or is killed.
  *
  * <p>The work may itself depend on a message that is waiting, as when two processes that have asked
  * each other are moved at once. So if the process gets no further, waiting messages are let in, and
@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * senders that are finishing too, or have a reply stuck behind their messages. All are also let in
  * before they would have waited too long. Such a sender need not wait for the process to get stuck:
  * its node asks for a hurry, and it is let in at once.
+ *
+ * <p>A process that is behind would never catch up that way. So while it works off its mailbox, or
+ * is getting on in overtime, the other senders are turned away, which gives them their time anew.
+ * But if its work {@linkplain NeedForMail needs their messages}, all are let in as soon as it is
+ * stuck again, and once that is certain, they may go on sending for a moment.
  *
  * <p>Nor may they wait too long for the process's own last sends, which can be for a name that is
  * out of reach. The process then {@linkplain Worker#makeWay makes way}.
@@ -37,6 +42,7 @@ final class Shutdown {
 
   private static final Duration CHECKS_WHILE_ENDING = Duration.ofMillis(500);
   private static final Duration CHECKS_WHILE_NEEDED = Duration.ofMillis(5);
+  private static final Duration OPEN_FOR_MAIL = Duration.ofMillis(300);
   private static final int STALLS_PER_FULL_ADMISSION = 3;
 
   /** With less than this left of its time, a process may well drop what it is given. */
@@ -49,15 +55,20 @@ final class Shutdown {
   private final Site site;
   private final Reason reason;
   private final Runnable then;
+  private final NeedForMail needForMail = new NeedForMail();
   private Runnable whenWaiting = () -> {};
   private @Nullable Runnable onCalledOff;
 
   private long began;
   private long allowance;
+  private Headway headway = new Headway(0, 0);
   private long betweenChecks = FIRST_CHECK;
 
   /** No sender that is waiting now was waiting then. */
   private long noneWaitedAt;
+
+  /** When the waiting senders were last let in or turned away. */
+  private long answeredAt;
 
   /** Whether senders that were not let in may be on their way to ask again. */
   private boolean turnedAway;
@@ -102,7 +113,9 @@ final class Shutdown {
     this.whenWaiting = whenWaiting;
     began = site.now();
     noneWaitedAt = began;
+    answeredAt = began;
     allowance = Clock.nanos(timeout);
+    headway = new Headway(began, allowance);
     beginRound();
   }
 
@@ -168,6 +181,12 @@ final class Shutdown {
     ward.keeper.aliases.recall(ward, this::onRecalled);
   }
 
+  private void beginRoundUnlessCancelled() {
+    if (!cancelled) {
+      beginRound();
+    }
+  }
+
   private void onRecalled() {
     recalled = true;
     Worker worker = ward.worker();
@@ -194,9 +213,9 @@ final class Shutdown {
 
   /** At random times, so that of two processes that wait for each other, one gives way first. */
   private void checkLater(Worker worker) {
-    long longest = request == null ? FIRST_CHECK : betweenChecks;
+    long longest = request == null || needForMail.isOnTrial() ? FIRST_CHECK : betweenChecks;
     long delay = site.random().nextLong(longest / 2, longest);
-    long left = Math.max(FIRST_CHECK, allowance - (site.now() - began));
+    long left = Math.max(FIRST_CHECK, headway.timeLeft(site.now()));
     timer = site.after(Duration.ofNanos(Math.min(delay, left)), () -> check(worker));
   }
 
@@ -208,9 +227,11 @@ final class Shutdown {
       checkLater(worker);
       return;
     }
-    boolean isOutOfTime = site.now() - began >= allowance;
+    if (!ward.keeper.isClosing()) { // A node that closes does not wait for more.
+      headway.look(request, site.now(), needForMail.isLikely());
+    }
     if (onCalledOff != null
-        && (isOutOfTime || isOverdueAfter(SLOWEST_CHECKS))
+        && (headway.isInOvertime(site.now()) || isOverdueAfter(SLOWEST_CHECKS))
         && !ward.keeper.isClosing()
         && withdraw()) {
       request.callOff();
@@ -218,7 +239,7 @@ final class Shutdown {
       onCalledOff.run();
       return;
     }
-    if (isOutOfTime) {
+    if (headway.timeLeft(site.now()) <= 0) {
       if (reason.equals(Kept.MOVED)) {
         worker.blameTheMove();
       }
@@ -228,6 +249,13 @@ final class Shutdown {
     if (killer != null || !worker.isAlive()) {
       checkEnding(worker);
       return;
+    }
+    if (needForMail.look(request.workDone())) {
+      checkLater(worker);
+      return;
+    }
+    if (needForMail.isRenewed()) {
+      betweenChecks = FIRST_CHECK;
     }
     int workLeft = request.workLeft();
     boolean waiting = workLeft != StopRequest.IN_MAILBOX;
@@ -239,11 +267,21 @@ final class Shutdown {
     if (waiting) {
       whenWaiting.run();
     }
-    boolean overdue = isOverdueAfter(betweenChecks);
+    boolean isBehind = (!waiting && !request.awaitsMail()) || isCatchingUp();
+    boolean overdue =
+        isOverdueAfter(betweenChecks)
+            && (!isBehind || site.now() + betweenChecks - answeredAt > LONGEST_WAIT);
     if ((stalled || overdue) && !leavesSendersToSuccessor() && hasWaitingSenders() && withdraw()) {
       leastWorkLeft = StopRequest.IN_MAILBOX;
       timer = null;
-      admit(++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue);
+      answeredAt = site.now();
+      boolean all =
+          !isBehind
+              && (++stalls % STALLS_PER_FULL_ADMISSION == 0 || overdue || needForMail.isLikely());
+      if (all && stalled) {
+        needForMail.beginTrial();
+      }
+      admit(all, !isCatchingUp());
     } else {
       checkLater(worker);
     }
@@ -262,7 +300,7 @@ final class Shutdown {
     if ((hasWork || site.now() - neededSince > FIRST_CHECK)
         && isNeededByAWaitingSender()
         && withdraw()) {
-      admit(false);
+      admit(false, true);
     } else {
       neededTimer = site.after(CHECKS_WHILE_NEEDED, this::checkNeed);
     }
@@ -283,14 +321,26 @@ final class Shutdown {
     return !passivating && (request == null || request.withdraw());
   }
 
-  private void admit(boolean all) {
+  private boolean isCatchingUp() {
+    return !needForMail.isLikely()
+        && headway.isInOvertime(site.now())
+        && headway.isGettingOn(site.now());
+  }
+
+  private void admit(boolean all, boolean byAliases) {
     needing.clear();
     turnedAway = !all;
     noneWaitedAt = all ? site.now() : noneWaitedAt;
     ward.admitWaitingSenders(all);
-    ward.keeper.aliases.admit(ward);
+    if (byAliases) {
+      ward.keeper.aliases.admit(ward);
+    }
     if (request == null) {
       ward.keeper.aliases.recall(ward, () -> {}); // The open recall waits for these too.
+    } else if (all && needForMail.isCertain()) {
+      recalled = false;
+      request = null;
+      site.after(OPEN_FOR_MAIL, this::beginRoundUnlessCancelled);
     } else {
       beginRound();
     }
@@ -320,7 +370,7 @@ final class Shutdown {
 
   /** Whether its time is nearly up, and the senders can wait until it is. */
   private boolean leavesSendersToSuccessor() {
-    long left = allowance - (site.now() - began);
+    long left = headway.timeLeft(site.now());
     return left < Math.min(LAST_STRETCH, allowance / 10) && !isOverdueAfter(left + FIRST_CHECK);
   }
 

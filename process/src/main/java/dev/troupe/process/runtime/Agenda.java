@@ -93,9 +93,16 @@ final class Agenda {
     return remainingWork != null;
   }
 
+  /** From any thread. See {@link StopRequest#workDone}. */
+  int workDone() {
+    return remainingWork instanceof RemainingWork work ? work.done() : 0;
+  }
+
   /** See {@link RemainingWork#holdsBack}. */
   boolean holdsBack(Letter letter) {
-    return remainingWork != null && remainingWork.holdsBack(letter);
+    return remainingWork != null
+        && remainingWork.holdsBack(
+            letter, pendingStop instanceof GracefulStop stop && stop.isWithdrawn());
   }
 
   /** Whether a stop now would drop something that the process has already taken on. */

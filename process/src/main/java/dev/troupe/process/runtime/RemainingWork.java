@@ -34,14 +34,25 @@ final class RemainingWork {
   private @Nullable ProcessTimer timer;
   private boolean holding;
   private boolean hadCallback;
+  private int lastCount;
+  private int done;
 
   RemainingWork(Process<?> process, List<Letter> postponed) {
     this.process = process;
     owed.addAll(postponed);
   }
 
+  /** Call it after each handler. */
   int count() {
-    return owed.size() + process.pendingCallbacks;
+    int count = owed.size() + process.pendingCallbacks;
+    done += count < lastCount ? 1 : 0;
+    lastCount = count;
+    return count;
+  }
+
+  /** How often the count has fallen. */
+  int done() {
+    return done;
   }
 
   void startTimer() {
@@ -64,9 +75,18 @@ final class RemainingWork {
     owed.remove(letter);
   }
 
-  /** Returns true if the letter, which was next in the mailbox, must not be handled now. */
-  boolean holdsBack(Letter letter) {
-    if (letter.isMessage() && holding && process.pendingCallbacks > 0 && !owed.contains(letter)) {
+  /**
+   * Returns true if the letter, which was next in the mailbox, must not be handled now.
+   *
+   * @param isLettingIn whether the request has been withdrawn, so that messages may come in. Only a
+   *     notice sets free those that are held already
+   */
+  boolean holdsBack(Letter letter, boolean isLettingIn) {
+    if ((!isLettingIn || !held.isEmpty())
+        && letter.isMessage()
+        && holding
+        && process.pendingCallbacks > 0
+        && !owed.contains(letter)) {
       Letter own = letter.copy(); // Other receivers may share the letter.
       if (process.charge(own)) {
         held.add(own);
