@@ -212,6 +212,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T37](T37-the-end-of-a-grace-suspends-a-reader-that-had-caught-up.md). The end of a grace suspends a reader that had caught up
 - [T38](T38-overlapping-drains-lose-an-idle-log.md). Two overlapping drains lose the log of an idle topic
 - [T39](T39-a-subscription-races-the-release-of-an-unused-topic.md). A subscription that races the release of an unused topic gets a gap
+- [T40](T40-a-failed-copy-forgets-keys.md). A move whose copy fails forgets the keys, so a retry is published twice
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port

@@ -49,6 +49,7 @@ public final class TopicLog {
   private final long epoch;
   private final long keySeed;
   private Index index = EMPTY;
+  private BareKeys bareKeys = BareKeys.NONE;
   private long head;
   private long floor;
 
@@ -78,6 +79,7 @@ public final class TopicLog {
     this(store, header.head(), header.keySeed());
     long now = store.now();
     List<Row> rows = thoseThatFit(Row.allOf(header, now), now);
+    bareKeys = BareKeys.read(header.bareKeys(), now);
     floor = head - rows.size();
     uncopied = head;
     index = rows.isEmpty() ? EMPTY : new Index(floor + 1, rows.size());
@@ -119,10 +121,15 @@ public final class TopicLog {
     return head();
   }
 
-  /** The position of the retained message that has this key, if there is one. */
+  /** The position of the message that has this key, if it is retained or a move has lost it. */
   public @Nullable Position find(Key key, long now) {
-    long offset = index.find(KeyHash.of(key, keySeed));
-    return offset > floor && isRetained(offset, now) ? new Position(epoch, offset) : null;
+    long hash = KeyHash.of(key, keySeed);
+    long offset = index.find(hash);
+    if (offset > floor && isRetained(offset, now)) {
+      return new Position(epoch, offset);
+    }
+    long lost = bareKeys.find(hash, now);
+    return lost == 0 ? null : new Position(epoch, lost);
   }
 
   /**
@@ -152,6 +159,9 @@ public final class TopicLog {
   /** Frees the rows of messages that have gone, if that is most of them. */
   public void trim() {
     dropEvicted(store.now());
+    if (bareKeys.haveAllExpired(store.now())) {
+      bareKeys = BareKeys.NONE;
+    }
     if (head - floor < index.capacity() / 2 || head == floor) {
       reindex((int) (head - floor));
     }
@@ -166,7 +176,7 @@ public final class TopicLog {
       long millis = Math.ceilDiv(index.expiresAt(offset) - now, 1_000_000);
       rows.putLong(index.key(offset)).putInt((int) millis).putInt(index.length(offset));
     }
-    return new LogHeader(head(), keySeed, Bytes.copyOf(rows.array()));
+    return new LogHeader(head(), keySeed, Bytes.copyOf(rows.array()), bareKeys.encode(now));
   }
 
   /** For the next owner: the message at this offset and some before it, newest first. */
@@ -181,7 +191,7 @@ public final class TopicLog {
 
   /** How many bytes a {@link #header} takes at most. */
   public int headerBytes() {
-    return (int) (head - floor) * LogHeader.ROW_BYTES;
+    return (int) (head - floor) * LogHeader.ROW_BYTES + bareKeys.bytes();
   }
 
   /** The offset of the newest message that has yet to be copied, or 0 if none has. */
@@ -191,20 +201,33 @@ public final class TopicLog {
 
   /**
    * Takes what {@link #readBackFrom} gave for {@link #nextToCopy}. If that is nothing, the rest is
-   * lost.
+   * lost, but for its keys.
    */
   public void addCopied(List<Bytes> messages) {
     if (messages.isEmpty()) {
-      raiseFloor(uncopied);
+      giveUpCopying();
     }
     for (Iterator<Bytes> next = messages.iterator(); next.hasNext() && uncopied > floor; ) {
       byte[] bytes = next.next().toArray();
       if (bytes.length == index.length(uncopied) && store.contains(index.handle(uncopied))) {
         store.fill(index.handle(uncopied--), bytes);
       } else {
-        raiseFloor(uncopied);
+        giveUpCopying();
       }
     }
+  }
+
+  private void giveUpCopying() {
+    var keys = new ArrayList<BareKeys.Entry>();
+    for (long offset = Math.max(floor, uncopied - BareKeys.MOST) + 1;
+        offset <= uncopied;
+        offset++) {
+      if (index.key(offset) != Index.NO_KEY) {
+        keys.add(new BareKeys.Entry(index.key(offset), offset, index.expiresAt(offset)));
+      }
+    }
+    bareKeys = bareKeys.and(keys, store.now());
+    raiseFloor(uncopied);
   }
 
   /**

@@ -156,6 +156,34 @@ class TopicLogTest {
     assertThat(readAfter(next, START)).isEqualTo(said.subList(uncopied, 600));
   }
 
+  /** T40. */
+  @Test
+  void keysOutlastAFailedCopyAndFurtherMovesUntilTheyAreTooOld() {
+    append(log, 300, 10);
+    pass(ofSeconds(20));
+    append(log, 300, 10);
+    var second = new TopicLog(newStore(), log.header());
+    second.addCopied(log.readBackFrom(second.nextToCopy()));
+    second.addCopied(List.of());
+    append(second, 100, 10);
+    second.trim();
+    assertFindsKeys(second, 1, 700);
+
+    var third = new TopicLog(newStore(), second.header());
+    third.addCopied(List.of());
+    assertFindsKeys(third, 1, 700);
+    assertThat(third.find(key(701), now)).isNull();
+
+    pass(ofSeconds(40));
+    third.trim();
+    assertThat(third.find(key(300), now)).isNull();
+    assertFindsKeys(third, 301, 700);
+    pass(ofSeconds(20));
+    third.trim();
+    assertThat(third.find(key(700), now)).isNull();
+    assertThat(third.headerBytes()).isZero();
+  }
+
   @Test
   void aCopiedLogLosesItsOldestMessagesFirst() {
     var said = new ArrayList<>(append(log, 2_000, 1_000));
