@@ -16,3 +16,6 @@ A reprieve comes after 1 s for a registered name, and since [N93](N93-a-message-
 
 **Cost.** One more question for each reprieve that finds a monitor waiting. A monitor of a kept name that is made in a move of over 2 s fires with that move's reason, where it could have waited for the successor.
 It still fires after 4 s if the process is dead by then and has no successor yet.
+
+**Review.** On three real nodes, 12 monitors of kept names were made during stop hooks of 24 s. All fired `NO_CONNECTION` after 4 s without the fix, and `Kept.MOVED` at the end of the move with it.
+Calls by name in slow moves were answered as before. Calls, topics and the chat make no monitors of names. A holder that died while it was being asked for gave the wrong reason, which is fixed as [N101](N101-a-monitor-in-a-move-fires-no-process.md).

@@ -16,3 +16,6 @@ A receiver is in reach if its node has granted a reprieve, if it is between two 
 **What failed on the way.** Nothing. The successor is not kept down until the receiver's hook is over, since that hook may be calling it.
 
 **Cost.** From a second after the death, the receivers of queued last sends are looked up every 20 ms, as those of other last sends are. Such a successor's messages for a name out of reach wait until its predecessor's have expired.
+
+**Review.** On three real nodes, all 24 goodbyes of 12 users were lost without the fix, and all arrived in order with it. In 80 simulated runs with one or two cuts or stalls, no message of a later run overtook one of an earlier run, and none came twice.
+But a successor's messages to one name waited for the receiver of another, which is fixed as [N100](N100-a-successor-waits-for-another-receiver.md).

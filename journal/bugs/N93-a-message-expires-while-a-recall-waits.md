@@ -16,3 +16,6 @@ And a message by a registered name was dropped during an `onIdle` of 50 s, altho
 **What failed on the way.** At first only the stop timeout bounded that gain, which brought [N23](N23-a-fault-during-a-move-breaks-the-15-s.md) back: behind a node that stalled for 25 s, a message had no fate after 15 s. So a node that stalls for that long still costs the message, and its sender is told.
 
 **Cost.** A small note twice a second to each node with a waiting sender, from 2 s into a slow move. While a slow node holds a recall up, a message is dropped up to 4.5 s later than before. If the holder is lost, it waits a second more at most.
+
+**Review.** In 60 simulated moves, a node stalled for 3 to 28 s and a second one stalled or was cut off. A tracked message had its fate after 14.6 s at most, against 10.0 s without the fix, and 24 arrived, against 17.
+A stalled recall was not tried on real nodes.

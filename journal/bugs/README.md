@@ -162,6 +162,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N90](N90-senders-keep-a-receiving-process-from-moving.md). Senders by a registered name keep a process that receives from moving
 - [N92](N92-queued-last-sends-are-dropped-for-a-receiver-in-reach.md). Last sends that are queued in their sender are dropped although their receiver is in reach
 - [N93](N93-a-message-expires-while-a-recall-waits.md). A message expires while a recall waits for a slow node
+- [N100](N100-a-successor-waits-for-another-receiver.md). A successor's messages wait for a receiver that they are not for
+- [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error

@@ -245,7 +245,8 @@ final class LastSends {
     return order.waitsFor(name) && !name.equals(ownName) && (!over || isNotAwaited(name));
   }
 
-  private void releaseFollowers() {
+  /** A name's place ends with its own sends, however long those for another receiver are queued. */
+  void releaseFollowers() {
     for (String name : List.copyOf(followed.keySet())) {
       if (!holdsSuccessorBack(name) && followed.remove(name) instanceof Place place) {
         router.engine.execute(() -> place.gone().complete(null));

@@ -92,7 +92,6 @@ public final class Routes {
    * to it if it still lives. Only those that are older than the question do, since the maker of a
    * later one may have heard of that holder's death.
    */
-  @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
   void monitorHolderOn(NodeId node, String id, Lobby lobby) {
     Set<Parcel> waiting =
         lobby.all().stream().filter(NameMonitor.class::isInstance).collect(Collectors.toSet());
@@ -100,12 +99,26 @@ public final class Routes {
       return;
     }
     router.resolver.findHolderOn(
-        node,
+        node, name(id), found -> found.ifPresent(it -> handIfItLivesOn(it, id, lobby, waiting)));
+  }
+
+  /**
+   * Nothing keeps this holder alive, and a watch that came too late would fire {@code NO_PROCESS}.
+   * So the monitors share one that a second answer has shown to be in time, or else wait on.
+   */
+  @SuppressWarnings("unchecked") // Names are untyped between nodes, as pids are.
+  private void handIfItLivesOn(Pid<?> holder, String id, Lobby lobby, Set<Parcel> monitors) {
+    var uncached = new Binding(this, id, AnyPid.of((Pid<Object>) holder));
+    uncached.holder.watch(uncached);
+    router.resolver.findHolderOn(
+        holder.node(),
         name(id),
-        found ->
-            found
-                .map(holder -> new Binding(this, id, AnyPid.of((Pid<Object>) holder)))
-                .ifPresent(uncached -> lobby.hand(uncached, waiting::contains)));
+        again -> {
+          if (again.filter(holder::equals).isPresent()) {
+            lobby.hand(uncached, monitors::contains);
+          }
+          uncached.holder.unwatch(uncached);
+        });
   }
 
   void bind(String id, Binding binding) {

@@ -390,6 +390,9 @@ final class Sender implements Sequencer {
       deathSignals.advance(abandoned || order.size() == 0);
     }
     if (queued() > 0) {
+      if (lastSends != null) {
+        lastSends.releaseFollowers();
+      }
       return;
     }
     if (heldBack != null) {

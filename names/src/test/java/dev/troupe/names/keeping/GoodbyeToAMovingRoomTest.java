@@ -30,6 +30,7 @@ class GoodbyeToAMovingRoomTest {
   private int roomHookMillis;
   private boolean alsoSendsByPid;
   private boolean roomCallsUser;
+  private boolean alsoVisitsHall;
   private @Nullable Pid<String> roomPid;
 
   @ParameterizedTest
@@ -68,6 +69,39 @@ class GoodbyeToAMovingRoomTest {
     moveBoth(0, 2_000);
 
     assertThat(heard).containsSubsequence("join", "answered", "leave", "join");
+  }
+
+  /** N100. The goodbye to the hall leaves after 9 s, and that to the room only after 28 s. */
+  @Test
+  void whatTheNextRunSendsToAnotherNameDoesNotWaitForTheRoom() {
+    alsoSendsByPid = true;
+    alsoVisitsHall = true;
+    cluster.await(kept("hall").start(Placement.on("n3")));
+    beginMoves(1000, 28_000);
+    cluster.machine(3).node().holdUp(NamesProtocol.NAME, ofMillis(9000));
+    cluster.simulation().runFor(ofSeconds(14));
+
+    assertThat(heard).containsSubsequence("exit", "enter").doesNotContain("leave");
+  }
+
+  /** N101. The room dies at some moment while the monitor's node is asking for it. */
+  @Test
+  void aMonitorThatIsMadeInAMoveGetsNoOtherReason() {
+    cluster.await(kept("room").start(Placement.on("n2")));
+    var _ = cluster.simulation().network().delay(cluster.machine(0), ofMillis(40));
+    List<Reason> reasons = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      roomHookMillis = 2000 + 5 * round;
+      var _ = cluster.node(1).kept("room", "main").moveTo(round % 2 == 0 ? "n3" : "n2");
+      cluster.simulation().runFor(ofMillis(200));
+      var down = cluster.node(0).processes().whenDown(kept("room"));
+      cluster.simulation().runFor(ofSeconds(5));
+      if (down.isDone()) {
+        reasons.add(down.join());
+      }
+    }
+
+    assertThat(reasons).containsOnly(Kept.MOVED);
   }
 
   /** The messages of the second run then wait behind the goodbye of the first. */
@@ -188,7 +222,8 @@ class GoodbyeToAMovingRoomTest {
   private void declare(WholeNode node) {
     var options = KeepAliveOptions.DEFAULT.withoutRebalancing();
     node.names().keepAlive("room", _ -> new Room(), options);
-    node.names().keepAlive("user", _ -> new User(node.kept("room", "main")), options);
+    node.names().keepAlive("hall", _ -> new Room(), options);
+    node.names().keepAlive("user", _ -> new User(node), options);
   }
 
   private class Room implements Behavior<String> {
@@ -223,20 +258,28 @@ class GoodbyeToAMovingRoomTest {
 
   private final class User extends Room {
     private final Kept<String> room;
+    private final Kept<String> hall;
 
-    User(Kept<String> room) {
-      this.room = room;
+    User(WholeNode node) {
+      room = node.kept("room", "main");
+      hall = node.kept("hall", "main");
     }
 
     @Override
     public void onStart(Context<String> self) {
       room.send("join");
+      if (alsoVisitsHall && !self.pid().node().name().equals("n1")) {
+        hall.send("enter");
+      }
     }
 
     @Override
     public void onStop(Context<String> self, Reason reason) {
       self.processes().sleep(ofMillis(userHookMillis));
       room.send("leave");
+      if (alsoVisitsHall) {
+        hall.send("exit");
+      }
       if (alsoSendsByPid && roomPid != null) {
         roomPid.send("gone");
       }
