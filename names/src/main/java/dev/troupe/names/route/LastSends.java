@@ -191,8 +191,19 @@ final class LastSends {
     return awaited != null && !awaited.contains(name);
   }
 
-  /** Call this after every change, whenever all that waits is in lobbies. */
-  void advance() {
+  /** Call this after every change. A name's place ends with its own sends, whatever is queued. */
+  void onStep(boolean someAreQueued, boolean abandoned) {
+    if (someAreQueued) {
+      releaseFollowers();
+    } else if (abandoned) {
+      end();
+    } else {
+      advance();
+    }
+  }
+
+  /** All that waits is in lobbies. */
+  private void advance() {
     if (awaited == null) {
       awaited = beginAsking();
     }
@@ -217,7 +228,7 @@ final class LastSends {
   }
 
   /** Waits no longer. */
-  void end() {
+  private void end() {
     if (!over) {
       over = true;
       router.engine.execute(finish);
@@ -245,8 +256,7 @@ final class LastSends {
     return order.waitsFor(name) && !name.equals(ownName) && (!over || isNotAwaited(name));
   }
 
-  /** A name's place ends with its own sends, however long those for another receiver are queued. */
-  void releaseFollowers() {
+  private void releaseFollowers() {
     for (String name : List.copyOf(followed.keySet())) {
       if (!holdsSuccessorBack(name) && followed.remove(name) instanceof Place place) {
         router.engine.execute(() -> place.gone().complete(null));

@@ -389,20 +389,15 @@ final class Sender implements Sequencer {
     if (deathSignals != null) {
       deathSignals.advance(abandoned || order.size() == 0);
     }
+    if (lastSends != null) {
+      lastSends.onStep(queued() > 0, abandoned);
+    }
     if (queued() > 0) {
-      if (lastSends != null) {
-        lastSends.releaseFollowers();
-      }
       return;
     }
     if (heldBack != null) {
       heldBack.open();
       heldBack = null;
-    }
-    if (lastSends != null && abandoned) {
-      lastSends.end();
-    } else if (lastSends != null) {
-      lastSends.advance();
     }
     if (order.size() == 0 && !retired && deathSignals == null) {
       retired = true;
