@@ -26,4 +26,4 @@ The fault test was run alone, so in cold JVMs, on six cores while builds used th
 
 **Cost.** Each watched process of another node takes 8 bytes more. A process that queues at a gate in every turn is tried on a seat each time, unless its kind is suspected.
 
-**Review.** By reading, the age list changes only under the peer's lock while the stream is open, and is walked only afterwards. On three nodes as separate processes, 300 processes monitored, cancelled, called and killed those of a node that was frozen for 4 s and later killed. Of 31,485 monitors none stayed silent or fired twice, and none of 56,424 calls timed out. Crowds of 5,000 to 30,000 that linked, offered or monitored in every turn cost no stream. In one run of each on a busy machine, a bystander waited at most 591 ms, and 353 ms with the old code. The first crowd, 30,000 that linked in a cold JVM, made 237,000 turns against the old code's 703,000; the other three made 83 to 100% of the old code's. The planted patch applies and compiles, but was not run.
+**Review.** By reading, the age list changes only under the peer's lock while the stream is open, and is walked only afterwards. On three nodes as separate processes, 300 processes monitored, cancelled, called and killed those of a node that was frozen for 4 s and later killed. Of 31,485 monitors none stayed silent or fired twice, and none of 56,424 calls timed out. Crowds of 5,000 to 30,000 that linked, offered or monitored in every turn cost no stream. On a busy machine a bystander waited at most 591 ms, and 473 ms with the old code. In three runs of each, 30,000 that linked in a cold JVM made 237,000 to 696,000 turns, and 254,000 to 703,000 with the old code. The planted patch applies and compiles, but was not run.
