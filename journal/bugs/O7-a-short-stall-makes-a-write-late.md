@@ -14,3 +14,7 @@
 
 **Cost.** A write that would have been acknowledged in that last half second now ends as `Unknown` or `Refused`, and needs a retry. In an earlier run on starved cores, about 100 more of 50,000 writes were `Unknown`.
 A stall of over 0.7 s still misses the deadline, which is [O4](O4-deadlines-are-missed-on-saturated-cores.md).
+
+**Review.** The new test failed with the old times, at a stall at 4.35 s. In the simulator, adds, increments, removals and sets were made every 100 ms around nine kinds of fault, in three seeds each:
+one or two crashes, a side of three that is cut off, a cut followed by a crash, and short cuts in a cluster of three. With the old times and the new, the same numbers of writes were acknowledged, the slowest after 3.26 s.
+`RealStateTest` passed, and so did `SimulateTest` with 25 seeds of each scenario, and the `state` scenario with seeds 26 to 160. The margin of a write was not measured on real nodes.
