@@ -17,4 +17,4 @@ A stall of over 0.7 s still misses the deadline, which is [O4](O4-deadlines-are-
 
 **Review.** The new test failed with the old times, at a stall at 4.35 s. In the simulator, adds, increments, removals and sets were made every 100 ms around nine kinds of fault, in three seeds each:
 one or two crashes, a side of three that is cut off, a cut followed by a crash, and short cuts in a cluster of three. With the old times and the new, the same numbers of writes were acknowledged, the slowest after 3.26 s.
-`RealStateTest` passed, and so did `SimulateTest` with 25 seeds of each scenario, and the `state` scenario with seeds 26 to 160. The margin of a write was not measured on real nodes.
+`RealStateTest` passed, and so did `SimulateTest` with 25 seeds of each scenario, and `state`, `entity-writes` and `two-writers` with seeds 26 to 160. So did 19 classes of the chat's tests, among them those of joins and leaves in a cut. The margin of a write was not measured on real nodes.
