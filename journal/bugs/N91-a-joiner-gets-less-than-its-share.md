@@ -15,6 +15,6 @@ So a few whose moves kept failing used up all the rounds. A new node that was sl
 
 **Cost.** If moves keep failing, a join tries up to twice as many, and its last round begins 35 s or more after the first, where that was 15 s. A node that is too slow for all eight rounds still gets less than its share, which is [O4](O4-deadlines-are-missed-on-saturated-cores.md).
 
-**Review.** With the old rounds, five of the twelve cases of the test failed. In the simulator, 200 processes were shared with two or three nodes that joined up to 8 s apart, and beside the drain of an old node or of the new one, in three seeds each.
+**Review.** `RestartDrillTest` passed in one run on five busy cores. With the old rounds, five of the twelve cases of the test failed. In the simulator, 200 processes were shared with two or three nodes that joined up to 8 s apart, and beside the drain of an old node or of the new one, in three seeds each.
 There were at most two more moves than with the old rounds, and none after 70 s. There were more where moves were called off (about 100 against 74), and where processes kept being stopped on the new node (about 125 against 80), since each round makes up for those too.
 One thing is as it was before the fix: a share is not reckoned anew when another node joins during its rounds. So the first of two new nodes could end with 50 processes where 40 are even, and the first of three had 50 where 33 are.
