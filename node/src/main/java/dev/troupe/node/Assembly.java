@@ -123,7 +123,7 @@ final class Assembly {
             lifetime);
     departure =
         new Departure(
-            names, admission.membership, this::isInDoubtBesideAbsentNodes, engine, lifetime);
+            names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -240,15 +240,19 @@ final class Assembly {
     return CompletableFuture.allOf(names.whenServing(), state.whenReady());
   }
 
-  private boolean isInDoubtBesideAbsentNodes() {
+  /** Named as {@code down} takes them: a listed start by its id, since a member may have its name. */
+  private List<String> absentWhileInDoubt() {
     View view = view();
     if (view == null || state.vouchesForDisk()) {
-      return false;
+      return List.of();
     }
     List<Member> inReach = subject.cluster().reachable();
-    return !admission.membership.status().removed().isEmpty()
-        || view.members().values().stream()
-            .anyMatch(member -> !member.id().equals(engine.id()) && !inReach.contains(member));
+    return Stream.concat(
+            view.members().values().stream()
+                .filter(member -> !member.id().equals(engine.id()) && !inReach.contains(member))
+                .map(Member::name),
+            admission.membership.status().removed().stream().map(Object::toString))
+        .toList();
   }
 
   private long settledView() {

@@ -9,7 +9,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -46,7 +45,7 @@ final class Departure {
       CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS);
 
   private final NamesService names;
-  private final BooleanSupplier doubtCounts;
+  private final Supplier<List<String>> absentWhileInDoubt;
   private final Membership membership;
   private final Executor workers;
   private final Lifetime lifetime;
@@ -61,16 +60,16 @@ final class Departure {
 
   private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
-  /** {@code doubtCounts} says whether this node cannot vouch for its disk while others are away. */
+  /** {@code absentWhileInDoubt} names the nodes that are away, if this one cannot vouch for its disk. */
   Departure(
       NamesService names,
       Membership membership,
-      BooleanSupplier doubtCounts,
+      Supplier<List<String>> absentWhileInDoubt,
       Executor workers,
       Lifetime lifetime) {
     this.names = names;
     this.membership = membership;
-    this.doubtCounts = doubtCounts;
+    this.absentWhileInDoubt = absentWhileInDoubt;
     this.workers = workers;
     this.lifetime = lifetime;
   }
@@ -109,13 +108,16 @@ final class Departure {
 
   /** It would leave its doubt to the members, for as long as the others are away. */
   private CompletableFuture<Void> whenFreeOfDoubt(int looks) {
-    if (!doubtCounts.getAsBoolean()) {
+    List<String> absent = absentWhileInDoubt.get();
+    if (absent.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     if (looks == 0) {
       return CompletableFuture.failedFuture(
           new IllegalStateException(
-              "this node cannot vouch for its disk after a crash, damage or a 'down', and nodes that are away may have the only other copies of its writes. Bring them back, or give them up with 'down'"));
+              "this node cannot vouch for its disk after a crash, damage or a 'down', and nodes that are away may have the only other copies of its writes: "
+                  + absent
+                  + ". An id stands for an earlier start whose disk is missing, even if a node of that name is running. Bring them back, or give them up with 'down'"));
     }
     return CompletableFuture.supplyAsync(() -> looks - 1, BEFORE_NEXT_LOOK)
         .thenCompose(this::whenFreeOfDoubt);
