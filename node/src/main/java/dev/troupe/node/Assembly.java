@@ -122,8 +122,7 @@ final class Assembly {
             rollbacks,
             lifetime);
     departure =
-        new Departure(
-            names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
+        new Departure(names, admission.membership, this::absentWhileInDoubt, engine, lifetime);
     stalls = new StallWatch(settings.name(), scheduler, new Abort(lifetime, transport));
     subject = subject(settings, lifetime);
     remote.subscribe(engine.<NodeEvent>endpoint(ClusterEvents::record), event -> event);
@@ -240,7 +239,9 @@ final class Assembly {
     return CompletableFuture.allOf(names.whenServing(), state.whenReady());
   }
 
-  /** Named as {@code down} takes them: a listed start by its id, since a member may have its name. */
+  /**
+   * Named as {@code down} takes them: a listed start by its id, since a member may have its name.
+   */
   private List<String> absentWhileInDoubt() {
     View view = view();
     if (view == null || state.vouchesForDisk()) {

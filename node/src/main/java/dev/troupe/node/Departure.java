@@ -60,7 +60,10 @@ final class Departure {
 
   private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
-  /** {@code absentWhileInDoubt} names the nodes that are away, if this one cannot vouch for its disk. */
+  /**
+   * {@code absentWhileInDoubt} names the nodes that are away, if this one cannot vouch for its
+   * disk.
+   */
   Departure(
       NamesService names,
       Membership membership,

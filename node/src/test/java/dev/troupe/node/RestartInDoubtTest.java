@@ -1,6 +1,7 @@
 package dev.troupe.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.awaitility.Awaitility.await;
 
@@ -118,6 +119,36 @@ class RestartInDoubtTest {
         .ignoreExceptions()
         .untilAsserted(
             () -> assertThat(riskOfDown(bystanders, witness)).contains("SUCH WRITES MAY BE LOST"));
+  }
+
+  /** D51. All nodes run, but the lost disk and any two in doubt may have had a write alone. */
+  @Test
+  void aRefusedLeaveNamesTheLostDiskAndSucceedsOnceThatIsGivenUp() throws IOException {
+    int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+    ClusterFolder.init(folder, IntStream.range(0, 5).mapToObj(i -> plan(i, port)).toList());
+    IntStream.range(0, 5).forEach(i -> nodes.add(start(i)));
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    assertThat(nodes.get(1).state().flag("order").enable().retrying(PATIENCE))
+        .succeedsWithin(PATIENCE);
+    String earlier = nodes.getFirst().cluster().self().id().toString();
+    stopAll();
+    Files.move(dataOf(0).resolve("state"), folder.resolve("lost"));
+    for (int i = 0; i < 5; i++) {
+      Files.deleteIfExists(dataOf(i).resolve("vouched")); // It is in doubt, as after a crash.
+      nodes.set(i, start(i));
+    }
+    nodes.forEach(node -> node.awaitReady(PATIENCE));
+    Node leaver = nodes.getLast();
+    SharedFlag flag = nodes.get(1).state().flag("order");
+
+    assertThatThrownBy(() -> leaver.leave().get(30, TimeUnit.SECONDS))
+        .hasMessageContainingAll("cannot vouch for its disk", "[" + earlier + "]");
+    assertThat(isSure(flag)).isFalse();
+
+    assertThat(leaver.declareDown(earlier)).succeedsWithin(PATIENCE);
+    await().atMost(PATIENCE).until(() -> isSure(flag));
+    assertThat(leaver.leave()).succeedsWithin(PATIENCE);
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> flag.read().join());
   }
 
   private static boolean listsOneAndSixVouch(Status status) {
