@@ -27,7 +27,7 @@ public final class Aliases {
 
   /**
    * A handler that never returns must not keep messages waiting for ever. A stop timeout may be
-   * longer.
+   * longer, and a {@link Shutdown} may earn more.
    */
   private static final long LAST_REPRIEVE = Duration.ofSeconds(35).toNanos();
 
@@ -127,7 +127,8 @@ public final class Aliases {
     private boolean hasTime(long waited) {
       return waited < LAST_REPRIEVE
           || waited - Shutdown.FOR_STOP_HOOK.toNanos()
-              < Clock.nanos(ward.kind.options.stopTimeout());
+              < Clock.nanos(ward.kind.options.stopTimeout())
+          || (ward.phase instanceof Departure departure && departure.shutdown().hasTime());
     }
 
     /** One whose search has run out is answered too. Its node has asked anew if it still waits. */

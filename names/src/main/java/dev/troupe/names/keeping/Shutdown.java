@@ -136,6 +136,11 @@ final class Shutdown {
     return passivating;
   }
 
+  /** Whether the process is not yet due to be killed. */
+  boolean hasTime() {
+    return headway.timeLeft(site.now()) + FOR_STOP_HOOK.toNanos() > 0;
+  }
+
   /** Whether its senders have been recalled, and it has yet to work off its mailbox. */
   boolean awaitsBacklog() {
     return request != null && request.workLeft() == StopRequest.IN_MAILBOX;

@@ -144,6 +144,43 @@ class AliasesTest {
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
   }
 
+  /** N107. The backlog takes four of the kind's stop timeouts. */
+  @Test
+  void messagesAndMonitorsOutwaitAMoveThatHasEarnedMoreTime() {
+    start();
+    for (int i = 0; i < 20; i++) {
+      room.send("toil");
+    }
+    cluster.simulation().runFor(ofMillis(100));
+    var _ = room.moveTo("n2");
+    Pid<String> sender = senderOn(0);
+    for (int second = 0; second < 200; second++) {
+      sender.send("hello");
+      cluster.simulation().runFor(ofSeconds(1));
+    }
+    var down = cluster.node(0).processes().whenDown(alias(0));
+    cluster.simulation().runFor(ofSeconds(10));
+
+    assertThat(undelivered).isZero();
+    assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+  }
+
+  /** N107. */
+  @Test
+  void theyDoNotOutwaitAHandlerThatNeverReturns() {
+    restSeconds = 3600;
+    start();
+    Pid<String> sender = senderOn(0);
+    sender.send("rest");
+    cluster.simulation().runFor(ofMillis(1500));
+    var _ = room.moveTo("n2");
+    cluster.simulation().runFor(ofMillis(500));
+    sender.send("hello");
+    cluster.simulation().runFor(ofSeconds(80));
+
+    assertThat(undelivered + heard.stream().filter("hello"::equals).count()).isOne();
+  }
+
   @Test
   void suchAMonitorFiresInTimeIfTheNodeIsLost() {
     start();

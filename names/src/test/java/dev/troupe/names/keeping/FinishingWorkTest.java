@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Placement;
 import dev.troupe.names.simulation.node.SimulatedCluster;
@@ -58,6 +59,7 @@ class FinishingWorkTest {
   private final Pid<Mail> first = cluster.await(clerk(0).start(Placement.on("n1")));
   private final CompletableFuture<Reason> down = cluster.node(0).processes().whenDown(first);
   private long hookMillis;
+  private long saveMillis;
   private int sent;
 
   @ParameterizedTest
@@ -105,6 +107,25 @@ class FinishingWorkTest {
   void soIsWorkWhoseCalleeAsksBackOrOffersOrTracks(Way way) {
     send(100, way, 10, 0);
     send(2000, way, 10, 25);
+
+    drainAndExpectAllDone();
+  }
+
+  /** Without the move it would be idle for a quarter of the time. */
+  @Test
+  @KnownBug("N97")
+  void soIsWorkWithSlowAnswersBesideAStreamOfJobs() {
+    send(10, Way.ANSWER_BY_NAME, 1000, 0);
+    send(150, Way.ANSWER_BY_NAME, 1000, 1300);
+
+    drainAndExpectAllDone();
+  }
+
+  @Test
+  @KnownBug("N97")
+  void soIsWorkThatSavesEachAnswer() {
+    saveMillis = 100;
+    send(100, Way.ANSWER_BY_NAME, 10, 0);
 
     drainAndExpectAllDone();
   }
@@ -220,6 +241,8 @@ class FinishingWorkTest {
     public void onMessage(Context<Mail> self, Mail mail) {
       switch (mail) {
         case Query(var reply) -> reply.send(true);
+        case Result(int number) when saveMillis > 0 ->
+            self.onComplete(Delay.of(self, saveMillis), _ -> end(self, number));
         case Result(int number) -> end(self, number);
         case Job _ when busy -> self.postpone();
         case Job job -> begin(self, job);
