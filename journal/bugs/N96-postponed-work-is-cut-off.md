@@ -16,3 +16,6 @@
 **What is left.** A callback that only starts the next is no step, since a long poll looks the same. So one such chain still has one stop timeout.
 
 **Cost.** That of N94. A process that is in a long poll and has other work beside it is moved later, after 45 s or more instead of 30 s.
+
+**Review.** On real nodes, twelve processes with postponed jobs and a stream of new ones were moved 45 or 64 s after a SIGTERM, with no job lost, repeated or out of order.
+The changed case of `MovingTest` has the same assertions as before, and passes with and without the fix.

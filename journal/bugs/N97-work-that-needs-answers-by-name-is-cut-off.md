@@ -9,11 +9,16 @@
 **Fix.** If the work gets further just after all senders have been let in, and at no other time, it is taken to need their messages (`NeedForMail`). All are then let in as soon as it is stuck again, and after three such signs they may go on sending for 300 ms each time.
 That also brings new work. So such a process earns [more time](N94-a-long-backlog-is-cut-off.md) only while its work shrinks. The 100 jobs now take some 2 s.
 
-**Test.** `FinishingWorkTest#workThatNeedsAnswersByNameIsFinished`, whose first three cases failed without the fix. The fourth has 40 new jobs a second. `#workThatNeedsAnswersAndOnlyGrowsEarnsNoTime` checks the bound. The fix has not been run on real nodes.
+**Test.** `FinishingWorkTest#workThatNeedsAnswersByNameIsFinished`, whose first three cases failed without the fix. The fourth has 40 new jobs a second. `#workThatNeedsAnswersAndOnlyGrowsEarnsNoTime` checks the bound.
 
 **What failed on the way.** An earlier attempt that only gave more time did not cure this. Without the 300 ms, the process did some 13 jobs a second, which a modest stream would outrun.
 
-**What is left.** By reading, a process that gets new jobs about as fast as it can do them never finishes, since they cannot be told from the answers. It ends as `UNFINISHED`.
+**What is left.** A process whose new jobs keep it busy for over half of the time may never finish, since they cannot be told from the answers, and each answer waits for the next check. It ends as `UNFINISHED`.
 The need is also missed if the work shrinks only over 25 ms after an answer, as when a slow save follows each. Such a job then takes up to 7 s, and some 20 s after the first stop timeout.
+`FinishingWorkTest#soIsWorkWithSlowAnswersBesideAStreamOfJobs` and `#soIsWorkThatSavesEachAnswer` show the two as known bugs. No further cure was tried.
 
 **Cost.** While it lasts, the senders' nodes are recalled several times a second.
+
+**Review.** On real nodes, twelve such processes with 100 jobs in hand, and new ones for a fifth or a half of their time, lost 11,468 jobs at a SIGTERM without the fix, and none with it. With new jobs for three quarters of their time, four of six still ended as `UNFINISHED`, and 620 jobs were lost.
+In the simulator, of ten loads with five jobs in hand, nine ended so without the fix and three with it. Those three kept the process busy for 60 to 80% of the time, with answers that took 200 ms or more.
+A kill, a stop, a close, a crash or a cut came at eight moments each, spread over the 300 ms for which senders are not recalled. In those 72 runs the drain ended unless its node had crashed, no job was begun twice or out of order, and where jobs were lost a monitor fired with a reason other than `MOVED`.

@@ -8,7 +8,7 @@
 
 **Fix.** That of N97. Besides, a process no longer begins to hold messages back while its request to stop is withdrawn (`RemainingWork.holdsBack`).
 
-**Test.** `FinishingWorkTest#soIsWorkWhoseCalleeAsksBackOrOffersOrTracks`, whose three cases failed without the fix. They now also have 40 new jobs a second. The fix has not been run on real nodes.
+**Test.** `FinishingWorkTest#soIsWorkWhoseCalleeAsksBackOrOffersOrTracks`, whose three cases failed without the fix. They now also have 40 new jobs a second.
 
 **What failed on the way.** With N97's fix alone, the process itself held the callee's question back until the next request to stop, and did four jobs a second.
 A first form of the second change let a message set free those that were held already. That upset the count of the mailbox, which then dropped messages. No test of the module showed it, but 10 of 77 seeds of the simulator did. `GracefulStopTest#messagesThatAreHeldBackAtAWithdrawalAreAllHandledInOrder` has that case.
@@ -16,3 +16,5 @@ A first form of the second change let a message set free those that were held al
 **What is left.** That of N97.
 
 **Cost.** That of N97.
+
+**Review.** All three cases failed with the fixes taken out. By reading, a message is let through only while none is held, so it overtakes nothing. These three ways of answering were not run on real nodes.

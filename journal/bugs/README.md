@@ -167,8 +167,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N94](N94-a-long-backlog-is-cut-off.md). A move kills a process that steadily works off a long backlog
 - [N95](N95-senders-keep-a-busy-process-from-catching-up.md). Waiting senders are let in again and again, so a busy process never finishes
 - [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
-- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped
+- [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped
+- [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md). Messages and monitors by a registered name give up in a move that has earned more time
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error

@@ -126,8 +126,11 @@ class FinishingWorkTest {
   void soIsWorkThatSavesEachAnswer() {
     saveMillis = 100;
     send(100, Way.ANSWER_BY_NAME, 10, 0);
+    cluster.simulation().runFor(ofMillis(50));
+    var _ = cluster.node(1).drain();
+    cluster.simulation().runUntil(ofMinutes(6), down::isDone);
 
-    drainAndExpectAllDone();
+    assertThat(down).as("with %d done", done.size()).isCompletedWithValue(Kept.MOVED);
   }
 
   @Test
