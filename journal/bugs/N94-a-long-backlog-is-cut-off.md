@@ -17,7 +17,7 @@ It has ten stop timeouts in all. Steps earn nothing once its node is closing, so
 
 **Cost.** A move, a stop or a drain can take five minutes instead of 35 s, also for a process that only loops in `continueWith` or `receive`. New messages by name wait for as long, and at their bounds `send` throws.
 
-**Review.** On three real nodes, one got a SIGTERM with 54 kept processes under load. Those that kept up were moved within 0.2 s, as without the fix, and the node exited after 6 s instead of 36 s.
+**Review.** On three real nodes, one got a SIGTERM with 54 kept processes under load. Those that kept up with short jobs were moved within 0.2 s, as without the fix, and the node exited after 6 s instead of 36 s.
 In a second run, six with 40 s of backlog were moved after 41 s, and the node exited after 79 s. No job was begun twice or out of order in either run, and none was skipped but for those of [N97](N97-work-that-needs-answers-by-name-is-cut-off.md).
 Stop hooks of 29 and 34 s after a long backlog lost nothing in the simulator, and 120 fresh seeds of seven scenarios passed. With the fixes of N94 to N98 taken out, 19 of the 21 cases of `FinishingWorkTest` failed; the other two check bounds.
 The longer time did not reach senders by a registered name, which is [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md).

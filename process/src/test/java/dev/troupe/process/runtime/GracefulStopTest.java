@@ -133,9 +133,10 @@ class GracefulStopTest {
     worker.send("let in");
     testbed.advance(ofMillis(600));
     worker.send("later");
+    worker.send("echo"); // Only a message for a busy process is sure to go through its mailbox.
     testbed.settle();
 
-    assertThat(events).containsExactly("held back", "let in", "later");
+    assertThat(events).containsExactly("held back", "let in", "later", "echoed");
   }
 
   private StopRequest requestStop() {
@@ -155,6 +156,7 @@ class GracefulStopTest {
           saves.add(new CompletableFuture<>());
           self.onComplete(saves.getLast(), events::add);
         }
+        case "echo" -> self.pid().send("echoed");
         case "complete" -> saves.getFirst().complete("saved");
         case "ask" ->
             self.<Pid<String>, String>ask(
