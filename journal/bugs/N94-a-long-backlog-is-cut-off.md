@@ -21,3 +21,4 @@ It has ten stop timeouts in all. Steps earn nothing once its node is closing, so
 In a second run, six with 40 s of backlog were moved after 41 s, and the node exited after 79 s. No job was begun twice or out of order in either run, and none was skipped but for those of [N97](N97-work-that-needs-answers-by-name-is-cut-off.md).
 Stop hooks of 29 and 34 s after a long backlog lost nothing in the simulator, and 120 fresh seeds of seven scenarios passed. With the fixes of N94 to N98 taken out, 19 of the 21 cases of `FinishingWorkTest` failed; the other two check bounds.
 The longer time did not reach senders by a registered name, which is [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md).
+Tidewire's nodes, with 240 clients, exited 0.3 to 0.6 s after each of seven SIGTERMs, and the chat's outside checker passed.

@@ -169,6 +169,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N96](N96-postponed-work-is-cut-off.md). A move drops postponed work that is going on
 - [N97](N97-work-that-needs-answers-by-name-is-cut-off.md). In a move, work that needs answers by name crawls, and is then dropped (*open*)
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped
+- [N100](N100-a-successor-waits-for-another-receiver.md). A successor's messages wait for a receiver that they are not for
+- [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
 - [N107](N107-senders-by-a-registered-name-give-up-in-a-long-move.md). Messages and monitors by a registered name give up in a move that has earned more time
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
@@ -213,6 +215,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [T37](T37-the-end-of-a-grace-suspends-a-reader-that-had-caught-up.md). The end of a grace suspends a reader that had caught up
 - [T38](T38-overlapping-drains-lose-an-idle-log.md). Two overlapping drains lose the log of an idle topic
 - [T39](T39-a-subscription-races-the-release-of-an-unused-topic.md). A subscription that races the release of an unused topic gets a gap
+- [T40](T40-a-failed-copy-forgets-keys.md). A move whose copy fails forgets the keys, so a retry is published twice
 
 **The node and its operation**
 - [D1](D1-a-stranger-fills-the-heap-through-the-admin-port.md). One connection without a token fills a node's heap through the admin port
