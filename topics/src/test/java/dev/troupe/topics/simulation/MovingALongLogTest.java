@@ -57,6 +57,30 @@ class MovingALongLogTest {
         .containsExactly("last", new Receipt.Accepted(first.position(), true));
   }
 
+  /** T40. The old owner is paused in the middle of the copy, and the topic then moves again. */
+  @Test
+  void keysOutlastACopyThatAPauseBreaks() {
+    var cluster = new BareTopics(5, new Retention(128 << 20, MINUTE));
+    cluster.place(LOBBY, 0);
+    Position start = cluster.post(0, LOBBY, "first");
+    var key = new Key("ada", "1");
+    var first = (Receipt.Accepted) cluster.nodes.await(cluster.topic(0, LOBBY).publish(key, "hi"));
+    for (int i = 0; i < 200; i++) {
+      cluster.post(0, LOBBY, padded("old", 33_000));
+    }
+    var _ = cluster.simulation().network().delay(cluster.nodes.machine(0), ofMillis(50));
+    assertThat(cluster.nodes.await(cluster.startMove(LOBBY, 1))).isTrue();
+    cluster.post(1, LOBBY, "after");
+    cluster.nodes.machine(0).node().pause(ofSeconds(10));
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(cluster.subscribeAndAwait(2, LOBBY, From.after(start)).getFirst()).startsWith("Gap");
+    var repeat = new Receipt.Accepted(first.position(), true);
+    assertThat(cluster.nodes.await(cluster.topic(3, LOBBY).publish(key, "hi"))).isEqualTo(repeat);
+    assertThat(cluster.nodes.await(cluster.startMove(LOBBY, 2))).isTrue();
+    assertThat(cluster.nodes.await(cluster.topic(3, LOBBY).publish(key, "hi"))).isEqualTo(repeat);
+  }
+
   /** T8. */
   @Test
   void aReaderOfOldMessagesHoldsUpNobodyElseDuringTheCopy() {
