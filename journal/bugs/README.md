@@ -171,6 +171,7 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [N98](N98-work-whose-callee-asks-back-is-cut-off.md). In a move, work whose callee asks back, offers or tracks its answer is dropped
 - [N100](N100-a-successor-waits-for-another-receiver.md). A successor's messages wait for a receiver that they are not for
 - [N101](N101-a-monitor-in-a-move-fires-no-process.md). A monitor that is made in a slow move fires `NO_PROCESS`
+- [N113](N113-a-goodbye-loses-its-place-when-another-is-given-up.md). A last send loses its place when another one is given up
 - [N65](N65-a-burst-of-waiting-messages-ends-a-slow-stream.md). A burst of messages that have waited ends a slow stream (*open*)
 - [N89](N89-calls-by-name-starve-beside-a-bulk-sender.md). Calls by names that are not cached time out beside a bulk sender
 - [N66](N66-last-sends-are-dropped-without-the-error.md). A node that ends with last sends does not log its error

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,6 +137,15 @@ public final class Router {
     return lastSendsOf(engine, dead) instanceof LastSends last ? last.places() : List.of();
   }
 
+  /**
+   * The same for later. Call this at the death: an eviction ends the look-up, but not all sends.
+   */
+  public static Supplier<List<Place>> futurePlacesOf(Engine engine, Pid<?> dead) {
+    Sender sender = senderOf(engine, dead);
+    return () ->
+        sender != null && sender.lastSends() instanceof LastSends last ? last.places() : List.of();
+  }
+
   /** Keeps all that the calling process sends behind these. It must have sent nothing yet. */
   public void sendBehind(List<Place> places) {
     if (!places.isEmpty()) {
@@ -149,9 +159,13 @@ public final class Router {
   }
 
   private static @Nullable LastSends lastSendsOf(Engine engine, Pid<?> dead) {
+    return senderOf(engine, dead) instanceof Sender sender ? sender.lastSends() : null;
+  }
+
+  private static @Nullable Sender senderOf(Engine engine, Pid<?> dead) {
     for (Attachment held : engine.attachmentsOf(dead)) {
       if (held instanceof Sender sender) {
-        return sender.lastSends();
+        return sender;
       }
     }
     return null;

@@ -101,20 +101,21 @@ final class KeptRun extends Tenure implements Worker, Author, Trail {
   @Override
   void onDeath(Pid<?> dead, Reason reason) {
     ended = true;
+    var places = Router.futurePlacesOf(desk.engine, dead);
     Router.afterLastSends(
         desk.engine,
         dead,
         name,
         () -> desk.post(() -> desk.protocol.keeper.onSlowLastSends(name, this, reason)),
-        () -> desk.post(() -> onLastSendsGone(dead, reason)));
+        () -> desk.post(() -> onLastSendsGone(dead, reason, places.get())));
   }
 
   /**
    * They have left, but may not have arrived. A successor on this node sends behind them on the
    * same streams, so only the release of the name has to wait.
    */
-  private void onLastSendsGone(Pid<?> dead, Reason reason) {
-    Router.placesOf(desk.engine, dead).forEach(this::leaveBehind);
+  private void onLastSendsGone(Pid<?> dead, Reason reason, List<Place> places) {
+    places.forEach(this::leaveBehind);
     if (trail != 0 && reason != Reason.NAME_LOST) {
       OpenWrites open = desk.protocol.keeper.writes;
       open.onMade(name);

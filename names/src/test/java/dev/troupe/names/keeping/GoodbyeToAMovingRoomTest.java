@@ -84,6 +84,19 @@ class GoodbyeToAMovingRoomTest {
     assertThat(heard).containsSubsequence("exit", "enter").doesNotContain("leave");
   }
 
+  /** N113. The goodbye to the hall is given up after 7 s, and that to the room goes on waiting. */
+  @Test
+  void theGoodbyeKeepsItsPlaceIfAnotherIsGivenUp() {
+    alsoVisitsHall = true;
+    cluster.await(kept("hall").start(Placement.on("n3")));
+    beginMoves(1000, 20_000);
+    cluster.machine(3).node().holdUp(NamesProtocol.NAME, ofMillis(9000));
+    var _ = cluster.simulation().network().delay(cluster.machine(1), ofMillis(100));
+    cluster.simulation().runFor(ofSeconds(30));
+
+    assertThat(heard).containsSubsequence("join", "leave", "join");
+  }
+
   /** N101. The room dies at some moment while the monitor's node is asking for it. */
   @Test
   void aMonitorThatIsMadeInAMoveGetsNoOtherReason() {
