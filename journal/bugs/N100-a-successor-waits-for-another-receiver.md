@@ -14,3 +14,5 @@ In the simulator a message waited in the same way behind one that had expired, a
 **What failed on the way.** Nothing.
 
 **Cost.** Each step of such a sender looks at the places that its successor keeps, as it did already when nothing was queued.
+
+**Review.** In 150 simulated runs, a moving user sent at random by name and by pid to three receivers, of which one or two moved slowly. As many messages by name arrived as without the fix. The same six runs had a successor overtake its predecessor with and without it, which is fixed as [N113](N113-a-goodbye-loses-its-place-when-another-is-given-up.md).

@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** The command cannot make a token for a name that really has U+FFFD. A locale such as ISO-8859-1 decodes every byte, so a name in UTF-8 is misread there unnoticed, although no two names become one.
+
+**Review.** The real command was given ten names, among them `@@ada`, `@pom.xml`, quotes, a leading space and bytes that the locale could not decode. Each token was for the name as given, and the two undecodable names were refused.
