@@ -13,3 +13,5 @@
 **What failed on the way.** Nothing.
 
 **Cost.** A post waits for the answer to the one before it. One that the page has given up as unconfirmed may still arrive after a later one.
+
+**Review.** `DemoTest` passed three runs of three on busy cores. By reading, the order that the new case expects depends on no timer. A real outage was not tried again.
