@@ -49,7 +49,7 @@ final class Departures {
         .forEach(unlisted::add);
   }
 
-  /** The names that the next view may show to be given up. */
+  /** The names that the next view will show to be given up. */
   List<String> undecided() {
     return unlisted.stream().map(NodeId::name).toList();
   }
@@ -57,14 +57,8 @@ final class Departures {
   /** The names that were given up between {@code last} and the present view. */
   List<String> givenUpSince(View last) {
     View view = peers.view();
-    var names = new ArrayList<String>();
-    for (NodeId node : unlisted) {
-      // A start that joins as this one comes off the list has its disk, or is in doubt itself.
-      Member namesake = view.members().get(node.name());
-      if (namesake == null || last.holds(namesake.id())) {
-        names.add(node.name());
-      }
-    }
+    // A namesake that joins in this view changes nothing, since it may have an empty disk.
+    var names = new ArrayList<>(undecided());
     unlisted.clear();
     for (Member member : last.members().values()) {
       boolean isGone = !view.members().containsKey(member.name()) && !former.includes(member.id());

@@ -8,8 +8,11 @@ import dev.troupe.cluster.membership.Membership;
 import dev.troupe.cluster.simulation.Machine;
 import dev.troupe.cluster.simulation.Network.Damage;
 import dev.troupe.cluster.simulation.Simulation;
+import dev.troupe.cluster.view.View;
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.state.Agreed;
 import dev.troupe.state.SharedSet;
+import dev.troupe.state.protocol.StateProtocol;
 import dev.troupe.state.service.StateService;
 import java.util.List;
 import java.util.Set;
@@ -68,6 +71,41 @@ class GivenUpTest {
     assertUnsureUntil(cut);
   }
 
+  /** D52. The two nodes have the same name and nothing else in common. */
+  @Test
+  void soDoesOneWhoseNameGoesToAnEmptyDiskInTheSameView() {
+    Machine machine = zone.getFirst();
+    Damage cut = leaveTwoBeyondTheCut();
+    String earlier = machine.node().id().toString();
+    machine.crash();
+    machine.emptyDisk();
+
+    var _ = membership().declareDown(earlier);
+    simulation.runFor(ofMillis(325));
+    machine.start();
+    awaitListed(2);
+    long unlistedIn = membership().status().view();
+    simulation.runUntil(ofSeconds(10), () -> view().members().containsKey(machine.name()));
+    assertThat(view().number()).as("the view in which it joined").isEqualTo(unlistedIn);
+
+    assertUnsureUntil(cut);
+  }
+
+  @Test
+  @KnownBug("D53")
+  void soDoesOneThatDiesInItsHandoverAndIsGivenUpAtOnce() {
+    Machine machine = zone.getFirst();
+    Damage cut = leaveTwoBeyondTheCut();
+    machine.node().holdUp(StateProtocol.NAME, ofSeconds(60));
+    simulation.runFor(ofSeconds(5));
+
+    machine.kill();
+    simulation.runFor(ofMillis(500));
+    await(membership().declareDown(machine.name()));
+
+    assertUnsureUntil(cut);
+  }
+
   @Test
   void theDoubtEndsOnceAllThreeAreGivenUp() {
     writeBeyondACut();
@@ -111,6 +149,16 @@ class GivenUpTest {
     return cut;
   }
 
+  /** All three are listed, and the first can reach the members again. */
+  private Damage leaveTwoBeyondTheCut() {
+    Damage cut = writeBeyondACut();
+    awaitListed(3);
+    simulation.runFor(ofSeconds(10));
+    Damage smaller = simulation.network().isolate(zone.get(1), zone.get(2));
+    cut.heal();
+    return smaller;
+  }
+
   private void giveUp(Machine dead) {
     dead.crash();
     await(membership().declareDown(dead.name()));
@@ -141,6 +189,10 @@ class GivenUpTest {
 
   private Machine member() {
     return simulation.machine(1);
+  }
+
+  private View view() {
+    return member().node().view().orElseThrow();
   }
 
   private Membership membership() {
