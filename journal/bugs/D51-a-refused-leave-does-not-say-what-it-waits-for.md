@@ -14,3 +14,5 @@ On seven processes with the same seed, the refusal named one earlier start. That
 **What failed on the way.** Nothing. To let the doubts end by themselves was rejected, since an agreed read could then be `byAllHomes` without a write that is on the listed disk.
 
 **Cost.** None. After a crash of all nodes and the loss of one disk, a drain still needs an operator's `down`.
+
+**Review.** By reading, the leave is refused in exactly the same cases as before, and only the words differ.

@@ -15,3 +15,6 @@ Senders by the kept name needed no change, since they are turned away every few 
 **What failed on the way.** Nothing.
 
 **Cost.** A message by a registered name can wait five minutes, and then still come back, since that name ends with the process.
+
+**Review.** The first test failed with the fix taken out. In twelve simulated runs, a message a second was sent by the name for 150 s of such a move, from each of the three nodes. With no fault, and with a reset of the connections, each was handled in order or came back, and a monitor that was made after 150 s fired `MOVED`.
+When the process's node was cut off 170 s into the move, that monitor fired within 3.1 s. With more work than ten stop timeouts allow, it fired `KILLED` at that bound, and the messages that had not been let in came back.

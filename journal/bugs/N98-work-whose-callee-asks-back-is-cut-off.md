@@ -18,4 +18,4 @@ A first form of the second change let a message set free those that were held al
 **Cost.** That of N97.
 
 **Review.** All three cases failed with the fixes taken out. By reading, a message is let through only while none is held, so it overtakes nothing. These three ways of answering were not run on real nodes.
-The case in `GracefulStopTest` passed with the faulty first form too, since its last message found the process idle. It now also has the process send one to itself, and fails with that form.
+The case in `GracefulStopTest` passed with the faulty first form too, since its last message found the process idle. It now also has the process send one to itself, and fails with that form. A second reader found it at least as strict as before: it keeps every step, and expects the same events and one more.

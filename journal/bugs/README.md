@@ -270,6 +270,8 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D49](D49-down-gives-up-an-earlier-start-unsaid.md). `down` of a member gives up its earlier starts without saying so
 - [D50](D50-a-given-up-node-no-longer-counts.md). A node that was given up no longer counts as a missing disk, so an agreed read is wrongly `byAllHomes`
 - [D51](D51-a-refused-leave-does-not-say-what-it-waits-for.md). A leave is refused for "nodes that are away" while all nodes run, and does not say which
+- [D52](D52-a-namesake-hides-a-given-up-disk.md). A namesake that joins with an empty disk hides that a node was given up
+- [D53](D53-a-node-that-is-given-up-at-once-is-not-doubted.md). A node that dies in its handover and is given up at once does not count as a missing disk (*open*)
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
