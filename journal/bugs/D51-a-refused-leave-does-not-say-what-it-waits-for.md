@@ -15,4 +15,4 @@ On seven processes with the same seed, the refusal named one earlier start. That
 
 **Cost.** None. After a crash of all nodes and the loss of one disk, a drain still needs an operator's `down`.
 
-**Review.** By reading, the leave is refused in exactly the same cases as before, and only the words differ.
+**Review.** By reading, the leave is refused in exactly the same cases as before, and only the words differ. `RestartInDoubtTest` passed once more.
