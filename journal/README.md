@@ -92,7 +92,8 @@ and the code that lost is in [experiments/](../experiments/README.md).
 - [Trying to break it again](trying-to-break-it-again.md): the next testers' finds, and every run of the checkers.
 - [The last check](the-last-check.md): the third testers' finds, and every run after the last fix.
 - [The fourth testers](the-fourth-testers.md): their finds, and what their fixes broke.
-- [The fifth testers](the-fifth-testers.md): their finds, the last fixes, and the runs on the last code.
+- [The fifth testers](the-fifth-testers.md): their finds, their fixes, and the runs on that code.
+- [The sixth testers](the-sixth-testers.md): the last fixes, one that was undone, and the runs on the last code.
 - [The locks and the bounds](locks-and-bounds.md): what the threads that keep a node alive may wait for, and how much each queue may hold.
 - [Drawing what the bugs needed](drawing-what-the-bugs-needed.md): large messages, slow disks, and the planted bugs that were missed.
 - [Checking the runtime against OTP](checking-the-runtime-against-otp.md): the tests found nothing, and reading did.

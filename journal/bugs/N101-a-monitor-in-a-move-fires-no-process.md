@@ -8,7 +8,7 @@
 
 **Fix.** The monitors' node first watches the holder itself, and then asks again. If the holder still lives, the monitors share that watch, which gets the true reason. Otherwise they wait on for the successor.
 
-**Test.** `GoodbyeToAMovingRoomTest#aMonitorThatIsMadeInAMoveGetsNoOtherReason`, which failed without the fix. This race was not tried on real nodes.
+**Test.** `GoodbyeToAMovingRoomTest#aMonitorThatIsMadeInAMoveGetsNoOtherReason`, which failed without the fix. This race was not tried on real nodes. When N93's fix was undone, the reprieve came later, and the test's stop hooks were moved to that moment.
 
 **What failed on the way.** Nothing. By reading, the news of the death can still come between two statements on the monitors' node, and the reason is then `NO_PROCESS`, as for any watch of the dead.
 

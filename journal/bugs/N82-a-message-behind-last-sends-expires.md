@@ -9,12 +9,12 @@ The goodbye arrived, but the new run's first message came back with `NO_CONNECTI
 with what is left of its own 10 s or with 3 s (`SendQueue.AFTER_A_PLACE`), and can expire before the next.
 
 **Fix.** `Vigil` also grants a reprieve once senders have waited 2 s for a living process that is being moved or stopped and has not yet worked off its mailbox.
-It has the same bound as the others, and the process is still killed 5 s after its stop timeout. The 2 s did not run while a recall was open, which a fault can delay.
+It has the same bound as the others, and the process is still killed 5 s after its stop timeout. The 2 s do not run while a recall is open, which a fault can delay.
 
 **Test.** `GoodbyeToAMovingRoomTest#whatFollowsTheGoodbyeArrivesIfTheRoomIsInALongHandler`, which failed without the fix. A tester then got 248 of 248 cases in order on real nodes, twice, where 4 of 80 had failed.
 
 **What failed on the way.** Nothing. The message was not given 10 s anew, since that would break the bound of 15 s if the older sends were dropped in a fault.
 
-**What was left.** A message could still expire while a recall waited for a slow node. That is fixed as [N93](N93-a-message-expires-while-a-recall-waits.md), which also covers registered names.
+**What was left.** A message could still expire while a recall waited for a slow node. That is [N93](N93-a-message-expires-while-a-recall-waits.md), which is mended only for registered names.
 
 **Cost.** While such a process is behind, each node with a waiting sender gets a small note twice a second. If the process is lost then, their messages can wait 5 s more.

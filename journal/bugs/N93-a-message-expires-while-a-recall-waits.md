@@ -7,6 +7,9 @@ And a message by a registered name was dropped during an `onIdle` of 50 s, altho
 
 **Cause.** The 2 s after which a backlog earns a reprieve did not run while a recall was open. A registered name has had reprieves since [N74](N74-a-move-loses-messages-by-a-registered-name.md), but only for 35 s.
 
+**It is open for kept names: that part of the fix was undone.** With it, `FaultRunTest` found 13 letters whose loss was signalled after up to 15.6 s, where 15 are promised. The letters that followed came back after 14.5 s, which is the usual 10 s and this fix's 4.5. The run was not traced further.
+A signalled drop is better than a broken bound. `GoodbyeToAMovingRoomTest#soItDoesIfARecallWaitsForLong` is expected to fail. Of what follows, only the change to `Aliases` remains.
+
 **Fix.** Once senders have waited 2 s for a process that is ending and still lives, `Vigil` grants at least the reprieve that lasts a second, whatever that process waits for. A message gains at most 4.5 s by such reprieves, since a fault may be the cause.
 `Aliases` grants its reprieves until 5 s after the stop timeout, if that is later than 35 s.
 

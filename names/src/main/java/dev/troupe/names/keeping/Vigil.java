@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Looks after the senders that wait while a kept process ends, in a move, a stop, a passivation or
  * a crash. If the application makes that slow, their messages would expire. So their nodes are told
  * at each look to keep them, for as long as the process may take to stop. The delays of a fault
- * earn no such reprieve, since a message must then still have its fate within 15 s. While the
- * process lives and the cause is in doubt, as when a recall is open, they wait from look to look,
- * but gain under 5 s by that.
+ * earn no such reprieve, since a message must then still have its fate within 15 s.
  *
  * <p>Nor may they wait too long for the last sends of a process that is dead, which can be for a
  * name that is out of reach. Those are then dropped, as in a {@link Shutdown}. Last sends that wait
@@ -32,11 +30,8 @@ final class Vigil {
    */
   private static final int LOOKS_AT_IDLENESS = 7;
 
-  /**
-   * Whatever a living process waits for, a message behind an earlier run's may have only 3 s. And a
-   * dead sender's node must hear of it within 3.5 s, or it drops the last sends.
-   */
-  private static final int LOOKS_AT_LIFE_IN_DOUBT = 4;
+  /** A dead sender's node must hear of it within 3.5 s, or it drops the last sends. */
+  private static final int LOOKS_AT_IDLENESS_IN_DOUBT = 5;
 
   /** Senders are let in within 7 s, but a message behind an earlier run's may have only 3 s. */
   private static final int LOOKS_AT_A_BACKLOG = 4;
@@ -55,7 +50,6 @@ final class Vigil {
 
   private long since;
   private boolean wasDead;
-  private int looksAtLife;
   private int looksAtHook;
   private int looksAtIdleness;
   private int looksAtBacklog;
@@ -88,7 +82,6 @@ final class Vigil {
     }
     follow(senders);
     long waited = site.now() - since;
-    looksAtLife = ward.worker() instanceof Worker it && it.isAlive() ? looksAtLife + 1 : 0;
     looksAtHook = ward.worker() instanceof Worker it && it.isInStopHook() ? looksAtHook + 1 : 0;
     looksAtIdleness = isActingOnIdleness() ? looksAtIdleness + 1 : 0;
     looksAtBacklog = isWorkingOffBacklog() ? looksAtBacklog + 1 : 0;
@@ -106,7 +99,8 @@ final class Vigil {
     boolean hasDiedLate = isFresh && waited >= Shutdown.LONGEST_WAIT;
     boolean isEarned = awaitsRoom || ((isSlow || hasDiedLate) && hasTime);
     boolean mayBeSlow =
-        looksAtLife >= LOOKS_AT_LIFE_IN_DOUBT || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT;
+        looksAtIdleness >= LOOKS_AT_IDLENESS_IN_DOUBT
+            || looksAtTransit >= LOOKS_AT_TRANSIT_IN_DOUBT;
     boolean mayBeEarned = (isFresh || mayBeSlow) && hasTime;
     if ((isEarned || mayBeEarned) && ward.keeper.directory.holds(ward)) {
       var reprieve = new Question.Reprieve(ward.name(), !isEarned);

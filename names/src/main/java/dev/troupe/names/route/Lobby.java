@@ -154,12 +154,12 @@ final class Lobby extends Gated implements Slot {
 
   /** Lets the messages wait a little longer, since a holder is known to be on its way. */
   synchronized void reprieve(boolean inDoubt) {
-    reprieve.grantBriefly(inDoubt);
+    reprieve.grant(inDoubt ? Reprieve.IN_DOUBT : Reprieve.BRIEF);
   }
 
   /** Whether the holder's node has lately said that it is worth waiting. */
   synchronized boolean isReprieved() {
-    return reprieve.isRunning();
+    return reprieve.until() > router.engine.nanoTime();
   }
 
   /** The holder for whose room messages have lately waited, if it is still in reach. */

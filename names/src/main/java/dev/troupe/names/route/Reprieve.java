@@ -17,13 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reprieve {
   /** Long enough for the next reprieve to come, or for a successor to start. */
-  private static final Duration BRIEF = Duration.ofSeconds(5);
+  static final Duration BRIEF = Duration.ofSeconds(5);
 
   /** Long enough only for the next reprieve to come. */
-  private static final long IN_DOUBT = Duration.ofSeconds(1).toNanos();
-
-  /** A fault may be the cause, and a message with its usual 10 s must have its fate within 15. */
-  private static final long MOST_IN_DOUBT = Duration.ofMillis(4500).toNanos();
+  static final Duration IN_DOUBT = Duration.ofSeconds(1);
 
   /** More than a holder leaves to the senders that it has not turned away, which is 3 s. */
   private static final long FOR_A_SUCCESSOR = Duration.ofMillis(4500).toNanos();
@@ -34,7 +31,6 @@ final class Reprieve {
   private final Engine engine;
   private final Expiry expiry;
   private long grantedUntil = NONE;
-  private long inDoubtUntil = NONE;
   private long turnedAwayAt;
   private long turnedAwayUntil = NONE;
 
@@ -48,28 +44,12 @@ final class Reprieve {
   }
 
   /** No message expires before this. */
-  private long until() {
+  long until() {
     return Math.max(grantedUntil, turnedAwayUntil);
   }
 
-  boolean isRunning() {
-    return Math.max(until(), inDoubtUntil) > engine.nanoTime();
-  }
-
   long deadlineOf(Parcel parcel) {
-    if (!parcel.isMessage()) {
-      return parcel.deadline();
-    }
-    long earned = Math.max(parcel.deadline(), until());
-    return Math.clamp(inDoubtUntil, earned, earned + MOST_IN_DOUBT);
-  }
-
-  void grantBriefly(boolean inDoubt) {
-    if (inDoubt) {
-      inDoubtUntil = engine.nanoTime() + IN_DOUBT;
-    } else {
-      grant(BRIEF);
-    }
+    return parcel.isMessage() ? Math.max(parcel.deadline(), until()) : parcel.deadline();
   }
 
   void grant(Duration time) {
@@ -88,8 +68,7 @@ final class Reprieve {
   }
 
   void revoke() {
-    if (until() != NONE || inDoubtUntil != NONE) {
-      inDoubtUntil = NONE;
+    if (until() != NONE) {
       grantedUntil = NONE;
       turnedAwayUntil = NONE;
       unwatch();

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.troupe.knownbugs.KnownBug;
 import dev.troupe.names.KeepAliveOptions;
 import dev.troupe.names.Kept;
 import dev.troupe.names.Name;
@@ -127,8 +128,13 @@ class AliasesTest {
   /** N88. The process is in a handler, waits for callbacks, or is in its stop hook. */
   @ParameterizedTest
   @CsvSource({
-    "toil, 0, true", "toil, 1, true", "toil, 0, false", "toil, 1, false",
-    "plod, 0, true", "plod, 0, false", "linger, 0, true", "linger, 0, false"
+    "toil, 0, true",
+    "toil, 1, true",
+    "toil, 0, false",
+    "toil, 1, false",
+    "plod, 0, true",
+    "linger, 0, true",
+    "linger, 0, false"
   })
   void aMonitorThatIsMadeInASlowMoveTellsOfThatMove(String work, int node, boolean byAlias) {
     start();
@@ -142,6 +148,12 @@ class AliasesTest {
     assertThat(down).isNotDone();
 
     assertThat(cluster.await(down)).isEqualTo(Kept.MOVED);
+  }
+
+  @Test
+  @KnownBug("N88")
+  void soDoesOneOfTheKeptNameWhileTheProcessWaitsForCallbacks() {
+    aMonitorThatIsMadeInASlowMoveTellsOfThatMove("plod", 0, false);
   }
 
   /** N107. The backlog takes four of the kind's stop timeouts. */
