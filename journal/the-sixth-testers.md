@@ -40,6 +40,8 @@ At `94fc7c46`, on 22 cores, all tests passed but two. Neither test was changed. 
 - `SimulateTest`, with seed 26 of `node`: a call waited 9 s for a holder, which turned it away and so gave it its time anew. The holder was cut off 3 s later, and the call had no fate after 15 s.
   That seed passes without N93's fix, but it then runs differently, and the trace showed no reprieve for that name. **So this may be a bug that is still there.** It has no test of its own, and replays at `94fc7c46`.
 
+On the last code the tests ran only in parts. All of `verify` passed, and so did the simulator's 160 seeds of each scenario. `node` and `tidewire` were not run again.
+
 ## Tests that were changed
 - `MovingTest` expected the very loss of N96. Its second job is now longer, and its assertions are the same. Someone else checked that.
 - `GoodbyeToAMovingRoomTest#alsoIfASendToTheRoomsPidFollowsIt` proved nothing, and is stricter. The room of `AliasesTest` has a longer stop timeout. Someone else checked both.
