@@ -15,6 +15,7 @@ open module dev.troupe.cluster {
   requires org.slf4j;
 
   exports dev.troupe.cluster;
+  exports dev.troupe.cluster.text;
   exports dev.troupe.cluster.view;
   exports dev.troupe.cluster.remote to
       dev.troupe.state,

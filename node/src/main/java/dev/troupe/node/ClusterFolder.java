@@ -2,6 +2,7 @@ package dev.troupe.node;
 
 import dev.troupe.cluster.security.CertificateAuthority;
 import dev.troupe.cluster.security.Security;
+import dev.troupe.cluster.text.TextFile;
 import dev.troupe.cluster.view.Address;
 import dev.troupe.node.admin.Token;
 import dev.troupe.node.settings.Setting;
@@ -112,7 +113,7 @@ public final class ClusterFolder {
           line(Setting.NAME, node.name)
               + line(Setting.ZONE, node.zone)
               + line(Setting.ADDRESS, node.address)
-              + Files.readString(folder.resolve(SHARED))
+              + TextFile.read(folder.resolve(SHARED))
               + line(Setting.DATA, node.dataFolder)
               + line(Setting.TLS_CERTIFICATE, tls.certificate().getFileName())
               + line(Setting.TLS_KEY, tls.key().getFileName())

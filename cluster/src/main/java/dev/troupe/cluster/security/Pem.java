@@ -1,7 +1,6 @@
 package dev.troupe.cluster.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import dev.troupe.cluster.text.TextFile;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.AccessDeniedException;
@@ -15,15 +14,21 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.bouncycastle.asn1.cms.ContentInfo;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.X509TrustedCertificateBlock;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /** Certificates and keys in PEM files. Errors name the file. */
 public final class Pem {
+  private static final Pattern BOUNDARY = Pattern.compile("-----(BEGIN|END) [^-\n]*-----");
+  private static final Pattern TRACE_OF_A_BOUNDARY = Pattern.compile("- ?(BEGIN|END) ");
+
   private Pem() {}
 
   /** The certificates in a file, in its order; at least one. */
@@ -36,6 +41,9 @@ public final class Pem {
         } catch (CertificateException failure) {
           throw new IOException(file + " holds a damaged certificate", failure);
         }
+      } else if (entry instanceof X509TrustedCertificateBlock || entry instanceof ContentInfo) {
+        throw new IOException(
+            file + " holds certificates in another form. Convert them to 'BEGIN CERTIFICATE'");
       }
     }
     if (certificates.isEmpty()) {
@@ -56,17 +64,28 @@ public final class Pem {
   }
 
   private static List<Object> read(Path file) throws IOException {
-    var entries = new ArrayList<Object>();
-    try (var parser = new PEMParser(new StringReader(Files.readString(file, ISO_8859_1)))) {
-      for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
-        entries.add(entry);
-      }
+    try {
+      return parse(TextFile.read(file));
     } catch (NoSuchFileException failure) {
       throw new IOException(file + " does not exist; 'troupe init' makes certificates", failure);
     } catch (AccessDeniedException failure) {
       throw new IOException(file + " may not be read by this user", failure);
     } catch (IOException | RuntimeException failure) {
       throw new IOException(file + " cannot be read as PEM: " + failure.getMessage(), failure);
+    }
+  }
+
+  /** The parser takes whatever is not a boundary at the start of a line for a comment. */
+  private static List<Object> parse(String text) throws IOException {
+    var entries = new ArrayList<Object>();
+    try (var parser =
+        new PEMParser(new StringReader(BOUNDARY.matcher(text).replaceAll("\n$0\n")))) {
+      for (Object entry = parser.readObject(); entry != null; entry = parser.readObject()) {
+        entries.add(entry);
+      }
+    }
+    if (TRACE_OF_A_BOUNDARY.matcher(text).results().count() != 2L * entries.size()) {
+      throw new IOException("a BEGIN or END line is damaged or missing");
     }
     return entries;
   }

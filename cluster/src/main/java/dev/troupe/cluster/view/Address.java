@@ -6,7 +6,10 @@ public record Address(String host, int port) {
   public static Address parse(String text) {
     int colon = text.lastIndexOf(':');
     String digits = text.substring(colon + 1);
-    if (colon < 1 || !digits.matches("[0-9]{1,5}") || Integer.parseInt(digits) > 65_535) {
+    if (colon < 1
+        || !text.substring(0, colon).matches("[^\\s/,=@]+")
+        || !digits.matches("[0-9]{1,5}")
+        || Integer.parseInt(digits) > 65_535) {
       throw new IllegalArgumentException("'" + text + "' is not an address; write host:port");
     }
     return new Address(text.substring(0, colon), Integer.parseInt(digits));

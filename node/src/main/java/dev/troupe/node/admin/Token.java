@@ -2,6 +2,7 @@ package dev.troupe.node.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.troupe.cluster.text.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ public final class Token {
 
   /** Refuses one that is short enough to be guessed. */
   public static Token read(Path file) throws IOException {
-    String text = Files.readString(file).strip();
+    String text = TextFile.read(file).strip();
     if (!text.matches("[A-Za-z0-9._~+/=-]{32,512}")) {
       throw new IOException(
           file + " holds no token. Make one with 'head -c 32 /dev/urandom | base64'");

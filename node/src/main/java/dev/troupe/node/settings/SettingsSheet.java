@@ -1,6 +1,8 @@
 package dev.troupe.node.settings;
 
+import dev.troupe.cluster.text.TextFile;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -9,11 +11,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Settings as they were written, each with its origin so that an error can point there. */
 public final class SettingsSheet {
   private static final Path WORKING_FOLDER = Path.of("");
+
+  private static final String BUILDER = "the builder";
+
+  /**
+   * A comment, a quote, a variable or a home folder as other formats and shells write them, and
+   * what a properties file makes of a Windows path.
+   */
+  private static final Pattern FOREIGN_SYNTAX =
+      Pattern.compile(
+          "(^|\\s)(#|;|//|!)|[#;]$|^[\"'`“‘~]|\\$[\\w{(]|%\\w+%|\\{\\{|^[A-Za-z]:[^\\d/\\\\]");
 
   private record Entry(String text, String origin, Path relativeTo) {}
 
@@ -21,17 +35,21 @@ public final class SettingsSheet {
 
   /** Takes one setting from the program itself. */
   public void set(String key, String text) {
-    put(key, Setting::key, new Entry(text, "the builder", WORKING_FOLDER));
+    put(key, Setting::key, new Entry(text, BUILDER, WORKING_FOLDER));
   }
 
   /** Takes all settings of a properties file. */
   public void readFile(Path file) {
     var properties = new Properties();
-    try (var reader = Files.newBufferedReader(file)) {
-      properties.load(reader);
+    try {
+      properties.load(new StringReader(TextFile.read(file)));
     } catch (IOException | IllegalArgumentException failure) {
       throw new IllegalArgumentException(
           "Cannot read settings from " + file + ": " + failure, failure);
+    }
+    if (properties.isEmpty()) {
+      // Running alone by mistake would look like a cluster that has lost all its data.
+      throw new IllegalArgumentException(file + " holds no settings. 'bin/troupe init' makes them");
     }
     Path folder = file.toAbsolutePath().resolveSibling("");
     for (String key : properties.stringPropertyNames()) {
@@ -70,22 +88,40 @@ public final class SettingsSheet {
    * The value, if there is one. The parser throws {@link IllegalArgumentException} to say why not.
    */
   <T> Optional<T> get(Setting setting, Function<String, T> parser) {
+    return parse(setting, (entry, text) -> parser.apply(literal(entry, text)));
+  }
+
+  /** A file or folder that exists may have any name. */
+  Optional<Path> path(Setting setting) {
+    return parse(
+        setting,
+        (entry, text) -> {
+          Path path = entry.relativeTo.resolve(text);
+          return Files.exists(path) ? path : entry.relativeTo.resolve(literal(entry, text));
+        });
+  }
+
+  private static String literal(Entry entry, String text) {
+    if (!entry.origin.equals(BUILDER) && FOREIGN_SYNTAX.matcher(text).find()) {
+      throw new IllegalArgumentException(
+          "a value is taken as it stands. Put a comment on a line of its own, use no quotes,"
+              + " variables or ~, and write / in paths");
+    }
+    return text;
+  }
+
+  private <T> Optional<T> parse(Setting setting, BiFunction<Entry, String, T> parser) {
     Entry entry = entries.get(setting);
     if (entry == null) {
       return Optional.empty();
     }
     try {
-      return Optional.of(parser.apply(entry.text.strip()));
+      return Optional.of(parser.apply(entry, entry.text.strip()));
     } catch (IllegalArgumentException problem) {
       throw new IllegalArgumentException(
           "Bad setting %s = %s (from %s): %s"
               .formatted(setting.key(), entry.text, entry.origin, problem.getMessage()),
           problem);
     }
-  }
-
-  Optional<Path> path(Setting setting) {
-    Entry entry = entries.get(setting);
-    return entry == null ? Optional.empty() : get(setting, entry.relativeTo::resolve);
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SettingsTest {
   private final SettingsSheet sheet = new SettingsSheet();
@@ -38,6 +39,54 @@ class SettingsTest {
   @Test
   void pathsInAFileAreRelativeToIt() {
     assertThat(Settings.from(sheet).dataFolder()).contains(folder.resolve("data"));
+  }
+
+  /** D55. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "data = data # the fast disk",
+        "data = data ; the fast disk",
+        "data = data;",
+        "data = \"data\"",
+        "data = ~/data",
+        "data = $HOME/data",
+        "data = ${DATA}",
+        "data = %DATA%",
+        "data = {{ .Values.data }}",
+        "data = D:\\troupe",
+        "machine = $HOSTNAME",
+        "address = ${HOST}:7400",
+        "address = tcp://10.0.0.1:7400",
+        "address = 10.0.0.1:7400 # was 10.0.0.9:7400"
+      })
+  void theSyntaxOfAnotherFormatIsRefused(String line) throws IOException {
+    Path file = Files.writeString(folder.resolve("edited.properties"), line);
+    sheet.readFile(file);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Settings.from(sheet))
+        .withMessageContainingAll("Bad setting " + line.split(" ", 2)[0], file.toString());
+  }
+
+  @Test
+  void aFolderThatExistsOrThatTheProgramGivesMayHaveAnyName() throws IOException {
+    Path odd = Files.createDirectory(folder.resolve("disk #2"));
+    sheet.readFile(Files.writeString(folder.resolve("odd.properties"), "\uFEFFdata = disk #2"));
+    assertThat(Settings.from(sheet).dataFolder()).contains(odd);
+
+    sheet.set("data", "$new");
+    assertThat(Settings.from(sheet).dataFolder()).contains(Path.of("$new"));
+  }
+
+  /** D55. */
+  @Test
+  void aFileWithNoSettingsIsRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("empty.properties"), "# to do\n");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> sheet.readFile(file))
+        .withMessageContainingAll(file.toString(), "no settings");
   }
 
   @Test

@@ -1,11 +1,11 @@
 package dev.troupe.tidewire.workload;
 
+import dev.troupe.cluster.text.TextFile;
 import dev.troupe.tidewire.workload.Workload.Range;
 import dev.troupe.tidewire.workload.Workload.RankBy;
 import dev.troupe.tidewire.workload.Workload.RestartLimit;
 import dev.troupe.tidewire.workload.Workload.RoomSize;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
@@ -33,7 +33,7 @@ public final class WorkloadFile {
   /** Reads a file, without yet checking its fields. */
   public static WorkloadFile read(Path file) {
     try {
-      return of(Files.readString(file));
+      return of(TextFile.read(file));
     } catch (IOException e) {
       throw new InvalidWorkloadException("Cannot read the workload " + file + ": " + e);
     }
