@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
 final class Departure {
   private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
 
+  /** How long a close or an exit waits for a drain, from its beginning. */
+  static final Duration TO_DRAIN = Duration.ofMinutes(1);
+
   /** As long as a supervisor gives its children by default. */
   private static final Duration TO_FINISH_WORK = Duration.ofSeconds(5);
 
@@ -58,6 +61,8 @@ final class Departure {
 
   private volatile boolean undoingHasFailed;
 
+  private volatile CompletableFuture<Void> drained = CompletableFuture.completedFuture(null);
+
   private volatile CompletableFuture<?> keptAreStopped = CompletableFuture.completedFuture(null);
 
   /**
@@ -88,9 +93,21 @@ final class Departure {
 
   synchronized CompletableFuture<Void> drain() {
     drains.incrementAndGet();
-    return CompletableFuture.allOf(
-        Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
-            .toArray(CompletableFuture<?>[]::new));
+    var over = new CompletableFuture<Void>();
+    drained =
+        CompletableFuture.allOf(
+            drained, over.completeOnTimeout(null, TO_DRAIN.toSeconds(), TimeUnit.SECONDS));
+    CompletableFuture<Void> drain =
+        CompletableFuture.allOf(
+            Stream.concat(Stream.of(names.drain()), tasks.stream().map(Departure::begin))
+                .toArray(CompletableFuture<?>[]::new));
+    var _ = drain.whenComplete((_, _) -> over.complete(null));
+    return drain;
+  }
+
+  /** Completes when each drain so far has ended, or has had its time. It never fails. */
+  CompletableFuture<Void> whenDrained() {
+    return drained;
   }
 
   /** A task that throws fails the drain, but only once the rest of it is done. */

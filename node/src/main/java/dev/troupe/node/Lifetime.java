@@ -121,6 +121,24 @@ final class Lifetime {
     asked.complete(outOfMemory);
   }
 
+  /**
+   * Stops once {@code drains} are over. A framework's shutdown hook may come before this node's own
+   * has begun to drain, so while the JVM exits it is left to that one to stop the node.
+   */
+  void close(CompletableFuture<?> drains) {
+    await(isJvmExiting() ? asked : CompletableFuture.anyOf(drains, asked), PATIENCE, "Draining");
+    stop();
+  }
+
+  private static boolean isJvmExiting() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(Thread.ofVirtual().unstarted(() -> {}));
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
+    }
+  }
+
   void stop() {
     asked.complete(Optional.empty());
     await(stopped.exceptionally(_ -> null), PATIENCE, "Stopping node " + name);

@@ -156,7 +156,10 @@ public interface Node extends Processes, Names, PubSub, AutoCloseable {
   /** Completes once the node has stopped: with a {@link NodeFailedException} if it failed. */
   CompletableFuture<Void> whenStopped();
 
-  /** Stops the supervision trees, then everything else, and frees the port and the data folder. */
+  /**
+   * Stops the supervision trees, then everything else, and frees the port and the data folder. It
+   * first gives a drain that has begun the rest of its minute, and so that of an exiting JVM.
+   */
   @Override
   void close();
 }

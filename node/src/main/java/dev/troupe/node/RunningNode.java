@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each call to the part that it is for. */
 final class RunningNode implements Node {
-  private static final Duration DRAIN_BEFORE_EXIT = Duration.ofMinutes(1);
-
   private final Assembly parts;
   private final Lifetime lifetime;
   private final Orders orders;
@@ -59,7 +57,7 @@ final class RunningNode implements Node {
     var lifetime = new Lifetime(settings.name());
     try {
       var node = new RunningNode(new Assembly(settings, messages, lifetime), lifetime);
-      lifetime.begin(() -> Lifetime.await(node.drain(), DRAIN_BEFORE_EXIT, "Draining"), onFailure);
+      lifetime.begin(() -> Lifetime.await(node.drain(), Departure.TO_DRAIN, "Draining"), onFailure);
       return node;
     } catch (IOException failure) {
       lifetime.closeParts();
@@ -153,7 +151,7 @@ final class RunningNode implements Node {
 
   @Override
   public void close() {
-    lifetime.stop();
+    lifetime.close(parts.departure.whenDrained());
   }
 
   @Override
