@@ -272,6 +272,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [D51](D51-a-refused-leave-does-not-say-what-it-waits-for.md). A leave is refused for "nodes that are away" while all nodes run, and does not say which
 - [D52](D52-a-namesake-hides-a-given-up-disk.md). A namesake that joins with an empty disk hides that a node was given up
 - [D53](D53-a-node-that-is-given-up-at-once-is-not-doubted.md). A node that dies in its handover and is given up at once does not count as a missing disk (*open*)
+- [D54](D54-an-editor-changes-what-a-file-means.md). An editor changes what a secret, a bundle or a settings file means
+- [D55](D55-a-comment-becomes-a-folder.md). A comment after a path starts the node on an empty folder
+- [D56](D56-a-framework-cuts-the-drain-short.md). A framework that closes the node on SIGTERM cuts its drain short
 
 **The chat**
 - [W1](W1-a-change-on-the-wire-undoes-a-later-one.md). A join or leave that was `done` is undone by an earlier one that is still on the wire
@@ -320,6 +323,9 @@ Those marked *open* are wholly or partly among the [known issues](../../README.m
 - [W46](W46-a-token-is-made-for-another-user.md). `bin/tidewire token` makes a token for another user than the one named
 - [W47](W47-the-demo-page-shuffles-posts.md). In an outage the demo page shuffles its user's posts
 - [W38](W38-watches-use-up-a-nodes-subscriptions.md). Watches use up a node's subscriptions, and other sessions and users crash
+- [W48](W48-tokens-are-misread.md). Two users sign in as one, and a token for another audience is accepted
+- [W49](W49-an-expired-token-goes-on-posting.md). A connection goes on posting after its token has expired
+- [W50](W50-a-posts-unknown-field-is-dropped.md). A post is accepted without its unknown field
 
 **Under the benchmark's load**
 - [L1](L1-an-agreed-read-lacks-an-acknowledged-write.md). Just after a heal, `readAgreed` lacks an acknowledged write, and a member is told `left`

@@ -6,6 +6,7 @@ import dev.troupe.tidewire.chat.Chat;
 import dev.troupe.tidewire.chat.Hooks;
 import dev.troupe.tidewire.gateway.Limits;
 import dev.troupe.tidewire.gateway.Server;
+import dev.troupe.tidewire.gateway.Tokens;
 import java.net.InetSocketAddress;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -49,6 +50,12 @@ final class ServeCommand implements Callable<Integer> {
   int framesPerSecond = Limits.DEFAULT.framesPerSecond();
 
   @Option(
+      names = "--audience",
+      paramLabel = "NAME",
+      description = "A token that has an 'aud' must name this one. Default: ${DEFAULT-VALUE}.")
+  String audience = Tokens.DEFAULT_AUDIENCE;
+
+  @Option(
       names = "--hooks",
       paramLabel = "JAR",
       description = "A jar that provides Hooks as a service: who may join or post, and storage.")
@@ -61,7 +68,7 @@ final class ServeCommand implements Callable<Integer> {
     Server server =
         Server.start(
             Node.fromFile(settings).onFailure(_ -> {}),
-            secret.tokens(),
+            secret.tokens().withAudience(audience),
             new InetSocketAddress(address.host(), address.port()),
             Limits.DEFAULT.withFramesPerSecond(framesPerSecond),
             node -> new Chat(node, Server.RESTARTS, hooks));

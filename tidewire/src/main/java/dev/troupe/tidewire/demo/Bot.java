@@ -44,7 +44,7 @@ final class Bot implements WebSocket.Listener, AutoCloseable {
   void connect(HttpClient http, NodeReport node, Tokens tokens, String name)
       throws InterruptedException {
     await(http.newWebSocketBuilder().connectTimeout(PATIENCE).buildAsync(node.gateway(), this));
-    send(Map.of("type", "sign_in", "token", tokens.sign(name, Duration.ofMinutes(5))));
+    send(Map.of("type", "sign_in", "token", tokens.sign(name, Duration.ofDays(1))));
   }
 
   /** Joins those rooms that are not live. Joining again does no harm. */

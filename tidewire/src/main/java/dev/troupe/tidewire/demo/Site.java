@@ -122,8 +122,7 @@ final class Site implements AutoCloseable {
 
   private Reply post(String path, JsonNode body) {
     return switch (path) {
-      case "/api/ticket" ->
-          ticket(tokens.sign(body.path("user").asString(), Duration.ofMinutes(5)));
+      case "/api/ticket" -> ticket(tokens.sign(body.path("user").asString(), Duration.ofDays(1)));
       case "/api/kill" -> act(body, NodeProcess::kill);
       case "/api/start" -> act(body, NodeProcess::start);
       default -> Reply.error(404, "No such action");

@@ -34,6 +34,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Outbox outbox;
   private final Allowance allowance;
   private @Nullable SocketClient client;
+  private Tokens.@Nullable Grant grant;
   private boolean isSignedOut;
 
   /** The positions of many rooms take several messages. */
@@ -55,6 +56,7 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
     } else if (!ByteBufUtil.isText(frame.content(), UTF_8)) {
       outbox.close(Farewell.BAD_FRAME);
     }
+    closeIfExpired();
     if (outbox.isClosing()) {
       return;
     }
@@ -70,6 +72,8 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
         outbox.send(Outbound.error(id, "too_fast", "Slow down, or the connection will be closed"));
       } else if (message.isPing()) {
         outbox.send(Outbound.done(message.tag()));
+      } else if (message.isRefresh()) {
+        refresh(client.user(), message);
       } else if (!client.pass(message.request(service.node().nanoTime()))) {
         outbox.send(Outbound.error(id, "too_early", "Wait for signed_in"));
       }
@@ -78,6 +82,13 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
       if (mayBeAPart) { // The rest is on its way, and would sign in without this part's positions.
         outbox.close(Farewell.NOT_SIGNED_IN);
       }
+    }
+  }
+
+  /** A connection is good for as long as its latest token. */
+  void closeIfExpired() {
+    if (grant != null && grant.hasExpired()) {
+      outbox.close(Farewell.BAD_TOKEN);
     }
   }
 
@@ -111,14 +122,19 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   private void signIn(Channel channel, Inbound message, int bytes) throws Inbound.Invalid {
-    String user = service.tokens().userOf(message.token()).orElse(null);
+    String token = message.firstToken();
     Optional<Map<String, Position>> positions = message.positions(positionsSoFar);
     Optional<Map<String, Position>> left = message.left(leftSoFar);
     positionsSoFar = Optional.empty();
     leftSoFar = Optional.empty();
-    if (user == null) {
+    try {
+      grant = service.tokens().check(token);
+    } catch (Tokens.Refused _) {
       outbox.close(Farewell.BAD_TOKEN);
-    } else if (message.hasMore()) {
+      return;
+    }
+    String user = grant.user();
+    if (message.hasMore()) {
       positionsSoFar = positions;
       leftSoFar = left;
       bytesOfParts += bytes;
@@ -142,6 +158,20 @@ final class Connection extends SimpleChannelInboundHandler<WebSocketFrame> {
                     }
                   });
     }
+  }
+
+  private void refresh(String user, Inbound message) throws Inbound.Invalid {
+    long tag = message.tag();
+    try {
+      Tokens.Grant fresh = service.tokens().check(message.token());
+      if (!fresh.user().equals(user)) {
+        throw new Inbound.Invalid("The token is another user's");
+      }
+      grant = fresh;
+    } catch (Tokens.Refused refusal) {
+      throw new Inbound.Invalid("The token is refused, since " + refusal.getMessage());
+    }
+    outbox.send(Outbound.done(tag));
   }
 
   private void signOut() {

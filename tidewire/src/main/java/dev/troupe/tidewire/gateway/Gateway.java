@@ -153,9 +153,10 @@ public final class Gateway implements AutoCloseable {
     var outbox = new Outbox(channel, service);
     var allowance = new Allowance(service.limits().framesPerSecond(), System.nanoTime());
     Sweep sweep = Objects.requireNonNull(sweeps.get(channel.eventLoop()));
-    var meter = new Meter(outbox, allowance, sweep, service.limits().maxSilence());
+    var connection = new Connection(service, outbox, allowance);
+    var meter = new Meter(outbox, allowance, sweep, connection, service.limits().maxSilence());
     service.roster().onUpgraded(channel);
     sweep.add(meter);
-    pipeline.addLast(meter, new Connection(service, outbox, allowance));
+    pipeline.addLast(meter, connection);
   }
 }

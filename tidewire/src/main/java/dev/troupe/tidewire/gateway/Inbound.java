@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,11 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One message from a client. Fields that it does not know are ignored. */
+/** One message from a client. Fields that it does not know are ignored, except in a post. */
 final class Inbound {
   static final int MAX_TEXT_LENGTH = 4000;
+
+  private static final Set<String> POST_FIELDS = Set.of("type", "id", "room", "text", "key");
 
   private static final Pattern SHAPE_OF_A_POSITION = Pattern.compile("([0-9a-f]{16}-)[0-9]+");
 
@@ -82,10 +85,14 @@ final class Inbound {
     return id.isIntegralNumber() ? id.longValueOpt() : OptionalLong.empty();
   }
 
-  String token() throws Invalid {
+  String firstToken() throws Invalid {
     if (!string("type").equals("sign_in")) {
       throw new Invalid("The first message must be a sign_in");
     }
+    return token();
+  }
+
+  String token() throws Invalid {
     return string("token");
   }
 
@@ -141,17 +148,30 @@ final class Inbound {
     return string("type").equals("ping");
   }
 
+  boolean isRefresh() throws Invalid {
+    return string("type").equals("refresh");
+  }
+
   Request request(long now) throws Invalid {
     return switch (string("type")) {
       case "join" -> new Request.Join(tag(), name("room"));
       case "leave" -> new Request.Leave(tag(), name("room"));
-      case "post" -> new Request.Say(tag(), name("room"), text(), key(), now);
+      case "post" -> post(now);
       case "members" -> new Request.ListMembers(tag(), name("room"));
       case "watch" -> new Request.Watch(name("user"));
       case "unwatch" -> new Request.Unwatch(name("user"));
       default ->
-          throw new Invalid("'type' must be join, leave, post, members, watch, unwatch or ping");
+          throw new Invalid(
+              "'type' must be join, leave, post, members, watch, unwatch, refresh or ping");
     };
+  }
+
+  /** To accept a post without one of its fields would lose that in silence. */
+  private Request.Say post(long now) throws Invalid {
+    if (!POST_FIELDS.containsAll(json.propertyNames())) {
+      throw new Invalid("A post has only 'type', 'id', 'room', 'text' and 'key'");
+    }
+    return new Request.Say(tag(), name("room"), text(), key(), now);
   }
 
   long tag() throws Invalid {

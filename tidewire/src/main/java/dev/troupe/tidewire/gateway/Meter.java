@@ -15,6 +15,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Outbox outbox;
   private final Allowance allowance;
   private final Sweep sweep;
+  private final Connection connection;
   private final long pingAfterNanos;
 
   /** When the last frame came, or else when the client was pinged for its silence. */
@@ -22,11 +23,13 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   private boolean isPinged;
 
-  Meter(Outbox outbox, Allowance allowance, Sweep sweep, Duration maxSilence) {
+  Meter(
+      Outbox outbox, Allowance allowance, Sweep sweep, Connection connection, Duration maxSilence) {
     pingAfterNanos = maxSilence.toNanos() / 2;
     this.outbox = outbox;
     this.allowance = allowance;
     this.sweep = sweep;
+    this.connection = connection;
   }
 
   @Override
@@ -70,6 +73,7 @@ final class Meter extends SimpleChannelInboundHandler<WebSocketFrame> {
 
   /** Pings or closes, if a deadline has passed. A client that is reading its way on may stay. */
   void checkDeadlines(long now) {
+    connection.closeIfExpired();
     boolean pingMayBeQueued = isPinged && now - outbox.madeRoomAt() <= 2 * pingAfterNanos;
     if (now - quietSince <= pingAfterNanos || pingMayBeQueued) {
       outbox.closeIfStalled(now);

@@ -37,7 +37,8 @@ class ChallengeTest {
     laptop = Talker.signIn(server.gateway().uri(), tokens, "ada", "hall");
     RawClient.connect(phone, server.gateway().uri());
     heard = new Scanner(phone.getInputStream(), ISO_8859_1);
-    send("{\"type\":\"sign_in\",\"token\":\"%s\"}".formatted(tokens.sign("ada", PATIENCE)));
+    send(
+        "{\"type\":\"sign_in\",\"token\":\"%s\"}".formatted(tokens.sign("ada", Talker.TOKEN_LIFE)));
     hear("signed_in");
   }
 

@@ -22,7 +22,8 @@ class CutOffNodeTest {
       servers.node(2).pause();
       Thread.sleep(Duration.ofSeconds(6));
 
-      Talker ada = Talker.connect(servers.uri(0)).offer(servers.tokens.sign("ada", PATIENCE));
+      Talker ada =
+          Talker.connect(servers.uri(0)).offer(servers.tokens.sign("ada", Talker.TOKEN_LIFE));
 
       await("any frame, or a close")
           .atMost(Duration.ofSeconds(30))

@@ -30,7 +30,7 @@ class DrainTest {
 
       var drained = server.node().drain();
 
-      assertThat(bob.offer(tokens.sign("bob", PATIENCE)).closeCode()).isEqualTo(1013);
+      assertThat(bob.offer(tokens.sign("bob", Talker.TOKEN_LIFE)).closeCode()).isEqualTo(1013);
       assertThat(readiness(uri)).isEqualTo(503);
       assertThat(ada.closeCode()).isEqualTo(1001);
       assertThat(drained).succeedsWithin(PATIENCE);

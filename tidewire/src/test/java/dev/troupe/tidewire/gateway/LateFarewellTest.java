@@ -117,7 +117,7 @@ class LateFarewellTest {
   }
 
   private boolean signsIn(Gateway gateway, String user) throws Exception {
-    Talker talker = Talker.connect(gateway.uri()).offer(tokens().sign(user, PATIENCE));
+    Talker talker = Talker.connect(gateway.uri()).offer(tokens().sign(user, Talker.TOKEN_LIFE));
     await().atMost(PATIENCE).until(() -> !talker.isOpen() || !talker.heard("signed_in").isEmpty());
     return talker.isOpen();
   }
@@ -160,7 +160,7 @@ class LateFarewellTest {
     socket.setReceiveBufferSize(4096);
     RawClient.connect(socket, server.gateway().uri());
     String signIn = "{\"type\":\"sign_in\",\"token\":\"%s\"}";
-    RawClient.send(socket, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
+    RawClient.send(socket, signIn.formatted(tokens.sign("ada", Talker.TOKEN_LIFE)).getBytes(UTF_8));
     assertThat(readUpTo("\"live\"", socket, false)).isTrue();
     IntStream.range(0, 9).forEach(_ -> poster.say("hall", "x".repeat(4000)));
   }

@@ -60,7 +60,9 @@ class LimitsTest {
   void connectionsThatVanishWhileSigningInLeaveNoSessionsBehind() throws IOException {
     start(AGES, PLENTY);
     for (int i = 0; i < 200; i++) {
-      Talker.connect(server.gateway().uri()).offer(tokens.sign("user " + i, PATIENCE)).close();
+      Talker.connect(server.gateway().uri())
+          .offer(tokens.sign("user " + i, Talker.TOKEN_LIFE))
+          .close();
     }
     signIn("last");
 
@@ -215,7 +217,8 @@ class LimitsTest {
     start(AGES, PLENTY);
     var held =
         Stream.generate(() -> signIn("greedy")).limit(Limits.MAX_CONNECTIONS_OF_USER).toList();
-    var extra = Talker.connect(server.gateway().uri()).offer(tokens.sign("greedy", PATIENCE));
+    var extra =
+        Talker.connect(server.gateway().uri()).offer(tokens.sign("greedy", Talker.TOKEN_LIFE));
 
     assertThat(extra.closeCode()).isEqualTo(4006);
     held.getFirst().close();

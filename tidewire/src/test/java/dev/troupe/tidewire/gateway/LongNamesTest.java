@@ -41,7 +41,7 @@ class LongNamesTest {
           .toList()
           .forEach(Write::join);
       Talker ada = Talker.connect(server.gateway().uri());
-      String token = tokens.sign("ada", PATIENCE);
+      String token = tokens.sign("ada", Talker.TOKEN_LIFE);
       ada.stopReading();
       for (int from = 0; withGaps && from < ROOMS.size(); from += 10) {
         Map<String, String> positions =

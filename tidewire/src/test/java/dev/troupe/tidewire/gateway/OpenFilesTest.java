@@ -29,7 +29,8 @@ class OpenFilesTest {
       Talker refused = null;
       while (refused == null) {
         assertThat(clients).hasSizeLessThan(FILES / 2);
-        var client = Talker.connect(uri).offer(servers.tokens.sign("u" + clients.size(), PATIENCE));
+        var client =
+            Talker.connect(uri).offer(servers.tokens.sign("u" + clients.size(), Talker.TOKEN_LIFE));
         clients.add(client);
         await()
             .atMost(PATIENCE)

@@ -164,7 +164,7 @@ class ProtocolTest {
 
   @Test
   void badPositionsGetAnErrorAndTheClientMaySignInAgain() {
-    String token = servers.tokens.sign("ivy", PATIENCE);
+    String token = servers.tokens.sign("ivy", Talker.TOKEN_LIFE);
     var ivy = Talker.connect(servers.uri(1));
     var mistakes =
         List.of(
@@ -213,8 +213,8 @@ class ProtocolTest {
   @Test
   void aBadTokenIsClosed() throws IOException {
     var forger = Tokens.fromFile(Files.writeString(folder.resolve("other"), "x".repeat(32)));
-    String[] mine = servers.tokens.sign("mallory", PATIENCE).split("\\.");
-    String[] theirs = forger.sign("speaker", PATIENCE).split("\\.");
+    String[] mine = servers.tokens.sign("mallory", Talker.TOKEN_LIFE).split("\\.");
+    String[] theirs = forger.sign("speaker", Talker.TOKEN_LIFE).split("\\.");
     var claims =
         new JWTClaimsSet.Builder().subject("speaker").expirationTime(new Date(Long.MAX_VALUE / 2));
 
@@ -254,6 +254,7 @@ class ProtocolTest {
             post.formatted("7"),
             post.formatted("''"),
             post.formatted("'a','key':7"),
+            post.formatted("'a','data':{'file':'cat.png'}"),
             post.formatted("'a','key':'" + "x".repeat(65) + "'"),
             post.formatted("'a','text':'b'"),
             post.formatted("'\\ud800'"),

@@ -89,7 +89,8 @@ class SteadyReaderTest {
       socket.setReceiveBufferSize(bufferBytes);
       RawClient.connect(socket, server.gateway().uri());
       String signIn = "{\"type\":\"sign_in\",\"positions\":{},\"token\":\"%s\"}";
-      RawClient.send(socket, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
+      RawClient.send(
+          socket, signIn.formatted(tokens.sign("ada", Talker.TOKEN_LIFE)).getBytes(UTF_8));
 
       var heard = new StringBuilder();
       byte[] bytes = new byte[1024];

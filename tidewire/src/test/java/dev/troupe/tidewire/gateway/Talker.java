@@ -26,6 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The JDK's WebSocket client, with a record of all that it has heard. */
 final class Talker implements WebSocket.Listener, AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final Duration TOKEN_LIFE = Duration.ofHours(1);
   static final int NO_FAREWELL = 1006;
 
   private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -46,7 +47,7 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
   }
 
   static Talker signIn(URI uri, Tokens tokens, String user, String... rooms) {
-    Talker talker = connect(uri).offer(tokens.sign(user, PATIENCE));
+    Talker talker = connect(uri).offer(tokens.sign(user, TOKEN_LIFE));
     talker.first("signed_in");
     for (String room : rooms) {
       assertThat(type(talker.ask("join", room))).isEqualTo("done");
@@ -57,7 +58,7 @@ final class Talker implements WebSocket.Listener, AutoCloseable {
   /** Signs in as a client that has been here before. */
   static Talker resume(URI uri, Tokens tokens, String user, Map<String, String> positions) {
     Talker talker = connect(uri);
-    String token = tokens.sign(user, PATIENCE);
+    String token = tokens.sign(user, TOKEN_LIFE);
     var unsent = new ArrayList<>(positions.entrySet());
     do {
       var some = unsent.subList(0, Math.min(100, unsent.size()));

@@ -2,21 +2,30 @@ package dev.troupe.tidewire.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.MACSigner;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** W25. A token's times are seconds, which need not fit into a long once they are milliseconds. */
 class TokensTest {
   private static final String SECRET = "s".repeat(32);
+  private static final String FOR_GOOD = ",'exp':99999999999";
 
+  @TempDir Path folder;
+
+  /** W25. Times are seconds, which need not fit into a long once they are milliseconds. */
   @ParameterizedTest
   @CsvSource({
     "0, -10000000000000000, false",
@@ -30,13 +39,74 @@ class TokensTest {
     "0, '\"99999999999\"', false",
     "'\"0\"', 99999999999, false"
   })
-  void aTokenIsValidBetweenItsTimes(
-      String from, String until, boolean isValid, @TempDir Path folder) throws Exception {
-    var tokens = Tokens.fromFile(Files.writeString(folder.resolve("secret"), SECRET));
-    var claims = new Payload("{\"sub\":\"ada\",\"nbf\":%s,\"exp\":%s}".formatted(from, until));
-    var token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), claims);
-    token.sign(new MACSigner(SECRET));
+  void aTokenIsValidBetweenItsTimes(String from, String until, boolean isValid) throws Exception {
+    String claims = "'sub':'ada','nbf':%s,'exp':%s".formatted(from, until);
 
-    assertThat(tokens.userOf(token.serialize()).isPresent()).isEqualTo(isValid);
+    assertThat(userOf(tokens(SECRET), SECRET, claims).isPresent()).isEqualTo(isValid);
+  }
+
+  /** W48. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'sub':'10769150350006150715'             | 10769150350006150715
+          'sub':9007199254740993                   | 9007199254740993
+          'sub':10769150350006150715               |
+          'sub':1.5                                |
+          'sub':true                               |
+          'sub':['ada']                            |
+          'sub':'ada','aud':'tidewire'             | ada
+          'sub':'ada','aud':['billing','tidewire'] | ada
+          'sub':'ada','aud':'billing'              |
+          'sub':'ada','aud':['billing',null]       |
+          'sub':'ada','aud':[]                     |
+          'sub':'ada','aud':7                      |
+          """)
+  void aTokenIsOfOneUserAndForThisServer(String claims, @Nullable String user) throws Exception {
+    assertThat(userOf(tokens(SECRET), SECRET, claims + FOR_GOOD))
+        .isEqualTo(Optional.ofNullable(user));
+  }
+
+  @Test
+  void aServerMayBeAnotherAudience() throws Exception {
+    Tokens billing = tokens(SECRET).withAudience("billing");
+
+    assertThat(userOf(billing, SECRET, "'sub':'ada','aud':'billing'" + FOR_GOOD)).contains("ada");
+    assertThat(userOf(billing, SECRET, "'sub':'ada','aud':'tidewire'" + FOR_GOOD)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, true", "600, false"})
+  void theSignersClockMayBeALittleAhead(int seconds, boolean isValid) throws Exception {
+    String claims = "'sub':'ada','nbf':" + (Instant.now().getEpochSecond() + seconds) + FOR_GOOD;
+
+    assertThat(userOf(tokens(SECRET), SECRET, claims).isPresent()).isEqualTo(isValid);
+  }
+
+  /** D54. */
+  @Test
+  void anEditorDoesNotChangeTheSecret() throws Exception {
+    Tokens tokens = tokens("\uFEFF" + SECRET + "\r\nmore\r\n");
+
+    assertThat(userOf(tokens, SECRET + "\nmore", "'sub':'ada'" + FOR_GOOD)).contains("ada");
+  }
+
+  private Tokens tokens(String saved) throws IOException {
+    return Tokens.fromFile(Files.writeString(folder.resolve("secret"), saved));
+  }
+
+  private static Optional<String> userOf(Tokens tokens, String secret, String claims)
+      throws JOSEException {
+    var payload = new Payload("{" + claims.replace('\'', '"') + "}");
+    var token = new JWSObject(new JWSHeader(JWSAlgorithm.HS256), payload);
+    token.sign(new MACSigner(secret));
+    try {
+      return Optional.of(tokens.check(token.serialize()).user());
+    } catch (Tokens.Refused _) {
+      return Optional.empty();
+    }
   }
 }

@@ -98,7 +98,8 @@ class UnreadCloseTest implements Hooks {
       try (var phone = new Socket()) {
         RawClient.connect(phone, server.gateway().uri());
         String signIn = "{\"type\":\"sign_in\",\"token\":\"%s\"}";
-        RawClient.send(phone, signIn.formatted(tokens.sign("ada", PATIENCE)).getBytes(UTF_8));
+        RawClient.send(
+            phone, signIn.formatted(tokens.sign("ada", Talker.TOKEN_LIFE)).getBytes(UTF_8));
         assertThat(hears(phone, "signed_in")).isTrue();
 
         assertThat(type(laptop.ask("join", "hall"))).isEqualTo("done");
